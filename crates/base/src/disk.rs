@@ -1,0 +1,76 @@
+//! A node's disk is a map from keys to values. A machine reads it once, at its start, and from then
+//! on only says what to change.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Everything that was saved.
+pub type Disk = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// A row on the disk cannot be read. The driver treats the whole disk as empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a row of table {table} is damaged")]
+pub struct Damaged {
+    pub table: u8,
+}
+
+/// Changes that reach the disk all together or not at all. `None` removes the row.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Writes(pub BTreeMap<Vec<u8>, Option<Vec<u8>>>);
+
+impl Writes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn apply_to(self, disk: &mut Disk) {
+        for (key, value) in self.0 {
+            match value {
+                Some(value) => disk.insert(key, value),
+                None => disk.remove(&key),
+            };
+        }
+    }
+}
+
+/// The rows whose key starts with one byte. The ledger has 0x10 to 0x2f, the post 0x30 to 0x3f,
+/// the mesh 0x40 to 0x4f and the node 0x50 to 0x5f.
+pub struct Table<K, V> {
+    prefix: u8,
+    row: PhantomData<fn(K, V)>,
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, V> {
+    pub const fn new(prefix: u8) -> Self {
+        Self { prefix, row: PhantomData }
+    }
+
+    pub fn put(&self, writes: &mut Writes, key: &K, value: &V) {
+        writes.0.insert(self.key(key), Some(encode(value, Vec::new())));
+    }
+
+    pub fn remove(&self, writes: &mut Writes, key: &K) {
+        writes.0.insert(self.key(key), None);
+    }
+
+    /// Every row, in no useful order.
+    pub fn load<C: FromIterator<(K, V)>>(&self, disk: &Disk) -> Result<C, Damaged> {
+        disk.range(alloc::vec![self.prefix]..)
+            .take_while(|(key, _)| key.first() == Some(&self.prefix))
+            .map(|(key, value)| Ok((postcard::from_bytes(&key[1..])?, postcard::from_bytes(value)?)))
+            .collect::<postcard::Result<C>>()
+            .map_err(|_| Damaged { table: self.prefix })
+    }
+
+    fn key(&self, key: &K) -> Vec<u8> {
+        encode(key, alloc::vec![self.prefix])
+    }
+}
+
+fn encode(value: &impl Serialize, onto: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(value, onto).expect("rows are plain data")
+}

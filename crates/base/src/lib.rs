@@ -1,0 +1,30 @@
+//! Time, bits, disks and chance, as the state machines see them.
+//!
+//! No machine reads a clock, a disk or a random source. A driver hands these in as plain values.
+#![no_std]
+
+extern crate alloc;
+
+pub mod bits;
+pub mod disk;
+pub mod radio;
+mod time;
+
+pub use core::time::Duration;
+pub use time::Time;
+
+/// A machine's only source of chance. The driver seeds it afresh at every start.
+pub type Dice = rand_chacha::ChaCha8Rng;
+
+/// A client's own number for a payment or a text. Asking twice under one number does the thing once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub struct RequestId(pub u64);
+
+/// What a node knows of its own past when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// The first start of a node whose keys have never been used. It has sent and promised nothing.
+    Founding,
+    /// Any other start. The disk may be current, old or empty, and the node cannot tell which.
+    Restart,
+}

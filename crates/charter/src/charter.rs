@@ -1,0 +1,147 @@
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::radio::Band;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{Enrolment, PublicKey};
+use crate::{Amount, HandsetId, MemberId, RelayId, SiteId, Survey, WardId, wards};
+
+/// How many witnesses an account has.
+pub const SEATS: usize = 7;
+/// How many of them make a payment final.
+pub const QUORUM: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    pub name: String,
+    /// Part of every signed message, so that nothing signed for one exchange counts in another.
+    pub id: [u8; 16],
+    /// Known to every node and to nobody outside. It seals each frame.
+    pub network_key: [u8; 32],
+    pub band: Band,
+    pub survey: Survey,
+    pub relays: Vec<Relay>,
+    pub handsets: Vec<Handset>,
+    pub members: Vec<Member>,
+    pub wards: Vec<Ward>,
+}
+
+/// Its name and place are those of the site with the same number.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handset {
+    pub name: String,
+    pub home: SiteId,
+    /// The household, in the order of their numbers.
+    pub members: Vec<MemberId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub handset: HandsetId,
+    pub credit_limit: Amount,
+    pub ward: WardId,
+    pub key: PublicKey,
+}
+
+/// Neighbours who share their witnesses, so that their payments can travel and be signed together.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ward {
+    pub seats: [RelayId; SEATS],
+    /// In the order of their numbers.
+    pub members: Vec<MemberId>,
+}
+
+/// What a steward gathers to found an exchange.
+#[derive(Clone, Debug)]
+pub struct Founding {
+    pub name: String,
+    pub network_key: [u8; 32],
+    pub band: Band,
+    pub survey: Survey,
+    /// How far from home a member's witnesses may stand.
+    pub nearby_km: f64,
+    pub relays: Vec<Enrolment>,
+    /// Each handset's name and home.
+    pub handsets: Vec<(String, SiteId)>,
+    pub members: Vec<NewMember>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NewMember {
+    pub name: String,
+    pub handset: HandsetId,
+    pub credit_limit: Amount,
+    pub enrolment: Enrolment,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FoundingError {
+    #[error("an exchange needs at least seven relays, and this one has {0}: add more")]
+    TooFewRelays(usize),
+    #[error("the key of {0} comes without proof that they hold it: have them make it again")]
+    UnprovenKey(String),
+}
+
+impl Charter {
+    /// Checks every key and draws the wards.
+    pub fn found(founding: Founding) -> Result<Self, FoundingError> {
+        let Founding { name, network_key, band, survey, nearby_km, relays, handsets, members } = founding;
+        if relays.len() < SEATS {
+            return Err(FoundingError::TooFewRelays(relays.len()));
+        }
+        let relay_keys = survey.sites.iter().map(|site| &site.name).zip(&relays);
+        let mut keys = relay_keys.chain(members.iter().map(|member| (&member.name, &member.enrolment)));
+        if let Some((holder, _)) = keys.find(|(_, enrolment)| !enrolment.is_sound()) {
+            return Err(FoundingError::UnprovenKey(holder.clone()));
+        }
+
+        let mut handsets: Vec<_> =
+            handsets.into_iter().map(|(name, home)| Handset { name, home, members: Vec::new() }).collect();
+        let homes: Vec<_> = members.iter().map(|member| handsets[member.handset.index()].home).collect();
+        let wards = wards::draw(&survey, &band, relays.len(), nearby_km, &homes);
+        let members = (members.into_iter().enumerate())
+            .map(|(index, NewMember { name, handset, credit_limit, enrolment })| {
+                let id = MemberId::at(index);
+                handsets[handset.index()].members.push(id);
+                let ward = wards.iter().position(|ward| ward.members.binary_search(&id).is_ok());
+                let ward = WardId::at(ward.expect("every member is in a ward"));
+                Member { name, handset, credit_limit, ward, key: enrolment.key }
+            })
+            .collect();
+        let relays = relays.into_iter().map(|enrolment| Relay { key: enrolment.key }).collect();
+        let mut id = [0; 16];
+        id.copy_from_slice(&blake3::derive_key("harrow 2027 exchange id", &network_key)[..16]);
+        Ok(Self { name, id, network_key, band, survey, relays, handsets, members, wards })
+    }
+
+    pub fn member(&self, member: MemberId) -> &Member {
+        &self.members[member.index()]
+    }
+
+    pub fn handset(&self, handset: HandsetId) -> &Handset {
+        &self.handsets[handset.index()]
+    }
+
+    pub fn relay(&self, relay: RelayId) -> &Relay {
+        &self.relays[relay.index()]
+    }
+
+    pub fn relay_name(&self, relay: RelayId) -> &str {
+        &self.survey.site(relay.into()).name
+    }
+
+    pub fn ward(&self, ward: WardId) -> &Ward {
+        &self.wards[ward.index()]
+    }
+
+    pub fn witnesses(&self, member: MemberId) -> &[RelayId; SEATS] {
+        &self.ward(self.member(member).ward).seats
+    }
+}

@@ -1,0 +1,94 @@
+//! A member or a relay has one secret, from which come a key to sign with (BLS12-381) and a key to
+//! agree shared secrets with (X25519).
+
+use alloc::vec::Vec;
+
+use blst::min_sig;
+use serde::{Deserialize, Serialize};
+
+use crate::signature::{self, Signature};
+
+#[derive(Clone)]
+pub struct Secret {
+    signing: min_sig::SecretKey,
+    agreeing: x25519_dalek::StaticSecret,
+}
+
+impl Secret {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let material = blake3::derive_key("harrow 2027 signing key", seed);
+        Self {
+            signing: min_sig::SecretKey::key_gen(&material, &[]).expect("32 bytes are enough"),
+            agreeing: blake3::derive_key("harrow 2027 agreeing key", seed).into(),
+        }
+    }
+
+    /// The public half, with the proof that the steward asks for before admitting it.
+    pub fn enrol(&self) -> Enrolment {
+        let signing = self.signing.sk_to_pk();
+        let proof = self.signing.sign(&signing.compress(), signature::POSSESSION_DOMAIN, &[]);
+        let agreeing = x25519_dalek::PublicKey::from(&self.agreeing).to_bytes();
+        Enrolment {
+            key: PublicKey { signing: SigningKey(signing), agreeing },
+            proof: Signature(proof.compress()),
+        }
+    }
+
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.signing.sign(message, signature::DOMAIN, &[]).compress())
+    }
+
+    /// A key that only this secret's holder and `other`'s can work out, different for each `context`.
+    pub fn shared_with(&self, other: &PublicKey, context: &str) -> [u8; 32] {
+        blake3::derive_key(context, self.agreeing.diffie_hellman(&other.agreeing.into()).as_bytes())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKey {
+    pub signing: SigningKey,
+    agreeing: [u8; 32],
+}
+
+/// A point of G2. It is stored uncompressed, so that reading a charter takes no square roots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
+pub struct SigningKey(pub(crate) min_sig::PublicKey);
+
+impl SigningKey {
+    pub fn compressed(&self) -> [u8; 96] {
+        self.0.compress()
+    }
+}
+
+impl From<SigningKey> for Vec<u8> {
+    fn from(key: SigningKey) -> Self {
+        key.0.serialize().into()
+    }
+}
+
+impl TryFrom<Vec<u8>> for SigningKey {
+    type Error = &'static str;
+
+    fn try_from(bytes: Vec<u8>) -> Result<Self, Self::Error> {
+        min_sig::PublicKey::deserialize(&bytes).map(Self).map_err(|_| "not a point of the curve")
+    }
+}
+
+/// A key and proof that someone holds its secret. Without that proof, a key made up from other
+/// people's could forge their share of an aggregate signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub key: PublicKey,
+    pub proof: Signature,
+}
+
+impl Enrolment {
+    pub fn is_sound(&self) -> bool {
+        let key = &self.key.signing.0;
+        self.proof.point().is_some_and(|proof| {
+            proof.verify(true, &key.compress(), signature::POSSESSION_DOMAIN, &[], key, true)
+                == blst::BLST_ERROR::BLST_SUCCESS
+        })
+    }
+}

@@ -1,0 +1,20 @@
+//! The charter is what the steward gives every node: who the members are, where the relays stand,
+//! what the survey found, and which seven relays witness for whom.
+#![no_std]
+
+extern crate alloc;
+
+mod address;
+mod amount;
+mod charter;
+pub mod keys;
+mod numbers;
+pub mod signature;
+mod survey;
+pub mod wards;
+
+pub use address::{Address, Parcel, Urgency};
+pub use amount::Amount;
+pub use charter::{Charter, Founding, FoundingError, Handset, Member, NewMember, QUORUM, Relay, SEATS, Ward};
+pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
+pub use survey::{Link, Site, Survey};

@@ -1,0 +1,59 @@
+//! Where radios can be, and how well those places hear each other.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor;
+use serde::{Deserialize, Serialize};
+
+use crate::SiteId;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    pub name: String,
+    pub village: String,
+    pub x_km: f64,
+    pub y_km: f64,
+    /// Whether a market is held here.
+    pub is_market: bool,
+    /// Who hears this site, in the order of their numbers.
+    pub links: Vec<Link>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub to: SiteId,
+    pub snr_db: f32,
+    /// The chance of losing a frame that was strong enough.
+    pub loss: f32,
+}
+
+impl Link {
+    /// The chance that a frame with no competition gets across.
+    pub fn delivery(&self, sf: SpreadingFactor, fading_db: f32) -> f32 {
+        let margin = (self.snr_db - sf.snr_floor_db()) / fading_db.max(0.01);
+        (1.0 - self.loss) * (1.0 + libm::erff(margin / core::f32::consts::SQRT_2)) / 2.0
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Survey {
+    /// The relays' sites, then the spots.
+    pub sites: Vec<Site>,
+}
+
+impl Survey {
+    pub fn site(&self, site: SiteId) -> &Site {
+        &self.sites[site.index()]
+    }
+
+    pub fn link(&self, from: SiteId, to: SiteId) -> Option<&Link> {
+        let links = &self.site(from).links;
+        links.binary_search_by_key(&to, |link| link.to).ok().map(|found| &links[found])
+    }
+
+    pub fn km(&self, from: SiteId, to: SiteId) -> f64 {
+        let (from, to) = (self.site(from), self.site(to));
+        libm::hypot(from.x_km - to.x_km, from.y_km - to.y_km)
+    }
+}
