@@ -52,6 +52,18 @@ impl Survey {
         links.binary_search_by_key(&to, |link| link.to).ok().map(|found| &links[found])
     }
 
+    /// The spots of each market. Market spots in one village make one market.
+    pub fn markets(&self) -> Vec<Vec<SiteId>> {
+        let mut markets: Vec<Vec<SiteId>> = Vec::new();
+        for (index, site) in self.sites.iter().enumerate().filter(|(_, site)| site.is_market) {
+            match markets.iter_mut().find(|spots| self.site(spots[0]).village == site.village) {
+                Some(spots) => spots.push(SiteId::at(index)),
+                None => markets.push(alloc::vec![SiteId::at(index)]),
+            }
+        }
+        markets
+    }
+
     pub fn km(&self, from: SiteId, to: SiteId) -> f64 {
         let (from, to) = (self.site(from), self.site(to));
         libm::hypot(from.x_km - to.x_km, from.y_km - to.y_km)

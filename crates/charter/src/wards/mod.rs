@@ -1,0 +1,108 @@
+//! Which seven relays witness for whom.
+//!
+//! A ward costs one batch every half minute of a market, whatever its size. So the best drawing has
+//! few wards, with seats that stand as near the market as the rule allows and hear each other well.
+//! `ways` prices the air, `seating` picks the best seven out of a pool of relays, and `cover` picks
+//! the cheapest sevens that leave no home out.
+
+mod cover;
+mod seating;
+mod ways;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use fixedbitset::FixedBitSet;
+use harrow_base::radio::Band;
+
+use crate::{MemberId, RelayId, SiteId, Survey, Ward};
+use seating::{Seating, Seats};
+use ways::Ways;
+
+/// Where fewer relays than this stand within reach of a home, the nearest ones count as nearby.
+const CHOICES_MIN: usize = 14;
+/// A relay on the very edge of the reach is left out, so that nobody's rounding can put it outside.
+const EDGE_KM: f64 = 1e-9;
+
+/// A spot where members live.
+struct Home {
+    site: SiteId,
+    members: Vec<MemberId>,
+    /// The relays that may witness for them.
+    nearby: FixedBitSet,
+}
+
+/// Puts each member, given by their home, into a ward whose relays all stand near that home. Each
+/// ward's seats are in order of their distance from its market. There must be seven relays or more.
+pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: &[SiteId]) -> Vec<Ward> {
+    let homes = gather(survey, relays, nearby_km, homes);
+    let markets = survey.markets();
+    let ways = Ways::price(survey, band, relays, &markets, &homes);
+
+    // Batches gather at a market, so a ward that spanned two would only pay for two streams of them.
+    let mut catchments: BTreeMap<Option<usize>, Vec<Home>> = BTreeMap::new();
+    for home in homes {
+        catchments.entry(nearest_market(survey, &markets, home.site)).or_default().push(home);
+    }
+    let mut seated = Vec::new();
+    let mut wards = Vec::new();
+    for (market, homes) in catchments {
+        let seating = Seating::new(&ways, market.map(|market| &markets[market][..]));
+        let chosen = cover::choose(survey, &seating, &homes, &seated);
+        wards.extend(fill(&seating, &chosen, &homes));
+        seated.extend(chosen);
+    }
+    wards
+}
+
+/// The relays that may witness for those who live at `home`, nearest first.
+pub fn nearby(survey: &Survey, relays: usize, nearby_km: f64, home: SiteId) -> Vec<RelayId> {
+    let km = |relay: &RelayId| survey.km(home, (*relay).into());
+    let mut all: Vec<_> = (0..relays).map(RelayId::at).collect();
+    all.sort_by(|a, b| km(a).total_cmp(&km(b)));
+    all.truncate(all.partition_point(|relay| km(relay) <= nearby_km - EDGE_KM).max(CHOICES_MIN));
+    all
+}
+
+fn gather(survey: &Survey, relays: usize, nearby_km: f64, homes: &[SiteId]) -> Vec<Home> {
+    let mut by_site: BTreeMap<SiteId, Vec<MemberId>> = BTreeMap::new();
+    for (member, &site) in homes.iter().enumerate() {
+        by_site.entry(site).or_default().push(MemberId::at(member));
+    }
+    let home = |(site, members)| {
+        let mut allowed = FixedBitSet::with_capacity(relays);
+        allowed.extend(nearby(survey, relays, nearby_km, site).into_iter().map(RelayId::index));
+        Home { site, members, nearby: allowed }
+    };
+    by_site.into_iter().map(home).collect()
+}
+
+fn nearest_market(survey: &Survey, markets: &[Vec<SiteId>], home: SiteId) -> Option<usize> {
+    let km = |market: &usize| survey.km(home, markets[*market][0]);
+    (0..markets.len()).min_by(|a, b| km(a).total_cmp(&km(b)))
+}
+
+/// Gives each home to the ward that serves it most cheaply, among those that may.
+fn fill(seating: &Seating, chosen: &[Seats], homes: &[Home]) -> Vec<Ward> {
+    let mut wards: Vec<_> = chosen
+        .iter()
+        .map(|seats| Ward { seats: seating.nearest_first(seats), members: Vec::new() })
+        .collect();
+    for home in homes {
+        let cost = |ward: &usize| seating.home_cost(&chosen[*ward], home);
+        let fitting = (0..chosen.len()).filter(|&ward| home.admits(&chosen[ward]));
+        let best = fitting.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("every home is covered");
+        wards[best].members.extend(&home.members);
+    }
+    wards.retain(|ward| !ward.members.is_empty());
+    for ward in &mut wards {
+        ward.members.sort();
+    }
+    wards
+}
+
+impl Home {
+    fn admits(&self, seats: &Seats) -> bool {
+        seats.iter().all(|&seat| self.nearby.contains(seat))
+    }
+}
