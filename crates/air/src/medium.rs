@@ -1,0 +1,308 @@
+use std::collections::BTreeMap;
+
+use harrow_base::radio::{Answer, Band, Command, Frame, TURNAROUND, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::{SiteId, Survey};
+
+use crate::audience::Audience;
+use crate::radio::{Kind, NEVER, Power, Radio, RadioId};
+use crate::terrain::Terrain;
+use crate::transmission::{Reception, Signal, Transmission};
+
+/// How many symbols of a frame must have passed before it can be sensed.
+const SENSE_SYMBOLS: u32 = 3;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A frame went on the air. It counts in full, even if a power cut ends it early.
+    Began {
+        sender: RadioId,
+        frame: Frame,
+    },
+    /// A frame ended, and these radios have it.
+    Ended {
+        sender: RadioId,
+        frame: Frame,
+        receptions: Vec<Reception>,
+    },
+    Answered {
+        radio: RadioId,
+        answer: Answer,
+    },
+}
+
+/// Why a command was not carried out. A sound node never meets one of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Refusal {
+    #[error("the frame is empty or too long")]
+    BadLength,
+    #[error("the frame would break the duty cycle")]
+    OverBudget,
+    #[error("the band has no such channel")]
+    NoSuchChannel,
+    #[error("a relay can neither tune nor sense")]
+    NotAHandset,
+    #[error("the radio is down, or has not answered its last command")]
+    NotReady,
+}
+
+enum Step {
+    Begin(Frame),
+    End,
+    Sense(Tuning),
+    Answer(Answer),
+}
+
+pub struct Medium {
+    band: Band,
+    terrain: Terrain,
+    radios: Vec<Radio>,
+    audience: Audience,
+    /// For each channel, what is on it now.
+    on_air: Vec<Vec<Transmission>>,
+    /// By time, then endings first, so that frames that only touch do not collide, then serial number.
+    agenda: BTreeMap<(Time, bool, u64), (RadioId, Step)>,
+    serials: u64,
+}
+
+impl Medium {
+    pub fn new(survey: &Survey, band: Band, seed: u64) -> Self {
+        Self {
+            band,
+            terrain: Terrain::new(survey.clone(), band.fading_db, seed),
+            radios: Vec::new(),
+            audience: Audience::new(survey.sites.len(), band.channels),
+            on_air: (0..band.channels).map(|_| Vec::new()).collect(),
+            agenda: BTreeMap::new(),
+            serials: 0,
+        }
+    }
+
+    /// The radio starts switched off. It stands for a name, and keeps its used budget whatever befalls it.
+    pub fn add_radio(&mut self, kind: Kind, site: SiteId) -> RadioId {
+        let (id, radio) = (RadioId(self.radios.len() as u32), Radio::new(kind, site));
+        self.audience.join(id, &radio);
+        self.radios.push(radio);
+        id
+    }
+
+    /// Switches a radio on, or ends its pause.
+    pub fn switch_on(&mut self, now: Time, id: RadioId) {
+        let radio = &mut self.radios[id.index()];
+        if radio.power != Power::On {
+            radio.power = Power::On;
+            radio.deafen_until(now.max(radio.sending_until) + TURNAROUND);
+            if let Some(answer) = radio.unread.take() {
+                self.schedule(now, id, Step::Answer(answer));
+            }
+        }
+    }
+
+    /// A frame in the air is cut short, an answer that was owed never comes, and the tuning is forgotten.
+    pub fn switch_off(&mut self, id: RadioId) {
+        self.resettle(id, |radio| radio.tuning = None);
+        let radio = &mut self.radios[id.index()];
+        (radio.power, radio.busy_with, radio.unread) = (Power::Off, None, None);
+        radio.deafen_until(NEVER);
+        for channel in &mut self.on_air {
+            channel.retain(|transmission| transmission.sender != id);
+        }
+    }
+
+    /// A frame in the air is finished, and one about to begin is given up. The answer waits.
+    pub fn pause(&mut self, id: RadioId) {
+        let radio = &mut self.radios[id.index()];
+        if radio.power == Power::On {
+            radio.power = Power::Paused;
+            radio.deafen_until(NEVER);
+        }
+    }
+
+    pub fn carry(&mut self, now: Time, id: RadioId, to: SiteId) {
+        self.resettle(id, |radio| {
+            radio.site = to;
+            radio.deafen_until(radio.listening_from.max(now + Duration::from_micros(1)));
+        });
+    }
+
+    /// No signal passes between these sites and the rest. It replaces the last cut, so none heals it.
+    pub fn cut(&mut self, sites: &[SiteId]) {
+        self.terrain.behind_cut.fill(false);
+        for site in sites {
+            self.terrain.behind_cut[site.index()] = true;
+        }
+    }
+
+    pub fn fade(&mut self, db: f32) {
+        self.terrain.fade_db = db;
+    }
+
+    /// A refused `Send` or `Sense` is still answered, unless the radio was not ready for it.
+    pub fn handle_command(&mut self, now: Time, id: RadioId, command: Command) -> Result<(), Refusal> {
+        let radio = &self.radios[id.index()];
+        if radio.power != Power::On || radio.busy_with.is_some() {
+            return Err(Refusal::NotReady);
+        }
+        let (done, answer) = match command {
+            Command::Listen(tuning) => return self.listen(now, id, tuning),
+            Command::Send(frame) => (self.send(now, id, frame), Answer::Sent),
+            Command::Sense(tuning) => (self.sense(now, id, tuning), Answer::Clear),
+        };
+        done.inspect_err(|_| self.schedule(now + TURNAROUND, id, Step::Answer(answer)))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.agenda.first_key_value().map(|(&(due, ..), _)| due)
+    }
+
+    /// The next thing that happened by `now`, and when it did.
+    pub fn poll(&mut self, now: Time) -> Option<(Time, Event)> {
+        while self.poll_timeout()? <= now {
+            let ((due, _, serial), (id, step)) = self.agenda.pop_first()?;
+            if self.radios[id.index()].busy_with != Some(serial) {
+                continue;
+            }
+            let event = match step {
+                Step::Begin(_) if self.radios[id.index()].power == Power::Paused => {
+                    self.answer(id, Answer::Sent)
+                }
+                Step::Begin(frame) => Some(self.begin(due, id, serial, frame)),
+                Step::End => self.end(due, id),
+                Step::Sense(tuning) => self.answer(id, self.sensed(due, id, tuning)),
+                Step::Answer(answer) => self.answer(id, answer),
+            };
+            if let Some(event) = event {
+                return Some((due, event));
+            }
+        }
+        None
+    }
+
+    fn listen(&mut self, now: Time, id: RadioId, tuning: Tuning) -> Result<(), Refusal> {
+        self.check_tuning(id, tuning)?;
+        if self.radios[id.index()].tuning != Some(tuning) {
+            self.resettle(id, |radio| {
+                radio.tuning = Some(tuning);
+                radio.deafen_until(radio.listening_from.max(now + TURNAROUND));
+            });
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, now: Time, id: RadioId, frame: Frame) -> Result<(), Refusal> {
+        let radio = &mut self.radios[id.index()];
+        let begins = now.max(radio.sending_until) + TURNAROUND;
+        let ends = begins + frame.tuning.sf.time_on_air(frame.bytes.len());
+        if frame.tuning.channel >= self.band.channels {
+            return Err(Refusal::NoSuchChannel);
+        } else if !(1..=self.band.max_frame_bytes).contains(&frame.bytes.len()) {
+            return Err(Refusal::BadLength);
+        } else if !radio.duty.allows(&self.band, begins, ends) {
+            return Err(Refusal::OverBudget);
+        }
+        radio.deafen_until(ends + TURNAROUND);
+        self.schedule(begins, id, Step::Begin(frame));
+        Ok(())
+    }
+
+    /// Sensing where the handset listens is free. Sensing elsewhere means retuning there and back.
+    fn sense(&mut self, now: Time, id: RadioId, tuning: Tuning) -> Result<(), Refusal> {
+        self.check_tuning(id, tuning)?;
+        let radio = &mut self.radios[id.index()];
+        let mut due = now.max(radio.listening_from);
+        if radio.tuning != Some(tuning) {
+            due = now + TURNAROUND;
+            radio.deafen_until(radio.listening_from.max(due + TURNAROUND));
+        }
+        self.schedule(due, id, Step::Sense(tuning));
+        Ok(())
+    }
+
+    fn check_tuning(&self, id: RadioId, tuning: Tuning) -> Result<(), Refusal> {
+        match self.radios[id.index()].kind {
+            Kind::Relay => Err(Refusal::NotAHandset),
+            Kind::Handset if tuning.channel >= self.band.channels => Err(Refusal::NoSuchChannel),
+            Kind::Handset => Ok(()),
+        }
+    }
+
+    fn begin(&mut self, now: Time, sender: RadioId, serial: u64, frame: Frame) -> Event {
+        let Tuning { channel, sf } = frame.tuning;
+        let ends = now + sf.time_on_air(frame.bytes.len());
+        let radio = &mut self.radios[sender.index()];
+        radio.duty.charge(now, ends);
+        radio.sending_until = ends;
+        radio.deafen_until(ends + TURNAROUND);
+        let signal = Signal { serial, site: radio.site, sf };
+
+        let mut receptions = Vec::new();
+        for link in self.terrain.links(signal.site) {
+            for id in self.audience.at(link.to, frame.tuning) {
+                let radio = &mut self.radios[id.index()];
+                if !radio.can_lock(now) {
+                    continue;
+                }
+                let arrival = self.terrain.arrival(link, serial, id);
+                if arrival.snr_db >= sf.snr_floor_db() {
+                    radio.lock(ends);
+                    receptions.extend(
+                        (!arrival.is_lost).then_some(Reception { radio: id, snr_db: arrival.snr_db }),
+                    );
+                }
+            }
+        }
+
+        let channel = &mut self.on_air[usize::from(channel)];
+        let overlaps = channel.iter().map(|other| other.signal).collect();
+        channel.iter_mut().for_each(|other| other.overlaps.push(signal));
+        channel.push(Transmission { signal, sender, frame: frame.clone(), began: now, receptions, overlaps });
+        self.schedule(ends, sender, Step::End);
+        Event::Began { sender, frame }
+    }
+
+    fn end(&mut self, now: Time, sender: RadioId) -> Option<Event> {
+        let mut ended = self.on_air.iter_mut().find_map(|channel| {
+            Some(channel.remove(channel.iter().position(|transmission| transmission.sender == sender)?))
+        })?;
+        ended.keep_survivors(&self.terrain, &self.radios);
+        self.schedule(now, sender, Step::Answer(Answer::Sent));
+        Some(Event::Ended { sender, frame: ended.frame, receptions: ended.receptions })
+    }
+
+    fn sensed(&self, now: Time, id: RadioId, Tuning { channel, sf }: Tuning) -> Answer {
+        let site = self.radios[id.index()].site;
+        let is_busy =
+            self.on_air[usize::from(channel)].iter().any(|Transmission { signal, began, .. }| {
+                signal.sf == sf
+                    && now.since(*began) >= SENSE_SYMBOLS * sf.symbol_time()
+                    && (self.terrain.link(signal.site, site)).is_some_and(|link| {
+                        self.terrain.arrival(link, signal.serial, id).snr_db >= sf.snr_floor_db()
+                    })
+            });
+        if is_busy { Answer::Busy } else { Answer::Clear }
+    }
+
+    fn answer(&mut self, id: RadioId, answer: Answer) -> Option<Event> {
+        let radio = &mut self.radios[id.index()];
+        radio.busy_with = None;
+        if radio.power == Power::Paused {
+            radio.unread = Some(answer);
+            return None;
+        }
+        Some(Event::Answered { radio: id, answer })
+    }
+
+    fn schedule(&mut self, due: Time, id: RadioId, step: Step) {
+        self.serials += 1;
+        self.radios[id.index()].busy_with = Some(self.serials);
+        self.agenda.insert((due, !matches!(step, Step::End), self.serials), (id, step));
+    }
+
+    /// Changes where or how a radio listens.
+    fn resettle(&mut self, id: RadioId, change: impl FnOnce(&mut Radio)) {
+        let radio = &mut self.radios[id.index()];
+        self.audience.leave(id, radio);
+        change(radio);
+        self.audience.join(id, radio);
+    }
+}

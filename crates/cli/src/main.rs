@@ -1,0 +1,27 @@
+//! The one program. Each subcommand has a file of its own, with its `Args` and a `run`.
+
+mod wards;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Payments and texts for a valley, over LoRa alone.
+#[derive(Parser)]
+#[command(name = "harrow", version)]
+enum Command {
+    Wards(wards::Args),
+}
+
+fn main() -> ExitCode {
+    let done = match Command::parse() {
+        Command::Wards(args) => wards::run(args),
+    };
+    match done {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("harrow: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! A scenario as its files have it: all names, and nothing checked but the spelling.
+
+use std::fs;
+use std::path::Path;
+
+use harrow_base::radio::Band;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Placed, ScenarioError};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Draft {
+    pub settings: Settings,
+    pub sites: Vec<SiteRow>,
+    pub links: Vec<LinkRow>,
+    pub handsets: Vec<HandsetRow>,
+    pub members: Vec<MemberRow>,
+    pub events: Vec<Line>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub seed: u64,
+    pub start_hour: f64,
+    pub end_s: f64,
+    pub nearby_km: f64,
+    pub radio: Band,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SiteKind {
+    Relay,
+    Spot,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteRow {
+    pub site: String,
+    pub kind: SiteKind,
+    pub village: String,
+    pub x_km: f64,
+    pub y_km: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkRow {
+    pub from: String,
+    pub to: String,
+    pub snr_db: f32,
+    pub loss: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HandsetRow {
+    pub handset: String,
+    pub home: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberRow {
+    pub member: String,
+    pub handset: String,
+    pub credit_limit: u64,
+}
+
+/// One line of `events.jsonl`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    pub t: f64,
+    #[serde(flatten)]
+    pub verb: Verb,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "lowercase")]
+pub enum Verb {
+    Text {
+        id: String,
+        sender: String,
+        recipient: String,
+        body: String,
+    },
+    Pay {
+        id: String,
+        payer: String,
+        payee: String,
+        amount: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        handset: Option<String>,
+    },
+    Release {
+        id: String,
+    },
+    Move {
+        handset: String,
+        spot: String,
+    },
+    Off {
+        node: String,
+    },
+    On {
+        node: String,
+    },
+    Pause {
+        node: String,
+    },
+    Resume {
+        node: String,
+    },
+    Backup {
+        node: String,
+    },
+    Restore {
+        node: String,
+    },
+    Wipe {
+        node: String,
+    },
+    Destroy {
+        node: String,
+    },
+    Recover {
+        handset: String,
+    },
+    Clone {
+        member: String,
+        handset: String,
+        spot: String,
+    },
+    Lie {
+        node: String,
+    },
+    Cut {
+        sites: Vec<String>,
+    },
+    Heal,
+    Fade {
+        db: f32,
+    },
+    Audit,
+}
+
+pub(crate) const SETTINGS: &str = "scenario.toml";
+pub(crate) const SITES: &str = "sites.csv";
+pub(crate) const LINKS: &str = "links.csv";
+pub(crate) const HANDSETS: &str = "handsets.csv";
+pub(crate) const MEMBERS: &str = "members.csv";
+pub(crate) const EVENTS: &str = "events.jsonl";
+
+impl Draft {
+    pub fn read(folder: &Path) -> Result<Self, ScenarioError> {
+        let settings = toml::from_str(&read(folder, SETTINGS)?).at(SETTINGS)?;
+        let events = (read(folder, EVENTS)?.trim_end().lines().zip(1..))
+            .map(|(text, line)| {
+                let problem =
+                    |error: serde_json::Error| error.to_string().replace(" at line 1 column", " at column");
+                serde_json::from_str(text).map_err(problem).at_line(EVENTS, line)
+            })
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            settings,
+            sites: read_table(folder, SITES)?,
+            links: read_table(folder, LINKS)?,
+            handsets: read_table(folder, HANDSETS)?,
+            members: read_table(folder, MEMBERS)?,
+            events,
+        })
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<(), ScenarioError> {
+        fs::create_dir_all(folder).at(folder.display())?;
+        fs::write(folder.join(SETTINGS), toml::to_string(&self.settings).at(SETTINGS)?).at(SETTINGS)?;
+        write_table(&folder.join(SITES), &self.sites)?;
+        write_table(&folder.join(LINKS), &self.links)?;
+        write_table(&folder.join(HANDSETS), &self.handsets)?;
+        write_table(&folder.join(MEMBERS), &self.members)?;
+        let lines = self.events.iter().map(|line| Ok(serde_json::to_string(line)? + "\n"));
+        fs::write(folder.join(EVENTS), lines.collect::<serde_json::Result<String>>().at(EVENTS)?).at(EVENTS)
+    }
+
+    /// Puts the events in time order. Ties stay as they were.
+    pub fn sort_events(&mut self) {
+        self.events.sort_by(|one, other| one.t.total_cmp(&other.t));
+    }
+}
+
+fn read(folder: &Path, file: &str) -> Result<String, ScenarioError> {
+    let path = folder.join(file);
+    fs::read_to_string(&path)
+        .map_err(|error| format!("{error}. Name a scenario's folder; `harrow draw` makes one"))
+        .at(path.display())
+}
+
+fn read_table<Row: DeserializeOwned>(folder: &Path, file: &str) -> Result<Vec<Row>, ScenarioError> {
+    let text = read(folder, file)?;
+    let mut table = csv::Reader::from_reader(text.as_bytes());
+    let header = table.headers().at(file)?.clone();
+    let explain = |error: csv::Error| match error.kind() {
+        csv::ErrorKind::Deserialize { err, .. } => {
+            match err.field().and_then(|field| header.get(field as usize)) {
+                Some(column) => format!("mend `{column}`: {}", err.kind()),
+                None => err.kind().to_string(),
+            }
+        }
+        _ => error.to_string(),
+    };
+    table.deserialize().enumerate().map(|(row, read)| read.map_err(explain).at_row(file, row)).collect()
+}
+
+pub(crate) fn write_table(
+    path: &Path,
+    rows: impl IntoIterator<Item = impl Serialize>,
+) -> Result<(), ScenarioError> {
+    let mut table = csv::Writer::from_path(path).at(path.display())?;
+    rows.into_iter().try_for_each(|row| table.serialize(row)).at(path.display())?;
+    table.flush().at(path.display())
+}

@@ -1,0 +1,21 @@
+//! A scenario says where the radios are, what members do and what goes wrong. A run plays it and leaves a
+//! record. `docs/simulator.md` gives the files of both.
+//!
+//! A folder is read into a [`Draft`], which is checked and founded as a [`Scenario`]. A runner plays its
+//! events and fills a [`Record`], from which come the [`Figures`].
+
+pub mod draft;
+mod error;
+mod events;
+pub mod fates;
+pub mod figures;
+mod names;
+mod record;
+mod scenario;
+
+pub use draft::Draft;
+pub use error::ScenarioError;
+pub use events::{Action, Event};
+pub use figures::Figures;
+pub use record::{Record, Seen, Sent};
+pub use scenario::{Node, NodeId, Part, Scenario};

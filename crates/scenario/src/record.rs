@@ -1,0 +1,138 @@
+//! What the medium carried and the handsets showed in a run.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use harrow_base::radio::{Frame, Purpose, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::MemberId;
+use harrow_node::{Notice, Outcome};
+use serde_json::{Value, json};
+
+use crate::error::{Placed, ScenarioError};
+use crate::{NodeId, Scenario};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Record {
+    /// In time order.
+    pub frames: Vec<Sent>,
+    /// In time order.
+    pub history: Vec<(Time, Seen)>,
+}
+
+/// A frame that went on the air.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Sent {
+    pub at: Time,
+    pub node: NodeId,
+    pub tuning: Tuning,
+    pub bytes: u16,
+    /// Empty where the runner cannot know, as behind a real radio's driver.
+    pub purposes: Vec<(Purpose, u16)>,
+}
+
+impl Sent {
+    pub fn new(at: Time, node: NodeId, frame: Frame) -> Self {
+        Self { at, node, tuning: frame.tuning, bytes: frame.bytes.len() as u16, purposes: frame.purposes }
+    }
+
+    pub fn airtime(&self) -> Duration {
+        self.tuning.sf.time_on_air(self.bytes.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Seen {
+    Notice(Notice),
+    /// A member who is left out has a balance of 0.
+    Audit(BTreeMap<MemberId, i128>),
+    /// What the member's own handset shows at the end.
+    Balance(MemberId, i128),
+}
+
+impl Record {
+    /// Writes `witnesses.csv`, `air.csv` and `history.jsonl`.
+    pub fn write(&self, scenario: &Scenario, folder: &Path) -> Result<(), ScenarioError> {
+        let charter = &scenario.charter;
+        fs::create_dir_all(folder).at(folder.display())?;
+        write_file(&folder.join("witnesses.csv"), |file| {
+            let mut table = csv::Writer::from_writer(file);
+            table.write_record(["member", "witnesses"])?;
+            for member in &charter.members {
+                let seats = charter.ward(member.ward).seats.map(|relay| charter.relay_name(relay));
+                table.write_record([&member.name, &seats.join(" ")])?;
+            }
+            table.flush()
+        })?;
+        write_file(&folder.join("air.csv"), |file| {
+            let mut table = csv::Writer::from_writer(file);
+            table.write_record(["t", "node", "channel", "sf", "bytes"])?;
+            for Sent { at, node, tuning, bytes, .. } in &self.frames {
+                let name = &scenario.node(*node).name;
+                table.serialize((at.as_secs_f64(), name, tuning.channel, tuning.sf as u8, bytes))?;
+            }
+            table.flush()
+        })?;
+        write_file(&folder.join("history.jsonl"), |file| {
+            self.history.iter().try_for_each(|(at, seen)| {
+                let (saw, fields) = row(scenario, seen);
+                writeln!(file, r#"{{"t":{},"saw":"{saw}",{}"#, at.as_secs_f64(), &fields.to_string()[1..])
+            })
+        })
+    }
+}
+
+fn write_file(
+    path: &Path,
+    fill: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+) -> Result<(), ScenarioError> {
+    let mut file = BufWriter::new(File::create(path).at(path.display())?);
+    fill(&mut file).and_then(|()| file.flush()).at(path.display())
+}
+
+fn row(scenario: &Scenario, seen: &Seen) -> (&'static str, Value) {
+    let charter = &scenario.charter;
+    let name = |member| &charter.member(member).name;
+    let id = |request| scenario.request_names.get(request);
+    match seen {
+        Seen::Notice(Notice::Stored(text)) => (
+            "stored",
+            json!({ "sender": name(text.sender), "recipient": name(text.recipient), "body": text.body }),
+        ),
+        Seen::Notice(Notice::Acked(request)) => ("acked", json!({ "id": id(request) })),
+        Seen::Notice(Notice::Signed { request, seq }) => ("signed", json!({ "id": id(request), "seq": seq })),
+        Seen::Notice(Notice::Received(taking)) => {
+            let signers: Vec<_> = taking.signers.iter().map(|&relay| charter.relay_name(relay)).collect();
+            let fields = json!({
+                "payer": name(taking.payer), "seq": taking.seq, "payee": name(taking.payee),
+                "amount": taking.amount, "signers": signers, "certificate": hex::encode(&taking.certificate),
+            });
+            ("received", fields)
+        }
+        Seen::Notice(Notice::Shown { request, outcome }) => {
+            let state = match outcome {
+                Outcome::Completed => "completed",
+                Outcome::Refused => "refused",
+                Outcome::Released => "released",
+            };
+            ("shown", json!({ "id": id(request), "state": state }))
+        }
+        Seen::Audit(balances) => {
+            let balances: BTreeMap<_, _> = (0..charter.members.len())
+                .map(MemberId::at)
+                .map(|member| (name(member), amount(balances.get(&member).copied().unwrap_or(0))))
+                .collect();
+            ("audit", json!({ "balances": balances }))
+        }
+        Seen::Balance(member, balance) => {
+            ("balance", json!({ "member": name(*member), "amount": amount(*balance) }))
+        }
+    }
+}
+
+/// JSON's integers end at 64 bits. A balance beyond them is written as near as it can be.
+fn amount(hundredths: i128) -> Value {
+    i64::try_from(hundredths).map_or_else(|_| json!(hundredths as f64), Value::from)
+}

@@ -1,0 +1,246 @@
+//! A checked scenario, with the exchange that a steward would found for it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{
+    Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
+};
+use harrow_node::Owner;
+
+use crate::draft::{Draft, HANDSETS, LINKS, MEMBERS, SETTINGS, SITES, Settings, SiteKind};
+use crate::error::{Placed, ScenarioError, demand};
+use crate::events::{self, Event};
+use crate::names::Names;
+
+const DAY_S: f64 = 86_400.0;
+
+/// A place in [`Scenario::nodes`]: the relays, then the directory's handsets, then the clones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId(pub u32);
+
+impl NodeId {
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl From<RelayId> for NodeId {
+    fn from(relay: RelayId) -> Self {
+        Self(relay.0.into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Relay(RelayId),
+    Handset(HandsetId),
+    /// One more handset with this member's key. It is off until its `clone` event.
+    Clone(MemberId),
+}
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub name: String,
+    pub part: Part,
+    /// Where it starts.
+    pub site: SiteId,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    /// What a true clock reads at the start. A clock's days begin at midnight.
+    pub clock_at_start: Time,
+    /// Like every time in a scenario or a record, this counts from the start of the run.
+    pub end: Time,
+    pub charter: Arc<Charter>,
+    pub nodes: Vec<Node>,
+    pub events: Vec<Event>,
+    /// The `id` of each text and payment. Nodes see only the number, which is as good as random.
+    pub request_names: BTreeMap<RequestId, String>,
+}
+
+/// The names that a scenario's tables give.
+pub(crate) struct Directory {
+    pub sites: Names<SiteId>,
+    pub spots: Names<SiteId>,
+    pub nodes: Names<NodeId>,
+    pub members: Names<MemberId>,
+}
+
+impl Scenario {
+    /// `seed` overrides the scenario's own.
+    pub fn load(folder: &Path, seed: Option<u64>) -> Result<Self, ScenarioError> {
+        let mut draft = Draft::read(folder)?;
+        draft.settings.seed = seed.unwrap_or(draft.settings.seed);
+        Self::found(&draft)
+    }
+
+    /// Checks the draft, makes everyone's keys from its seed and founds the exchange.
+    pub fn found(draft: &Draft) -> Result<Self, ScenarioError> {
+        let settings = &draft.settings;
+        check_settings(settings).at(SETTINGS)?;
+        let mut directory = Directory {
+            sites: Names::new("site", "list it in sites.csv"),
+            spots: Names::new("spot", "list it in sites.csv, with kind `spot`"),
+            nodes: Names::new("relay or handset", "list it in sites.csv or handsets.csv, or clone it first"),
+            members: Names::new("member", "list them in members.csv"),
+        };
+        let mut nodes = Vec::new();
+        let survey = survey(draft, &mut directory, &mut nodes)?;
+        let charter = Arc::new(charter(draft, survey, &mut directory, &mut nodes)?);
+        let mut scenario = Self {
+            seed: settings.seed,
+            // A day is added so that a slow clock has somewhere to be.
+            clock_at_start: time(DAY_S + settings.start_hour * 3600.0),
+            end: time(settings.end_s),
+            charter,
+            nodes,
+            events: Vec::new(),
+            request_names: BTreeMap::new(),
+        };
+        events::resolve(&draft.events, directory, &mut scenario)?;
+        Ok(scenario)
+    }
+
+    pub fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[node.index()]
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u32).map(NodeId)
+    }
+
+    pub fn is_relay(&self, node: NodeId) -> bool {
+        node.index() < self.charter.relays.len()
+    }
+
+    /// The member's own handset.
+    pub fn handset_of(&self, member: MemberId) -> NodeId {
+        NodeId(self.charter.relays.len() as u32 + self.charter.member(member).handset.0)
+    }
+
+    /// What [`Secret::from_seed`] makes this member's secret from.
+    pub fn member_seed(&self, member: MemberId) -> [u8; 32] {
+        derive(self.seed, "member", &self.charter.member(member).name)
+    }
+
+    pub fn relay_seed(&self, relay: RelayId) -> [u8; 32] {
+        derive(self.seed, "relay", self.charter.relay_name(relay))
+    }
+
+    /// Whose handset this node is, or `None` if it is a relay.
+    pub fn owner(&self, node: NodeId) -> Option<Owner> {
+        let secret = |member| Secret::from_seed(&self.member_seed(member));
+        match self.node(node).part {
+            Part::Relay(_) => None,
+            Part::Clone(member) => Some(Owner::Guest(member, secret(member))),
+            Part::Handset(handset) => {
+                let members = self.charter.handset(handset).members.iter();
+                Some(Owner::Household {
+                    members: members.map(|&id| (id, secret(id))).collect(),
+                    forwards: true,
+                })
+            }
+        }
+    }
+}
+
+/// Bytes that depend on the seed, and tell whoever lacks it nothing about any others.
+pub(crate) fn derive(seed: u64, purpose: &str, name: &str) -> [u8; 32] {
+    blake3::derive_key("harrow 2027 scenario", format!("{seed} {purpose} {name}").as_bytes())
+}
+
+pub(crate) fn time(seconds: f64) -> Time {
+    Time::ZERO + Duration::from_micros((seconds * 1e6).round() as u64)
+}
+
+fn check_settings(Settings { start_hour, end_s, nearby_km, radio, .. }: &Settings) -> Result<(), String> {
+    demand((0.0..=24.0).contains(start_hour), "set `start_hour` from 0 to 24")?;
+    demand((0.0..1e10).contains(end_s), "set `end_s` to the seconds that the run lasts")?;
+    demand(*nearby_km >= 0.0, "set `nearby_km` to 0 or more")?;
+    demand(radio.channels >= 1, "set `channels` to 1 or more")?;
+    demand(
+        (1..=255).contains(&radio.max_frame_bytes),
+        "set `max_frame_bytes` from 1 to 255, as LoRa allows",
+    )?;
+    demand(radio.duty_cycle > 0.0 && radio.duty_cycle <= 1.0, "set `duty_cycle` above 0 and at most 1")?;
+    demand(radio.duty_window_s >= 1, "set `duty_window_s` to 1 or more")?;
+    demand((0.0..100.0).contains(&radio.fading_db), "set `fading_db` to 0 or more, and below 100")
+}
+
+fn survey(draft: &Draft, directory: &mut Directory, nodes: &mut Vec<Node>) -> Result<Survey, ScenarioError> {
+    demand(draft.sites.len() <= usize::from(u16::MAX), "keep to 65,535 sites").at(SITES)?;
+    let mut rows: Vec<_> = draft.sites.iter().enumerate().collect();
+    rows.sort_by_key(|(_, site)| site.kind != SiteKind::Relay);
+    let mut sites = Vec::new();
+    for (row, site) in rows {
+        let (id, name) = (SiteId::at(sites.len()), site.site.clone());
+        directory.sites.add(&name, id).at_row(SITES, row)?;
+        demand((site.x_km + site.y_km).is_finite(), "give `x_km` and `y_km` as numbers")
+            .at_row(SITES, row)?;
+        if site.kind == SiteKind::Relay {
+            directory.nodes.add(&name, RelayId(id.0).into()).at_row(SITES, row)?;
+            nodes.push(Node { name: name.clone(), part: Part::Relay(RelayId(id.0)), site: id });
+        } else {
+            directory.spots.add(&name, id).at_row(SITES, row)?;
+        }
+        let is_market = site.kind == SiteKind::Spot && name.starts_with("market");
+        let (village, x_km, y_km) = (site.village.clone(), site.x_km, site.y_km);
+        sites.push(Site { name, village, x_km, y_km, is_market, links: Vec::new() });
+    }
+    for (row, link) in draft.links.iter().enumerate() {
+        let from = directory.sites.get(&link.from).at_row(LINKS, row)?;
+        let to = directory.sites.get(&link.to).at_row(LINKS, row)?;
+        demand(link.snr_db.is_finite(), "give `snr_db` as a number").at_row(LINKS, row)?;
+        demand((0.0..=1.0).contains(&link.loss), "`loss` is a chance: set it from 0 to 1")
+            .at_row(LINKS, row)?;
+        // Where a link is listed twice, the later row stands.
+        let (links, link) =
+            (&mut sites[from.index()].links, Link { to, snr_db: link.snr_db, loss: link.loss });
+        match links.binary_search_by_key(&to, |link| link.to) {
+            Ok(place) => links[place] = link,
+            Err(place) => links.insert(place, link),
+        }
+    }
+    Ok(Survey { sites })
+}
+
+fn charter(
+    draft: &Draft,
+    survey: Survey,
+    directory: &mut Directory,
+    nodes: &mut Vec<Node>,
+) -> Result<Charter, ScenarioError> {
+    let Settings { seed, nearby_km, radio: band, .. } = draft.settings;
+    let enrol = |purpose, name: &str| Secret::from_seed(&derive(seed, purpose, name)).enrol();
+    let relays: Vec<_> = nodes.iter().map(|relay| enrol("relay", &relay.name)).collect();
+
+    let (mut handsets, mut handset_ids) = (Vec::new(), Names::new("handset", "list it in handsets.csv"));
+    for (row, handset) in draft.handsets.iter().enumerate() {
+        let (name, site) = (&handset.handset, directory.spots.get(&handset.home).at_row(HANDSETS, row)?);
+        handset_ids.add(name, HandsetId::at(row)).at_row(HANDSETS, row)?;
+        directory.nodes.add(name, NodeId(nodes.len() as u32)).at_row(HANDSETS, row)?;
+        nodes.push(Node { name: name.clone(), part: Part::Handset(HandsetId::at(row)), site });
+        handsets.push((name.clone(), site));
+    }
+
+    let mut members = Vec::new();
+    for (row, member) in draft.members.iter().enumerate() {
+        directory.members.add(&member.member, MemberId::at(row)).at_row(MEMBERS, row)?;
+        members.push(NewMember {
+            name: member.member.clone(),
+            handset: handset_ids.get(&member.handset).at_row(MEMBERS, row)?,
+            credit_limit: Amount::try_from(member.credit_limit).at_row(MEMBERS, row)?,
+            enrolment: enrol("member", &member.member),
+        });
+    }
+
+    let (name, network_key) = ("Harrow Valley Exchange".into(), derive(seed, "network", ""));
+    Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })
+        .at(SITES)
+}
