@@ -63,7 +63,12 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, 
             .take_while(|(key, _)| key.first() == Some(&self.prefix))
             .map(|(key, value)| Ok((postcard::from_bytes(&key[1..])?, postcard::from_bytes(value)?)))
             .collect::<postcard::Result<C>>()
-            .map_err(|_| Damaged { table: self.prefix })
+            .map_err(|_| self.damaged())
+    }
+
+    /// The error for a row that can be read but makes no sense.
+    pub const fn damaged(&self) -> Damaged {
+        Damaged { table: self.prefix }
     }
 
     fn key(&self, key: &K) -> Vec<u8> {

@@ -1,18 +1,40 @@
 //! Texts, sealed from end to end, delivered once and in order, and acknowledged only when stored.
+//!
+//! A [`Post`] holds one conversation for each pair of members. Each has an `outgoing` half, which
+//! keeps texts until they are acknowledged, and an `incoming` half, which holds the rules that keep
+//! the inbox right. `docs/texts.md` gives the wire format and the argument for those rules.
 #![no_std]
-#![allow(unused_variables)]
 
 extern crate alloc;
 
+pub mod compress;
+mod conversation;
+mod incoming;
+mod lineage;
+mod outgoing;
+mod pace;
+mod post;
+mod seal;
+mod store;
+mod strangers;
+mod wire;
+
 use alloc::string::String;
-use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Writes};
-use harrow_base::{Dice, RequestId, Start, Time};
-use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Parcel};
+use harrow_base::disk::Writes;
+use harrow_base::{RequestId, Time};
+use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
+
+pub use post::Post;
+
+/// The longest body of a text.
+pub const BODY_BYTES_MAX: usize = 1000;
+
+/// How many texts an inbox keeps from one sender to one recipient. Further ones wait with their sender
+/// until [`Post::delete_texts`] makes room, so that nobody can crowd out anybody else.
+pub const INBOX_TEXTS_PER_SENDER_MAX: usize = 5000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Text {
@@ -33,6 +55,10 @@ pub enum Notice {
 pub enum TextError {
     #[error("a text holds up to 1,000 bytes, and this one has {0}: shorten it or send it in parts")]
     TooLong(usize),
+    #[error("this handset does not hold the sender's key: write from the sender's own handset")]
+    NotOurMember,
+    #[error("the recipient is not in the directory: check the name")]
+    UnknownRecipient,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,58 +81,4 @@ pub struct Effects {
     pub writes: Writes,
     pub notices: Vec<Notice>,
     pub parcels: Vec<Parcel>,
-}
-
-/// The texts of one household.
-pub struct Post;
-
-impl Post {
-    pub fn new(
-        charter: Arc<Charter>,
-        household: &[(MemberId, Secret)],
-        disk: &Disk,
-        start: Start,
-        dice: Dice,
-        now: Time,
-    ) -> Result<Self, Damaged> {
-        todo!()
-    }
-
-    pub fn write(&mut self, now: Time, request: RequestId, text: Text) -> Result<(), TextError> {
-        todo!()
-    }
-
-    pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8]) {
-        todo!()
-    }
-
-    /// A parcel of ours never left this handset's earshot.
-    pub fn handle_stranded(&mut self, now: Time, parcel: &Parcel) {
-        todo!()
-    }
-
-    pub fn handle_timeout(&mut self, now: Time) {
-        todo!()
-    }
-
-    pub fn poll_timeout(&self) -> Option<Time> {
-        todo!()
-    }
-
-    pub fn take_effects(&mut self) -> Effects {
-        todo!()
-    }
-
-    pub fn inbox(&self) -> Vec<InboxEntry> {
-        todo!()
-    }
-
-    pub fn outbox(&self) -> Vec<OutboxEntry> {
-        todo!()
-    }
-
-    /// Whether every text has been acknowledged.
-    pub fn is_settled(&self) -> bool {
-        todo!()
-    }
 }

@@ -1,0 +1,143 @@
+//! All that passes between a member of this household and one other member, sealed and unsealed.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Reader, Writer};
+use harrow_base::radio::Purpose;
+use harrow_base::{Duration, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
+
+use crate::Effects;
+use crate::compress::{compress, expand};
+use crate::incoming::Incoming;
+use crate::lineage::Life;
+use crate::outgoing::Outgoing;
+use crate::pace::ACK_HOLD;
+use crate::seal::Seal;
+use crate::store::Pair;
+use crate::wire::{Context, Message, Unreadable};
+
+pub struct Conversation {
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
+    /// Whether it holds anything that must not be forgotten: all but what unreadable parcels leave behind.
+    pub is_real: bool,
+    hearing: Seal,
+    envelope: Envelope,
+}
+
+/// What a true message leaves for the post to do.
+pub enum Heard {
+    Nothing,
+    /// Parcels that could not be read before are worth another try.
+    Proof,
+    Challenge(u32),
+}
+
+struct Envelope {
+    to: Address,
+    /// The sender's place in their household, and the recipient's in theirs.
+    names: Writer,
+    saying: Seal,
+}
+
+impl Envelope {
+    fn parcel(&self, message: &Message, body: &[u8], urgency: Urgency, purpose: Purpose) -> Parcel {
+        let mut out = self.names.clone();
+        message.emit(&mut out);
+        self.saying.close(message, body, &mut out);
+        Parcel { to: self.to, urgency, purpose, bytes: out.finish() }
+    }
+}
+
+impl Conversation {
+    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life) -> Self {
+        let handset = |member: MemberId| charter.member(member).handset;
+        let mut names = Writer::new();
+        for member in [pair.own, pair.peer] {
+            let household = &charter.handset(handset(member)).members;
+            names.index(household.partition_point(|&other| other < member), household.len());
+        }
+        let (saying, hearing) = Seal::both_ways(charter, secret, pair);
+        let ack_hold = if handset(pair.own) == handset(pair.peer) { Duration::ZERO } else { ACK_HOLD };
+        Self {
+            outgoing: Outgoing::new(pair, life),
+            incoming: Incoming::new(pair, life == Life::FOUNDING, ack_hold),
+            is_real: false,
+            hearing,
+            envelope: Envelope { to: Address::Handset(handset(pair.peer)), names, saying },
+        }
+    }
+
+    /// `input` has been read as far as the names.
+    pub fn handle(
+        &mut self,
+        now: Time,
+        mut input: Reader,
+        effects: &mut Effects,
+    ) -> Result<Heard, Unreadable> {
+        let context = Context {
+            expected: self.incoming.expected(),
+            sent: self.outgoing.sent(),
+            nonce: self.incoming.nonce(),
+        };
+        let message = Message::parse(&mut input, &context)?;
+        let body: Vec<u8> = self.hearing.open(&message, &mut input).map_err(|_| message.unreadable())?;
+        self.is_real = true;
+        match message {
+            Message::Text { at, ack } => {
+                self.incoming.handle_text(now, at.position, expand(&body)?, effects);
+                if let Some(ack) = ack {
+                    self.outgoing.handle_ack(now, ack.position, effects);
+                }
+            }
+            Message::Ack(ack) => self.outgoing.handle_ack(now, ack.position, effects),
+            Message::Probe { unacked, pressing, .. } => {
+                self.incoming.handle_probe(now, unacked, pressing, effects);
+                if !self.incoming.knows_next_author() {
+                    return Err(Unreadable::Unproven);
+                }
+            }
+            Message::Report { ack, wanted } => {
+                self.outgoing.handle_report(now, ack.position, wanted, effects)
+            }
+            Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
+            Message::Proof { lineage, unacked, .. } => {
+                self.incoming.handle_proof(now, lineage, unacked, effects);
+                return Ok(Heard::Proof);
+            }
+        }
+        Ok(Heard::Nothing)
+    }
+
+    /// Sends a challenge or a proof. A text is waiting on either.
+    pub fn say(&self, message: &Message, effects: &mut Effects) {
+        effects.parcels.push(self.envelope.parcel(message, &[], Urgency::Text, Purpose::Upkeep));
+    }
+
+    pub fn send_what_is_due(&mut self, now: Time, effects: &mut Effects) {
+        while let Some(text) = self.outgoing.poll_departure(now) {
+            // An ack for a life that has ended makes its text unreadable, so a second try carries none.
+            let (ack, purpose) = if text.is_first {
+                (self.incoming.take_riding_ack(), Purpose::Texts)
+            } else {
+                (None, Purpose::Retries)
+            };
+            let message = Message::Text { at: text.at, ack };
+            let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
+            text.parcel.clone_from(&parcel.bytes);
+            effects.parcels.push(parcel);
+        }
+        if let Some((probe, urgency)) = self.outgoing.poll_probe(now) {
+            effects.parcels.push(self.envelope.parcel(&probe, &[], urgency, Purpose::Retries));
+        }
+        if let Some((answer, urgency)) = self.incoming.poll_message(now) {
+            effects.parcels.push(self.envelope.parcel(&answer, &[], urgency, Purpose::Acks));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.outgoing.poll_timeout().into_iter().chain(self.incoming.poll_timeout()).min()
+    }
+}

@@ -1,0 +1,226 @@
+//! The recipient's half of a conversation, with the rules that keep an inbox right:
+//!
+//! 1. It listens to one life of the sender at a time, and turns to another only when that one answers a
+//!    nonce drawn since the last turn. So it never goes back to an older life, whatever is replayed.
+//! 2. It takes that life's texts strictly in order, passing over only those that the sender has had an ack
+//!    for and those that [`Reached`] shows were stored before.
+//! 3. It acknowledges only what lies behind it, and names the life, so an ack cannot fit another text.
+
+use alloc::collections::BTreeMap;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::{Dice, Duration, Time};
+use harrow_charter::Urgency;
+use rand::Rng;
+
+use crate::lineage::{Lineage, Reached};
+use crate::pace::{REORDER_WAIT, REPEAT_GAP};
+use crate::store::{INBOX, Pair, REACHED, Stored};
+use crate::wire::{Mark, Message, Unacked, WINDOW};
+use crate::{Effects, INBOX_TEXTS_PER_SENDER_MAX, Notice, Text};
+
+pub struct Incoming {
+    pair: Pair,
+    pub inbox: Vec<Stored>,
+    pub reached: Reached,
+    listening: Option<Listening>,
+    nonce: Option<u32>,
+    next_challenge: Time,
+    next_report: Time,
+    ack_hold: Duration,
+}
+
+/// Where we have got to with the life that last proved itself.
+struct Listening {
+    lineage: Lineage,
+    next: u64,
+    /// The end of what the sender is known to have sent.
+    sent: u64,
+    /// Texts that came before their turn: less than a window of them.
+    early: BTreeMap<u64, String>,
+    /// The last ack that travelled as fast as a text.
+    acked_promptly: u64,
+    ack_due: Option<Time>,
+    report_due: Option<Time>,
+    pressed: bool,
+}
+
+impl Listening {
+    fn new(lineage: Lineage) -> Self {
+        let early = BTreeMap::new();
+        Self {
+            lineage,
+            next: 0,
+            sent: 0,
+            early,
+            acked_promptly: 0,
+            ack_due: None,
+            report_due: None,
+            pressed: false,
+        }
+    }
+
+    fn mark(&self) -> Mark {
+        Mark { life: self.lineage.life, position: self.next }
+    }
+
+    fn wanted(&self) -> u8 {
+        (self.next..self.sent.min(self.next + WINDOW))
+            .filter(|position| !self.early.contains_key(position))
+            .fold(0, |wanted, position| wanted | 1 << (position - self.next))
+    }
+
+    /// Whether the sender's window may soon close for want of an ack.
+    fn is_window_filling(&self) -> bool {
+        self.next - self.acked_promptly >= WINDOW / 2
+    }
+
+    fn report_by(&mut self, due: Time) {
+        self.report_due = Some(self.report_due.map_or(due, |earlier| earlier.min(due)));
+    }
+}
+
+impl Incoming {
+    /// A handset in its founding life has heard nothing yet, so it can listen to a founding life unasked.
+    pub fn new(pair: Pair, is_founding: bool, ack_hold: Duration) -> Self {
+        Self {
+            pair,
+            inbox: Vec::new(),
+            reached: Reached::default(),
+            listening: is_founding.then(|| Listening::new(Lineage::FOUNDING)),
+            nonce: None,
+            next_challenge: Time::ZERO,
+            next_report: Time::ZERO,
+            ack_hold,
+        }
+    }
+
+    pub fn expected(&self) -> Option<Mark> {
+        self.listening.as_ref().map(Listening::mark)
+    }
+
+    pub fn nonce(&self) -> Option<u32> {
+        self.nonce
+    }
+
+    /// Whether the proof that we hold says who wrote the text that is due next.
+    pub fn knows_next_author(&self) -> bool {
+        self.listening.as_ref().is_some_and(|listening| listening.lineage.run_at(listening.next).is_some())
+    }
+
+    pub fn may_challenge(&self, now: Time) -> bool {
+        self.next_challenge <= now
+    }
+
+    /// The nonce stays the same until it is answered, so that a slow proof still counts.
+    pub fn challenge(&mut self, now: Time, dice: &mut Dice) -> Message {
+        self.next_challenge = now + REPEAT_GAP;
+        Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) }
+    }
+
+    pub fn handle_proof(&mut self, now: Time, lineage: Lineage, unacked: Unacked, effects: &mut Effects) {
+        self.nonce = None;
+        match &mut self.listening {
+            Some(listening) if listening.lineage.life == lineage.life => listening.lineage = lineage,
+            other => *other = Some(Listening::new(lineage)),
+        }
+        self.handle_probe(now, unacked, false, effects);
+    }
+
+    pub fn handle_probe(&mut self, now: Time, unacked: Unacked, pressing: bool, effects: &mut Effects) {
+        let Some(listening) = &mut self.listening else { return };
+        listening.next = listening.next.max(unacked.first);
+        listening.sent = listening.sent.max(unacked.first + unacked.count);
+        listening.pressed |= pressing;
+        self.store_in_order(now, effects);
+        let Some(listening) = &mut self.listening else { return };
+        let due = if listening.wanted() == 0 { now } else { now + REORDER_WAIT };
+        listening.report_by(due.max(self.next_report));
+    }
+
+    pub fn handle_text(&mut self, now: Time, position: u64, body: String, effects: &mut Effects) {
+        let Some(listening) = self.listening.as_mut().filter(|listening| listening.next <= position) else {
+            return;
+        };
+        let had_gap = listening.wanted() != 0;
+        listening.sent = listening.sent.max(position + 1);
+        listening.early.insert(position, body);
+        self.store_in_order(now, effects);
+        let Some(listening) = &mut self.listening else { return };
+        if listening.wanted() != 0 && !had_gap {
+            listening.report_by((now + REORDER_WAIT).max(self.next_report));
+        }
+    }
+
+    fn store_in_order(&mut self, now: Time, effects: &mut Effects) {
+        let Some(listening) = &mut self.listening else { return };
+        let before = self.inbox.len();
+        loop {
+            listening.next = self.reached.first_new(&listening.lineage, listening.next);
+            if self.inbox.len() >= INBOX_TEXTS_PER_SENDER_MAX
+                || listening.lineage.run_at(listening.next).is_none()
+            {
+                break;
+            }
+            let Some(body) = listening.early.remove(&listening.next) else { break };
+            let stored = Stored { at: now, body: body.clone() };
+            INBOX.put(&mut effects.writes, &(self.pair, self.inbox.len() as u64), &stored);
+            self.inbox.push(stored);
+            effects.notices.push(Notice::Stored(Text {
+                sender: self.pair.peer,
+                recipient: self.pair.own,
+                body,
+            }));
+            listening.next += 1;
+        }
+        listening.early = listening.early.split_off(&listening.next);
+        if self.inbox.len() > before {
+            self.reached.note(&listening.lineage, listening.next);
+            REACHED.put(&mut effects.writes, &self.pair, &self.reached);
+            let due = if listening.is_window_filling() { now } else { now + self.ack_hold };
+            listening.ack_due = Some(listening.ack_due.map_or(due, |earlier| earlier.min(due)));
+        }
+    }
+
+    pub fn delete_texts(&mut self, now: Time, effects: &mut Effects) {
+        for (place, _) in (0..).zip(self.inbox.drain(..)) {
+            INBOX.remove(&mut effects.writes, &(self.pair, place));
+        }
+        self.store_in_order(now, effects);
+    }
+
+    /// An ack to ride on a reply. One that has already gone alone rides too: it may still be waiting for room.
+    pub fn take_riding_ack(&mut self) -> Option<Mark> {
+        let listening =
+            self.listening.as_mut().filter(|listening| listening.acked_promptly < listening.next)?;
+        listening.acked_promptly = listening.next;
+        listening.ack_due = None;
+        Some(listening.mark())
+    }
+
+    pub fn poll_message(&mut self, now: Time) -> Option<(Message, Urgency)> {
+        let listening = self.listening.as_mut()?;
+        let (message, is_prompt) = if listening.report_due.take_if(|due| *due <= now).is_some() {
+            self.next_report = now + REPEAT_GAP;
+            let wanted = listening.wanted();
+            let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
+            (Message::Report { ack: listening.mark(), wanted }, is_prompt)
+        } else if listening.ack_due.is_some_and(|due| due <= now) {
+            (Message::Ack(listening.mark()), false)
+        } else {
+            return None;
+        };
+        listening.ack_due = None;
+        if is_prompt || listening.is_window_filling() {
+            listening.acked_promptly = listening.next;
+            return Some((message, Urgency::Text));
+        }
+        Some((message, Urgency::Errand))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let listening = self.listening.as_ref()?;
+        listening.ack_due.into_iter().chain(listening.report_due).min()
+    }
+}

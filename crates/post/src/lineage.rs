@@ -1,0 +1,109 @@
+//! How a text keeps its identity through restarts, restores and blank handsets.
+//!
+//! A disk that is put back forks the history of a conversation, so a position alone does not name a text.
+//! A life never forks, so the life that wrote a text and its position together do.
+
+use alloc::vec::Vec;
+
+use harrow_base::Dice;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+/// One run of a handset, from a start to the next loss of power.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life(pub u32);
+
+impl Life {
+    /// The first life of every handset, which its peers therefore need not be told.
+    pub const FOUNDING: Self = Self(0);
+
+    pub fn draw(dice: &mut Dice) -> Self {
+        Self(dice.random_range(1..=u32::MAX))
+    }
+}
+
+/// The texts that one life wrote in a conversation: those from the previous run's end to this one's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub life: Life,
+    pub end: u64,
+}
+
+/// How many runs a lineage names on each side of the first unacknowledged text. Each costs 5 bytes of a
+/// proof. Those behind it matter only to a recipient that has lost its disk.
+pub const RUNS_EACH_WAY_MAX: usize = 16;
+
+/// How many of a sender's lives a recipient remembers.
+const LIVES_REMEMBERED_MAX: usize = 256;
+
+/// Which life wrote which of the texts in a sender's outbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Lineage {
+    /// The life that is speaking.
+    pub life: Life,
+    pub earlier: Vec<Run>,
+    /// Whether `life` wrote everything after the last run. If not, the list was cut short.
+    pub complete: bool,
+}
+
+impl Lineage {
+    pub const FOUNDING: Self = Self { life: Life::FOUNDING, earlier: Vec::new(), complete: true };
+
+    /// The lineage of an outbox whose texts had these `authors`, and whose first `acked` are acknowledged.
+    pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64) -> Self {
+        let mut earlier: Vec<Run> = Vec::new();
+        for (author, end) in authors.take_while(|&author| author != life).zip(1..) {
+            match earlier.last_mut() {
+                Some(run) if run.life == author => run.end = end,
+                _ => earlier.push(Run { life: author, end }),
+            }
+        }
+        let behind = earlier.partition_point(|run| run.end <= acked);
+        let complete = earlier.len() - behind <= RUNS_EACH_WAY_MAX;
+        earlier.truncate(behind + RUNS_EACH_WAY_MAX);
+        earlier.drain(..behind.saturating_sub(RUNS_EACH_WAY_MAX));
+        Self { life, earlier, complete }
+    }
+
+    /// The run that holds this position, unless the list was cut short before it.
+    pub fn run_at(&self, position: u64) -> Option<Run> {
+        self.runs().find(|run| position < run.end)
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Run> {
+        let open = self.complete.then_some(Run { life: self.life, end: u64::MAX });
+        self.earlier.iter().copied().chain(open)
+    }
+}
+
+/// For each life of a sender, the position below which all that it wrote has been stored at some time.
+/// It is saved together with the inbox, so the two are put back together.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reached(Vec<Run>);
+
+impl Reached {
+    /// Notes that every text of `lineage` below `next` has been stored.
+    pub fn note(&mut self, lineage: &Lineage, next: u64) {
+        for run in lineage.runs() {
+            let end = run.end.min(next);
+            match self.0.iter_mut().find(|known| known.life == run.life) {
+                Some(known) => known.end = known.end.max(end),
+                None => self.0.push(Run { life: run.life, end }),
+            }
+            if next <= run.end {
+                break;
+            }
+        }
+        self.0.drain(..self.0.len().saturating_sub(LIVES_REMEMBERED_MAX));
+    }
+
+    /// The first position of `lineage`, from `next` on, whose text is not known to have been stored.
+    pub fn first_new(&self, lineage: &Lineage, mut next: u64) -> u64 {
+        while let Some(run) = lineage.run_at(next)
+            && let Some(known) = self.0.iter().find(|known| known.life == run.life && next < known.end)
+        {
+            next = known.end.min(run.end);
+        }
+        next
+    }
+}

@@ -1,0 +1,170 @@
+//! The sender's half of a conversation. It keeps each text until the recipient's own ack comes. When none
+//! does it asks, and it sends a text again only when that is known to be missing: a text that is merely
+//! slow is never doubled.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_charter::Urgency;
+
+use crate::lineage::{Life, Lineage};
+use crate::pace::{PROBE, RESEND, STRANDED};
+use crate::store::{ACKED, OUTBOX, Pair, Written};
+use crate::wire::{Mark, Message, Unacked, WINDOW};
+use crate::{Effects, Notice};
+
+pub struct Outgoing {
+    pair: Pair,
+    life: Life,
+    pub outbox: Vec<Written>,
+    pub acked: u64,
+    /// The texts from `acked` on that are inside the window.
+    flights: VecDeque<Flight>,
+    probe_due: Option<Time>,
+    /// Probes since the recipient was last heard from.
+    probes: u32,
+}
+
+#[derive(Default)]
+struct Flight {
+    due: Option<Time>,
+    resend_from: Time,
+    resends: u32,
+    strandings: u32,
+    /// As it last left, to know it by if it comes back stranded.
+    parcel: Vec<u8>,
+}
+
+/// A text that is due to leave.
+pub struct Departure<'a> {
+    pub at: Mark,
+    pub body: &'a str,
+    pub is_first: bool,
+    pub parcel: &'a mut Vec<u8>,
+}
+
+impl Outgoing {
+    pub fn new(pair: Pair, life: Life) -> Self {
+        Self {
+            pair,
+            life,
+            outbox: Vec::new(),
+            acked: 0,
+            flights: VecDeque::new(),
+            probe_due: None,
+            probes: 0,
+        }
+    }
+
+    pub fn sent(&self) -> Mark {
+        Mark { life: self.life, position: self.acked + self.flights.len() as u64 }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.acked == self.written()
+    }
+
+    fn written(&self) -> u64 {
+        self.outbox.len() as u64
+    }
+
+    pub fn write(&mut self, now: Time, written: Written, effects: &mut Effects) {
+        OUTBOX.put(&mut effects.writes, &(self.pair, self.written()), &written);
+        self.outbox.push(written);
+        self.fill_window(now);
+        if self.written() == self.sent().position + 1 {
+            self.probe_by(now + PROBE.after(0));
+        }
+    }
+
+    pub fn fill_window(&mut self, now: Time) {
+        let room = (self.written() - self.acked).min(WINDOW) as usize;
+        self.flights.resize_with(room, || Flight { due: Some(now), ..Flight::default() });
+    }
+
+    pub fn handle_ack(&mut self, now: Time, position: u64, effects: &mut Effects) {
+        if position <= self.acked || position > self.written() {
+            return;
+        }
+        let newly = &self.outbox[self.acked as usize..position as usize];
+        effects.notices.extend(newly.iter().map(|written| Notice::Acked(written.request)));
+        self.flights.drain(..newly.len().min(self.flights.len()));
+        self.acked = position;
+        ACKED.put(&mut effects.writes, &self.pair, &position);
+        self.fill_window(now);
+        self.probes = 0;
+        self.probe_due = (!self.is_settled()).then(|| now + PROBE.after(0));
+    }
+
+    pub fn handle_report(&mut self, now: Time, position: u64, wanted: u8, effects: &mut Effects) {
+        self.handle_ack(now, position, effects);
+        for (flight, at) in self.flights.iter_mut().zip(self.acked..) {
+            let is_wanted =
+                at.checked_sub(position).is_some_and(|bit| bit < WINDOW && wanted >> bit & 1 == 1);
+            if is_wanted && flight.due.is_none() {
+                let due = now.max(flight.resend_from);
+                flight.due = Some(due);
+                flight.resend_from = due + RESEND.after(flight.resends);
+                flight.resends = flight.resends.saturating_add(1);
+            }
+        }
+        if wanted != 0 {
+            self.probe_by(now + PROBE.after(0));
+        }
+    }
+
+    /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
+    pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
+        let unacked = self.unacked()?;
+        self.probe_by(now + PROBE.after(0));
+        let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
+        Some(Message::Proof { nonce, lineage, unacked })
+    }
+
+    pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {
+        if let Some(flight) = self.flights.iter_mut().find(|flight| flight.parcel == parcel) {
+            flight.due = Some(now + STRANDED.after(flight.strandings));
+            flight.strandings = flight.strandings.saturating_add(1);
+        }
+    }
+
+    pub fn poll_departure(&mut self, now: Time) -> Option<Departure<'_>> {
+        let place = self.flights.iter().position(|flight| flight.due.is_some_and(|due| due <= now))?;
+        self.probe_by(now + PROBE.after(0));
+        let (flight, position) = (&mut self.flights[place], self.acked + place as u64);
+        flight.due = None;
+        Some(Departure {
+            at: Mark { life: self.life, position },
+            body: &self.outbox[position as usize].body,
+            is_first: flight.resends == 0,
+            parcel: &mut flight.parcel,
+        })
+    }
+
+    pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
+        self.probe_due.take_if(|due| *due <= now)?;
+        let unacked = self.unacked()?;
+        self.probes = self.probes.saturating_add(1);
+        self.probe_due = Some(now + PROBE.after(self.probes));
+        let pressing = self.sent().position < self.written();
+        let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
+        Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.flights.iter().filter_map(|flight| flight.due).chain(self.probe_due).min()
+    }
+
+    fn unacked(&self) -> Option<Unacked> {
+        (!self.flights.is_empty()).then_some(Unacked { first: self.acked, count: self.flights.len() as u64 })
+    }
+
+    /// It only ever brings a probe forward, so that no replay can put one off.
+    fn probe_by(&mut self, due: Time) {
+        if !self.is_settled() && self.probe_due.is_none_or(|later| due < later) {
+            self.probe_due = Some(due);
+            self.probes = 0;
+        }
+    }
+}

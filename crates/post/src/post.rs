@@ -1,0 +1,247 @@
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use harrow_base::bits::Reader;
+use harrow_base::disk::{Damaged, Disk};
+use harrow_base::{Dice, RequestId, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
+
+use crate::conversation::{Conversation, Heard};
+use crate::lineage::Life;
+use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, Written};
+use crate::strangers::Strangers;
+use crate::wire::Unreadable;
+use crate::{BODY_BYTES_MAX, Effects, InboxEntry, OutboxEntry, Text, TextError};
+
+/// The texts of one household.
+pub struct Post {
+    charter: Arc<Charter>,
+    household: BTreeMap<MemberId, Secret>,
+    life: Life,
+    dice: Dice,
+    conversations: BTreeMap<Pair, Conversation>,
+    requests: BTreeSet<RequestId>,
+    strangers: Strangers,
+    timeout: Option<Time>,
+    effects: Effects,
+}
+
+impl Post {
+    /// `dice` must differ at every start: they name this life.
+    pub fn new(
+        charter: Arc<Charter>,
+        household: &[(MemberId, Secret)],
+        disk: &Disk,
+        start: Start,
+        mut dice: Dice,
+        now: Time,
+    ) -> Result<Self, Damaged> {
+        let mut post = Self {
+            charter,
+            household: household.iter().cloned().collect(),
+            life: if start == Start::Founding { Life::FOUNDING } else { Life::draw(&mut dice) },
+            dice,
+            conversations: BTreeMap::new(),
+            requests: BTreeSet::new(),
+            strangers: Strangers::default(),
+            timeout: None,
+            effects: Effects::default(),
+        };
+        post.load(disk)?;
+        for conversation in post.conversations.values_mut() {
+            conversation.outgoing.fill_window(now);
+        }
+        post.find_timeout();
+        Ok(post)
+    }
+
+    fn load(&mut self, disk: &Disk) -> Result<(), Damaged> {
+        for ((pair, position), written) in OUTBOX.load::<BTreeMap<_, _>>(disk)? {
+            self.requests.insert(written.request);
+            let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
+            let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
+            outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);
+        }
+        for (pair, acked) in ACKED.load::<Vec<_>>(disk)? {
+            let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
+            outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
+                acked;
+        }
+        for ((pair, _), stored) in INBOX.load::<BTreeMap<_, _>>(disk)? {
+            self.real_conversation(pair).ok_or(INBOX.damaged())?.incoming.inbox.push(stored);
+        }
+        for (pair, reached) in REACHED.load::<Vec<_>>(disk)? {
+            self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, now: Time, request: RequestId, text: Text) -> Result<(), TextError> {
+        if text.body.len() > BODY_BYTES_MAX {
+            return Err(TextError::TooLong(text.body.len()));
+        }
+        if !self.household.contains_key(&text.sender) {
+            return Err(TextError::NotOurMember);
+        }
+        let pair = Pair { own: text.sender, peer: text.recipient };
+        self.real_conversation(pair).ok_or(TextError::UnknownRecipient)?;
+        if self.requests.insert(request)
+            && let Some(conversation) = self.conversations.get_mut(&pair)
+        {
+            let written = Written { request, life: self.life, at: now, body: text.body };
+            conversation.outgoing.write(now, written, &mut self.effects);
+            self.handle_timeout(now);
+        }
+        Ok(())
+    }
+
+    /// Empties the inbox of what `sender` wrote to `recipient`. None of it will arrive again.
+    pub fn delete_texts(&mut self, now: Time, sender: MemberId, recipient: MemberId) {
+        if let Some(conversation) = self.conversations.get_mut(&Pair { own: recipient, peer: sender }) {
+            conversation.incoming.delete_texts(now, &mut self.effects);
+            self.handle_timeout(now);
+        }
+    }
+
+    pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8]) {
+        let Address::Handset(from) = from else { return };
+        let Some((pair, input)) = self.read_names(from, bytes) else { return };
+        if !self.conversations.contains_key(&pair)
+            && let Some(oldest) = self.strangers.admit(pair)
+            && self.conversations.get(&oldest).is_some_and(|conversation| !conversation.is_real)
+        {
+            self.conversations.remove(&oldest);
+        }
+        self.conversation(pair);
+        let Some(conversation) = self.conversations.get_mut(&pair) else { return };
+        let names = 8 * bytes.len() - input.bits_left();
+        match conversation.handle(now, input, &mut self.effects) {
+            Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
+            Ok(Heard::Challenge(nonce)) => {
+                if let Some(proof) = conversation.outgoing.handle_challenge(now, nonce)
+                    && self.strangers.may_answer(now)
+                {
+                    conversation.say(&proof, &mut self.effects);
+                }
+            }
+            Ok(Heard::Proof) => {
+                for held in self.strangers.release(pair) {
+                    let mut input = Reader::new(&held);
+                    // What is still unreadable was stale, or will be reported missing.
+                    if input.fixed(names as u32).is_ok() {
+                        conversation.handle(now, input, &mut self.effects).ok();
+                    }
+                }
+            }
+            Err(Unreadable::Unproven) => {
+                self.strangers.hold(pair, bytes);
+                if conversation.incoming.may_challenge(now) && self.strangers.may_answer(now) {
+                    let challenge = conversation.incoming.challenge(now, &mut self.dice);
+                    conversation.say(&challenge, &mut self.effects);
+                }
+            }
+        }
+        self.handle_timeout(now);
+    }
+
+    /// A parcel of ours never left this handset's earshot.
+    pub fn handle_stranded(&mut self, now: Time, parcel: &Parcel) {
+        for (pair, conversation) in &mut self.conversations {
+            if parcel.to == Address::Handset(self.charter.member(pair.peer).handset) {
+                conversation.outgoing.handle_stranded(now, &parcel.bytes);
+            }
+        }
+        self.find_timeout();
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        for conversation in self.conversations.values_mut() {
+            conversation.send_what_is_due(now, &mut self.effects);
+        }
+        self.find_timeout();
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timeout
+    }
+
+    pub fn take_effects(&mut self) -> Effects {
+        core::mem::take(&mut self.effects)
+    }
+
+    /// Oldest first.
+    pub fn inbox(&self) -> Vec<InboxEntry> {
+        let conversations = self.conversations.iter().map(|(pair, conversation)| {
+            conversation.incoming.inbox.iter().map(|stored| {
+                let text = Text { sender: pair.peer, recipient: pair.own, body: stored.body.clone() };
+                (stored.at, InboxEntry { text, stored_at: stored.at })
+            })
+        });
+        interleave(conversations)
+    }
+
+    /// Oldest first.
+    pub fn outbox(&self) -> Vec<OutboxEntry> {
+        let conversations = self.conversations.iter().map(|(pair, Conversation { outgoing, .. })| {
+            outgoing.outbox.iter().zip(0..).map(|(written, position)| {
+                let text = Text { sender: pair.own, recipient: pair.peer, body: written.body.clone() };
+                let delivered = position < outgoing.acked;
+                (
+                    written.at,
+                    OutboxEntry { request: written.request, text, written_at: written.at, delivered },
+                )
+            })
+        });
+        interleave(conversations)
+    }
+
+    /// Whether every text has been acknowledged.
+    pub fn is_settled(&self) -> bool {
+        self.conversations.values().all(|conversation| conversation.outgoing.is_settled())
+    }
+
+    fn find_timeout(&mut self) {
+        self.timeout = self.conversations.values().filter_map(Conversation::poll_timeout).min();
+    }
+
+    fn read_names<'a>(&self, from: HandsetId, bytes: &'a [u8]) -> Option<(Pair, Reader<'a>)> {
+        let here = self.charter.member(*self.household.keys().next()?).handset;
+        let mut input = Reader::new(bytes.get(..Parcel::BYTES_MAX).unwrap_or(bytes));
+        let mut member_of = |handset: HandsetId| {
+            let household = &self.charter.handsets.get(handset.index())?.members;
+            Some(household[input.index(household.len()).ok()?])
+        };
+        let pair = Pair { peer: member_of(from)?, own: member_of(here)? };
+        Some((pair, input))
+    }
+
+    /// Opens one if need be. There is none unless we hold one member's key and the charter lists the other.
+    fn conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
+        let secret = self.household.get(&pair.own)?;
+        self.charter.members.get(pair.peer.index())?;
+        let open = || Conversation::new(&self.charter, secret, pair, self.life);
+        Some(self.conversations.entry(pair).or_insert_with(open))
+    }
+
+    fn real_conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
+        let conversation = self.conversation(pair)?;
+        conversation.is_real = true;
+        Some(conversation)
+    }
+}
+
+/// Merges conversations by time. Each keeps its own order, even where the clock was set back.
+fn interleave<T>(conversations: impl Iterator<Item = impl Iterator<Item = (Time, T)>>) -> Vec<T> {
+    let mut all = Vec::new();
+    for conversation in conversations {
+        let mut latest = Time::ZERO;
+        for (at, entry) in conversation {
+            latest = latest.max(at);
+            all.push((latest, entry));
+        }
+    }
+    all.sort_by_key(|(at, _)| *at);
+    all.into_iter().map(|(_, entry)| entry).collect()
+}

@@ -1,0 +1,40 @@
+//! What the post keeps on disk. Which life a peer is in is left out on purpose: a disk may be stale, so
+//! every start asks again.
+
+use alloc::string::String;
+
+use harrow_base::disk::Table;
+use harrow_base::{RequestId, Time};
+use harrow_charter::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::lineage::{Life, Reached};
+
+/// A member of this household, and someone they exchange texts with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pair {
+    pub own: MemberId,
+    pub peer: MemberId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Written {
+    pub request: RequestId,
+    pub life: Life,
+    pub at: Time,
+    pub body: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stored {
+    pub at: Time,
+    pub body: String,
+}
+
+/// By position in the conversation.
+pub const OUTBOX: Table<(Pair, u64), Written> = Table::new(0x30);
+/// How many of a conversation's texts are acknowledged.
+pub const ACKED: Table<Pair, u64> = Table::new(0x31);
+/// By order of arrival in the conversation.
+pub const INBOX: Table<(Pair, u64), Stored> = Table::new(0x32);
+pub const REACHED: Table<Pair, Reached> = Table::new(0x33);

@@ -1,0 +1,54 @@
+//! What may be spent on parcels that prove nothing. Anyone in the exchange can send those in any name.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+
+use crate::store::Pair;
+
+/// Four conversations' full windows.
+const PARCELS_HELD_MAX: usize = 32;
+const CONVERSATIONS_MAX: usize = 64;
+/// Challenges and proofs leave at most this often, after a burst that covers a household's contacts.
+const ANSWER_GAP: Duration = Duration::from_secs(10);
+const ANSWER_BURST: u32 = 32;
+
+#[derive(Default)]
+pub struct Strangers {
+    held: VecDeque<(Pair, Vec<u8>)>,
+    conversations: VecDeque<Pair>,
+    /// When the answers so far would all have left, had each waited its turn.
+    answered_until: Time,
+}
+
+impl Strangers {
+    /// Keeps a parcel until its sender has proved its life, which saves sending it twice.
+    pub fn hold(&mut self, pair: Pair, bytes: &[u8]) {
+        if self.held.len() == PARCELS_HELD_MAX {
+            self.held.pop_front();
+        }
+        self.held.push_back((pair, bytes.into()));
+    }
+
+    pub fn release(&mut self, pair: Pair) -> Vec<Vec<u8>> {
+        let (theirs, others): (VecDeque<_>, _) = self.held.drain(..).partition(|(from, _)| *from == pair);
+        self.held = others;
+        theirs.into_iter().map(|(_, bytes)| bytes).collect()
+    }
+
+    /// Notes a conversation that a parcel opened, and names one to drop unless it has since become real.
+    pub fn admit(&mut self, pair: Pair) -> Option<Pair> {
+        self.conversations.push_back(pair);
+        if self.conversations.len() > CONVERSATIONS_MAX { self.conversations.pop_front() } else { None }
+    }
+
+    /// Takes one answer from the allowance, if there is one left.
+    pub fn may_answer(&mut self, now: Time) -> bool {
+        let may = self.answered_until.since(now) < ANSWER_GAP * ANSWER_BURST;
+        if may {
+            self.answered_until = self.answered_until.max(now) + ANSWER_GAP;
+        }
+        may
+    }
+}
