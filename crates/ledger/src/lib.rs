@@ -1,2 +1,6 @@
 //! Money.
 #![no_std]
+
+extern crate alloc;
+
+pub mod rules;
