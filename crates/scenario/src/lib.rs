@@ -9,6 +9,7 @@ mod error;
 mod events;
 pub mod fates;
 pub mod figures;
+mod join;
 mod names;
 mod record;
 mod scenario;
