@@ -1,5 +1,7 @@
 //! The one program. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+mod join;
+mod plan;
 mod wards;
 
 use std::process::ExitCode;
@@ -10,11 +12,15 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "harrow", version)]
 enum Command {
+    Join(join::Args),
+    Plan(plan::Args),
     Wards(wards::Args),
 }
 
 fn main() -> ExitCode {
     let done = match Command::parse() {
+        Command::Join(args) => join::run(args),
+        Command::Plan(args) => plan::run(args),
         Command::Wards(args) => wards::run(args),
     };
     match done {

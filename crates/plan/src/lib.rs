@@ -1,0 +1,72 @@
+//! Advice for a steward, from a flow model of the busiest hour. The model routes perfectly and knows
+//! no collisions, so trust its ranking more than its figures, and confirm a plan with a run.
+//!
+//! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
+//! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
+//! one more would change.
+
+mod demand;
+mod flow;
+mod losses;
+mod report;
+mod siting;
+mod streams;
+mod valley;
+
+use harrow_scenario::{Draft, Scenario, ScenarioError};
+use serde::Serialize;
+
+use demand::Demand;
+pub use losses::Loss;
+pub use siting::Siting;
+use valley::Valley;
+
+/// How many of the busiest relays a plan names.
+const BOTTLENECKS: usize = 8;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Plan {
+    /// When the busiest hour starts, from the start of the scenario.
+    pub busiest_from_s: u64,
+    pub payments: usize,
+    pub texts: usize,
+    /// The busiest relays, the worst first.
+    pub bottlenecks: Vec<Bottleneck>,
+    /// The relays that someone cannot do without.
+    pub losses: Vec<Loss>,
+    /// Where one more relay would help, the best first.
+    pub sitings: Vec<Siting>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Bottleneck {
+    pub relay: String,
+    pub village: String,
+    pub is_witness: bool,
+    /// The airtime that it needs, as a share of what it may use.
+    pub load: f64,
+}
+
+impl Plan {
+    pub fn make(draft: &Draft) -> Result<Self, ScenarioError> {
+        let scenario = Scenario::found(draft)?;
+        let valley = Valley::of(&scenario.charter, draft.settings.nearby_km);
+        let demand = Demand::busiest(&scenario);
+        let loads = flow::route(&valley, &demand);
+        let busiest: Vec<_> = loads.busiest().into_iter().take(BOTTLENECKS).collect();
+        let bottleneck = |&(relay, load): &(usize, f64)| Bottleneck {
+            relay: valley.survey.sites[relay].name.clone(),
+            village: valley.survey.sites[relay].village.clone(),
+            is_witness: valley.wards.iter().flat_map(|ward| ward.seats).any(|seat| seat.index() == relay),
+            load,
+        };
+        Ok(Self {
+            busiest_from_s: demand.from.as_secs(),
+            payments: demand.payments.len(),
+            texts: demand.texts.len(),
+            bottlenecks: busiest.iter().map(bottleneck).collect(),
+            losses: losses::find(&valley),
+            sitings: siting::advise(&valley, &demand, &loads),
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! A plan in words.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::Plan;
+
+impl Display for Plan {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let (hours, minutes) = (self.busiest_from_s / 3600, self.busiest_from_s / 60 % 60);
+        writeln!(
+            out,
+            "The busiest hour starts {hours} h {minutes} min in, with {} payments and {} texts.",
+            self.payments, self.texts
+        )?;
+
+        writeln!(out, "\nThe bottleneck: airtime needed in that hour, of what a relay may use")?;
+        for relay in &self.bottlenecks {
+            let seat = if relay.is_witness { ", a witness" } else { "" };
+            writeln!(out, "  {:>4.0}%  {} in {}{seat}", relay.load * 100.0, relay.relay, relay.village)?;
+        }
+
+        writeln!(out, "\nWeak points: what the loss of one relay would do")?;
+        if self.losses.is_empty() {
+            writeln!(out, "  No single relay's loss would cut off a village or a quorum.")?;
+        }
+        for loss in &self.losses {
+            write!(out, "  {}: {} members without a quorum", loss.relay, loss.members_without_quorum)?;
+            if loss.members_cut_off > 0 {
+                let villages = Vec::from_iter(loss.villages.iter().map(String::as_str)).join(", ");
+                write!(out, "; {} cut off at home, in {villages}", loss.members_cut_off)?;
+            }
+            writeln!(out)?;
+        }
+
+        writeln!(out, "\nOne more relay: where it would help most")?;
+        if self.sitings.is_empty() {
+            writeln!(out, "  No surveyed place would ease the busiest relays.")?;
+        }
+        for siting in &self.sitings {
+            writeln!(
+                out,
+                "  at {} in {} ({:.2}, {:.2} km): {:.0}% less strain, and the busiest relay at {:.0}%",
+                siting.at,
+                siting.village,
+                siting.x_km,
+                siting.y_km,
+                siting.relief * 100.0,
+                siting.peak_load * 100.0
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! Where one more relay would help most. Only surveyed places are tried, because hills decide more
+//! than distance does, and only there is their effect known.
+
+use harrow_charter::{Link, Site, SiteId};
+use harrow_scenario::Draft;
+use harrow_scenario::draft::{LinkRow, SiteKind, SiteRow};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::demand::Demand;
+use crate::flow::{self, Loads};
+use crate::valley::Valley;
+
+/// Places are tried if they can talk with one of this many busiest relays.
+const RELAYS_TO_RELIEVE: usize = 4;
+/// How many places a plan names.
+const SITINGS: usize = 5;
+/// Longer links are in the survey only when they are lucky, which would hide part of a roof's gain.
+const FAIR_LINK_KM: f64 = 1.5;
+/// Between the new relay and the place where it stands.
+const NEXT_DOOR_SNR_DB: f32 = 20.0;
+const NEXT_DOOR_LOSS: f32 = 0.05;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Siting {
+    /// The relay that it would stand beside, or the spot that it would stand above.
+    pub at: String,
+    pub village: String,
+    pub x_km: f64,
+    pub y_km: f64,
+    /// The load of the busiest relay, once it is there.
+    pub peak_load: f64,
+    /// By what share the strain on the busy relays, taken together, would fall.
+    pub relief: f64,
+    /// The links that it is expected to have, each the same both ways.
+    #[serde(skip)]
+    links: Vec<(String, Link)>,
+}
+
+impl Siting {
+    /// Puts the relay into a scenario, and gives its name.
+    pub fn add_to(&self, draft: &mut Draft) -> String {
+        let mut name = format!("new-{}", self.at);
+        while draft.sites.iter().any(|site| site.site == name) {
+            name.push('+');
+        }
+        let (village, x_km, y_km) = (self.village.clone(), self.x_km, self.y_km);
+        draft.sites.push(SiteRow { site: name.clone(), kind: SiteKind::Relay, village, x_km, y_km });
+        for (other, Link { snr_db, loss, .. }) in &self.links {
+            for (from, to) in [(&name, other), (other, &name)] {
+                draft.links.push(LinkRow {
+                    from: from.clone(),
+                    to: to.clone(),
+                    snr_db: *snr_db,
+                    loss: *loss,
+                });
+            }
+        }
+        name
+    }
+}
+
+pub fn advise(valley: &Valley, demand: &Demand, loads: &Loads) -> Vec<Siting> {
+    let hops = valley.hops();
+    let busiest = loads.busiest().into_iter().take(RELAYS_TO_RELIEVE);
+    let mut places: Vec<_> =
+        busiest.flat_map(|(relay, _)| hops[relay].iter().map(|hop| hop.to).chain([relay])).collect();
+    places.sort_unstable();
+    places.dedup();
+
+    let gain_db = roof_gain_db(valley);
+    let siting = |place: usize| {
+        let relay = relay_at(valley, place, if place < valley.relays { 0.0 } else { gain_db });
+        let after = flow::route(&valley.with_relay(&relay), demand);
+        Siting {
+            links: relay.links.iter().map(|link| (valley.survey.site(link.to).name.clone(), *link)).collect(),
+            at: relay.name,
+            village: relay.village,
+            x_km: relay.x_km,
+            y_km: relay.y_km,
+            peak_load: after.peak(),
+            relief: 1.0 - after.strain() / loads.strain(),
+        }
+    };
+    let mut sitings: Vec<_> =
+        places.into_par_iter().map(siting).filter(|siting| siting.relief > 0.0).collect();
+    sitings.sort_by(|a, b| b.relief.total_cmp(&a.relief));
+    sitings.truncate(SITINGS);
+    sitings
+}
+
+fn relay_at(valley: &Valley, place: usize, gain_db: f32) -> Site {
+    let (mut relay, to) = (valley.survey.sites[place].clone(), SiteId::at(place));
+    relay.is_market = false;
+    relay.links.retain(|link| link.to != to);
+    for link in &mut relay.links {
+        link.snr_db += gain_db;
+    }
+    relay.links.push(Link { to, snr_db: NEXT_DOOR_SNR_DB, loss: NEXT_DOOR_LOSS });
+    relay
+}
+
+/// How much better a roof is heard than the ground: the median, over the links between relays, of
+/// their lead over the link from a relay to a spot that is most like them in length.
+fn roof_gain_db(valley: &Valley) -> f32 {
+    let links = (0..valley.relays).map(SiteId::at).flat_map(|from| {
+        valley.survey.site(from).links.iter().map(move |link| (valley.survey.km(from, link.to), link))
+    });
+    let (roofs, ground): (Vec<_>, Vec<_>) =
+        links.filter(|&(km, _)| km <= FAIR_LINK_KM).partition(|(_, link)| link.to.index() < valley.relays);
+    let lead = |&(km, roof): &(f64, &Link)| {
+        let alike = ground.iter().min_by(|a, b| (a.0 - km).abs().total_cmp(&(b.0 - km).abs()))?;
+        Some(roof.snr_db - alike.1.snr_db)
+    };
+    let mut leads: Vec<_> = roofs.iter().filter_map(lead).collect();
+    leads.sort_by(f32::total_cmp);
+    leads.get(leads.len() / 2).map_or(0.0, |lead| lead.max(0.0))
+}

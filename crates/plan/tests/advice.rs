@@ -1,0 +1,107 @@
+//! Two towns with one relay on the pass between them.
+
+use harrow_base::radio::Band;
+use harrow_plan::Plan;
+use harrow_scenario::Draft;
+use harrow_scenario::draft::{HandsetRow, Line, LinkRow, MemberRow, Settings, SiteKind, SiteRow, Verb};
+
+/// Fourteen relays in each town, so that each can witness for itself. The market is in the west.
+fn two_towns() -> Draft {
+    let mut sites = Vec::new();
+    let mut add = |site: String, kind, village: &str, x_km| {
+        sites.push(SiteRow { site, kind, village: village.into(), x_km, y_km: 0.0 });
+    };
+    for (town, x_km) in [("west", 0.0), ("east", 14.0)] {
+        (0..14).for_each(|roof| add(format!("{town}{roof}"), SiteKind::Relay, town, x_km));
+        add(format!("{town}-green"), SiteKind::Spot, town, x_km);
+    }
+    add("market".into(), SiteKind::Spot, "west", 0.0);
+    add("pass".into(), SiteKind::Relay, "hills", 7.0);
+
+    let pairs = sites.iter().flat_map(|from| sites.iter().map(move |to| (from, to)));
+    let links = pairs.filter(|(from, to)| {
+        let over_the_hill = from.kind == to.kind && (from.site == "pass") != (to.site == "pass");
+        over_the_hill || from.village == to.village && from.site != to.site
+    });
+    let link = |(from, to): (&SiteRow, &SiteRow)| LinkRow {
+        from: from.site.clone(),
+        to: to.site.clone(),
+        snr_db: 20.0,
+        loss: 0.0,
+    };
+    let people = [("ann", "west-green"), ("bob", "west-green"), ("eve", "east-green")];
+    let radio =
+        Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+    Draft {
+        settings: Settings { seed: 1, start_hour: 8.0, end_s: 36_000.0, nearby_km: 6.0, radio },
+        links: links.map(link).collect(),
+        sites,
+        handsets: people.map(|(name, home)| HandsetRow { handset: name.into(), home: home.into() }).into(),
+        members: people
+            .map(|(name, _)| MemberRow { member: name.into(), handset: name.into(), credit_limit: 0 })
+            .into(),
+        events: Vec::new(),
+    }
+}
+
+/// Ann writes to Eve, once a second.
+fn chat(draft: &mut Draft, from_s: u32, texts: u32) {
+    draft.events.extend((from_s..from_s + texts).map(|t| Line {
+        t: t.into(),
+        verb: Verb::Text {
+            id: format!("t{t}"),
+            sender: "ann".into(),
+            recipient: "eve".into(),
+            body: t.to_string(),
+        },
+    }));
+}
+
+#[test]
+fn the_pass_is_the_bottleneck_in_the_busiest_hour() {
+    let mut draft = two_towns();
+    chat(&mut draft, 0, 10);
+    chat(&mut draft, 7200, 300);
+    let plan = Plan::make(&draft).unwrap();
+    assert_eq!((plan.busiest_from_s, plan.texts), (7200, 300));
+    assert_eq!(plan.bottlenecks[0].relay, "pass");
+    // 300 texts and acks of 65 bytes, at 1.74 ms a byte, out of 36 s.
+    assert!((plan.bottlenecks[0].load - 0.944).abs() < 0.005, "{plan}");
+}
+
+#[test]
+fn texts_between_two_who_have_met_at_the_market_cost_the_relays_nothing() {
+    let mut draft = two_towns();
+    let carry = |handset: &str, spot: &str| Line {
+        t: 0.0,
+        verb: Verb::Move { handset: handset.into(), spot: spot.into() },
+    };
+    draft.events.extend([carry("ann", "market"), carry("eve", "market")]);
+    chat(&mut draft, 1, 100);
+    let plan = Plan::make(&draft).unwrap();
+    assert!(plan.bottlenecks.is_empty() && plan.sitings.is_empty(), "{plan}");
+}
+
+#[test]
+fn losing_the_pass_cuts_off_a_town_and_its_witnesses_from_the_market() {
+    let plan = Plan::make(&two_towns()).unwrap();
+    let [loss] = &plan.losses[..] else { panic!("{plan}") };
+    assert_eq!((loss.relay.as_str(), loss.members_without_quorum, loss.villages.len()), ("pass", 1, 1));
+}
+
+#[test]
+fn a_second_relay_on_the_pass_halves_its_load_and_leaves_no_weak_point() {
+    let mut draft = two_towns();
+    chat(&mut draft, 0, 300);
+    let before = Plan::make(&draft).unwrap();
+    assert_eq!(before.sitings[0].at, "pass");
+
+    before.sitings[0].add_to(&mut draft);
+    let after = Plan::make(&draft).unwrap();
+    assert!(after.bottlenecks[0].load < 0.52 * before.bottlenecks[0].load, "{after}");
+    assert_eq!(
+        after.bottlenecks[0].load, before.sitings[0].peak_load,
+        "what was written is what was promised"
+    );
+    assert!(after.losses.is_empty(), "{after}");
+}
