@@ -5,12 +5,14 @@
 //! events and fills a [`Record`], from which come the [`Figures`].
 
 pub mod draft;
+pub mod draw;
 mod error;
 mod events;
 pub mod fates;
 pub mod figures;
 mod join;
 mod names;
+pub mod promises;
 mod record;
 mod scenario;
 

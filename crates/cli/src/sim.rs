@@ -1,0 +1,114 @@
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use harrow_scenario::{Figures, Record, Scenario, promises};
+use harrow_sim::mischief::Mischief;
+use harrow_sim::{Run, Simulation, Trace};
+use indicatif::{ProgressBar, ProgressStyle};
+
+/// How many of a long list of names or troubles are printed.
+const LISTED_MAX: usize = 12;
+
+/// Play a scenario with every node in this process, on virtual time
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario's folder
+    scenario: PathBuf,
+    /// The folder to write the run's record to
+    #[arg(long, value_name = "RUN")]
+    out: PathBuf,
+    /// Use this seed for keys and chance, instead of the scenario's own
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    #[command(flatten)]
+    trace: TraceArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Debugging")]
+pub struct TraceArgs {
+    /// Print all that these nodes hear, send, save and show. Name nodes, members, `relays` or `all`
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    trace: Vec<String>,
+    /// Start tracing at this second of the scenario
+    #[arg(long, value_name = "SECONDS", default_value_t = 0.0, requires = "trace")]
+    from: f64,
+    /// Stop tracing at this second of the scenario
+    #[arg(long, value_name = "SECONDS", requires = "trace")]
+    until: Option<f64>,
+}
+
+impl TraceArgs {
+    pub fn is_on(&self) -> bool {
+        !self.trace.is_empty()
+    }
+
+    pub fn of<'a>(&self, scenario: &'a Scenario) -> anyhow::Result<Trace<'a>> {
+        Trace::new(scenario, &self.trace, self.from..self.until.unwrap_or(f64::INFINITY))
+            .map_err(anyhow::Error::msg)
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let began = Instant::now();
+    let bar = if args.trace.is_on() { ProgressBar::hidden() } else { progress_bar(1) };
+    bar.set_message("making keys");
+    let scenario = Scenario::load(&args.scenario, args.seed)?;
+    // Better to learn now than after the run that its record has nowhere to go.
+    Record::default().write(&scenario, &args.out)?;
+
+    bar.set_length(scenario.end.as_secs());
+    let mut simulation = Simulation::new(&scenario, Mischief::default(), args.trace.of(&scenario)?);
+    while simulation.advance() {
+        let seconds = simulation.now().as_secs();
+        bar.set_position(seconds);
+        bar.set_message(format!("{} h {:02} min played", seconds / 3600, seconds / 60 % 60));
+    }
+    let run = simulation.finish();
+    run.record.write(&scenario, &args.out)?;
+    bar.finish_and_clear();
+
+    let hours = run.ended.as_secs_f64() / 3600.0;
+    println!("played {hours:.1} h in {:.1?}; the record is in {}\n", began.elapsed(), args.out.display());
+    println!("{}", Figures::of(&scenario, &run.record));
+    print_health(&scenario, &run);
+    Ok(())
+}
+
+pub fn progress_bar(length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:40} {percent:>3}% {elapsed:>4}  {msg}");
+    ProgressBar::new(length).with_style(style.expect("the template is well formed"))
+}
+
+fn print_health(scenario: &Scenario, run: &Run) {
+    if let Some((handset, work)) = run.busiest_handset {
+        let name = &scenario.node(handset).name;
+        println!(
+            "busiest hour of any handset: {} signature checks, {} pairings ({name})",
+            work.checks, work.pairings
+        );
+    }
+    if !run.unsettled.is_empty() {
+        let names: Vec<_> =
+            run.unsettled.iter().take(LISTED_MAX).map(|&id| scenario.node(id).name.as_str()).collect();
+        println!("UNSETTLED at the end: {} nodes, among them {}", run.unsettled.len(), names.join(" "));
+    }
+    for trouble in run.troubles.iter().take(LISTED_MAX) {
+        println!("TROUBLE: {trouble}");
+    }
+    let mut breaches = BTreeMap::<_, Vec<_>>::new();
+    for breach in promises::check(scenario, &run.record) {
+        breaches.entry(breach.promise).or_default().push(breach.case);
+    }
+    if breaches.is_empty() {
+        println!("every promise was kept");
+    }
+    for (promise, cases) in breaches {
+        println!(
+            "BROKEN {} times: {promise} ({})",
+            cases.len(),
+            cases[..cases.len().min(LISTED_MAX)].join(", ")
+        );
+    }
+}

@@ -1,0 +1,15 @@
+//! Every node in one process, on virtual time. Nodes share nothing but the frames that the medium delivers,
+//! and one seed always gives one record.
+
+pub mod mischief;
+mod run;
+mod simulation;
+mod station;
+mod trace;
+mod verifier;
+mod watcher;
+
+pub use run::{Run, Workload};
+pub use simulation::Simulation;
+pub use trace::Trace;
+pub use watcher::{Happening, Watcher};

@@ -1,0 +1,51 @@
+//! Faults that are finer than a scenario's files can say.
+
+use harrow_base::{Duration, Time};
+use harrow_node::Output;
+use harrow_scenario::NodeId;
+
+#[derive(Clone, Debug, Default)]
+pub struct Mischief {
+    /// In time order.
+    pub pranks: Vec<(Time, NodeId, Prank)>,
+    /// The chance that a frame is played again later, to those who heard it and to one node anywhere.
+    pub echo_chance: f64,
+    pub echo_delay_max: Duration,
+    /// No frame is echoed after this.
+    pub echoes_end: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prank {
+    /// The node will stop dead in the middle of its outputs. A frame that it had handed over still goes out.
+    Trip(Trip),
+    /// Ends a `Trip`, and starts the node again if it fell.
+    Mend,
+    /// A row in each table of the disk is garbled.
+    Damage,
+    /// From the node's next start, its clock is ahead by this many seconds more than usual.
+    Skew(i32),
+}
+
+/// Where a node stops. Each number counts those that it gets past first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trip {
+    BeforeOutput(u32),
+    /// The write is lost, as when the disk is full or the power goes before the sync.
+    BeforeSave(u32),
+    AfterSave(u32),
+}
+
+impl Trip {
+    /// What is left of it after this output, or `None` if the node stops instead.
+    ///
+    /// A notice is what the screen shows of the disk, so nothing comes between it and its `Save`.
+    pub(crate) fn past(self, output: &Output) -> Option<Self> {
+        Some(match (self, output) {
+            (_, Output::Show(_)) | (Self::BeforeSave(_) | Self::AfterSave(_), Output::Radio(_)) => self,
+            (Self::BeforeOutput(left), _) => Self::BeforeOutput(left.checked_sub(1)?),
+            (Self::BeforeSave(left), _) => Self::BeforeSave(left.checked_sub(1)?),
+            (Self::AfterSave(left), _) => left.checked_sub(1).map_or(Self::BeforeOutput(0), Self::AfterSave),
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! The driver's side of the bargain with a node: hand it what happens, and carry out what it asks.
+
+use std::cmp::Reverse;
+
+use harrow_air::{Event, RadioId, Reception};
+use harrow_base::radio::{Frame, Heard, Purpose};
+use harrow_base::{Duration, Time};
+use harrow_node::Output;
+use harrow_scenario::{NodeId, Seen, Sent};
+use rand::Rng;
+
+use super::Simulation;
+use crate::station::Machine;
+use crate::{Happening, Watcher};
+
+/// A node that asks this many times in a row to be woken at once would keep a real processor spinning.
+const SPINS_MAX: u32 = 100;
+/// How long such a node is made to wait, so that the run can go on.
+const SPIN_PENALTY: Duration = Duration::from_millis(100);
+
+impl<W: Watcher> Simulation<'_, W> {
+    pub(super) fn poll_medium(&mut self) {
+        match self.medium.poll(self.now) {
+            Some((at, Event::Began { sender, frame })) => {
+                if frame.purposes.iter().any(|&(purpose, _)| purpose != Purpose::Upkeep) {
+                    self.last_business = at;
+                }
+                self.record.frames.push(Sent::new(at, NodeId(sender.0), frame));
+            }
+            Some((_, Event::Ended { sender, frame, receptions })) => {
+                self.deliver(NodeId(sender.0), &frame, &receptions);
+                self.perhaps_echo(NodeId(sender.0), frame, receptions);
+            }
+            Some((_, Event::Answered { radio, answer })) => {
+                let station = &mut self.stations[radio.index()];
+                let clock = station.clock(self.now);
+                if let Some(machine) = station.running() {
+                    machine.node().handle_answer(clock, answer);
+                    self.drive(NodeId(radio.0));
+                }
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn deliver(&mut self, sender: NodeId, frame: &Frame, receptions: &[Reception]) {
+        for &Reception { radio, snr_db } in receptions {
+            let (id, station) = (NodeId(radio.0), &mut self.stations[radio.index()]);
+            let clock = station.clock(self.now);
+            let Some(machine) = station.running() else { continue };
+            self.watcher.watch(self.now, Some(id), Happening::Heard { sender, frame, snr_db });
+            if machine.node().handle_frame(clock, Heard { bytes: &frame.bytes, tuning: frame.tuning, snr_db })
+            {
+                self.drive(id);
+            } else {
+                self.bill(id);
+            }
+        }
+    }
+
+    fn perhaps_echo(&mut self, sender: NodeId, frame: Frame, mut receptions: Vec<Reception>) {
+        if self.now < self.mischief.echoes_end && self.dice.random_bool(self.mischief.echo_chance) {
+            // Most echoes come soon, while the frame's business is still open.
+            let delay = self.mischief.echo_delay_max.mul_f64(self.dice.random::<f64>().powi(4));
+            let stranger = RadioId(self.dice.random_range(0..self.stations.len() as u32));
+            receptions.push(Reception { radio: stranger, snr_db: 0.0 });
+            self.echoes.insert(self.now + delay, (sender, frame, receptions));
+        }
+    }
+
+    pub(super) fn ring_alarm(&mut self) {
+        let Some(Reverse((at, id))) = self.alarms.pop() else { return };
+        let station = &mut self.stations[id.index()];
+        if station.alarm.take_if(|alarm| *alarm == at).is_none() {
+            return;
+        }
+        if station.due.is_some_and(|due| due > at) {
+            return self.set_alarm(id);
+        }
+        let (clock, is_due) = (station.clock(at), station.due.is_some());
+        if let Some(machine) = station.running().filter(|_| is_due) {
+            machine.node().handle_timeout(clock);
+            self.drive(id);
+        }
+    }
+
+    /// Keys in whatever waits for this handset. A request that a trip caught is keyed in again later.
+    pub(super) fn key_in(&mut self, id: NodeId) {
+        loop {
+            let station = &mut self.stations[id.index()];
+            let (clock, request) = (station.clock(self.now), station.waiting.front().cloned());
+            let (Some(Machine::Handset(handset)), Some(request)) = (station.running(), request) else {
+                return;
+            };
+            if let Err(error) = handset.handle_request(clock, request) {
+                self.trouble(id, format!("a request was turned away: {error}"));
+            }
+            self.drive(id);
+            let station = &mut self.stations[id.index()];
+            station.waiting.pop_front_if(|_| station.machine.is_some());
+        }
+    }
+
+    /// Carries out a node's outputs in order, and notes when it next wants waking.
+    pub(super) fn drive(&mut self, id: NodeId) {
+        let clock = self.stations[id.index()].clock(self.now);
+        while let Some(output) = self.next_output(id, clock) {
+            self.carry_out(id, output);
+        }
+        self.bill(id);
+        let station = &mut self.stations[id.index()];
+        let reading = station.running().and_then(|machine| machine.node().poll_timeout());
+        station.due = reading.map(|reading| station.when(reading).max(self.now));
+        station.spins = if station.due == Some(self.now) { station.spins.saturating_add(1) } else { 0 };
+        if station.spins > SPINS_MAX {
+            station.due = Some(self.now + SPIN_PENALTY);
+            self.trouble(id, "a node keeps asking to be woken in the past".into());
+        }
+        self.set_alarm(id);
+    }
+
+    fn next_output(&mut self, id: NodeId, clock: Time) -> Option<Output> {
+        let station = &mut self.stations[id.index()];
+        let output = station.running()?.node().poll_output(clock)?;
+        if let Some(trip) = station.trip {
+            station.trip = trip.past(&output);
+            if station.trip.is_none() {
+                (station.machine, station.has_tripped) = (None, true);
+                self.watcher.watch(self.now, Some(id), Happening::Tripped);
+                return None;
+            }
+        }
+        Some(output)
+    }
+
+    fn carry_out(&mut self, id: NodeId, output: Output) {
+        match output {
+            Output::Save(writes) => {
+                self.watcher.watch(self.now, Some(id), Happening::Saved(&writes));
+                writes.apply_to(&mut self.stations[id.index()].disk);
+            }
+            Output::Show(notice) => {
+                self.watcher.watch(self.now, Some(id), Happening::Showed(&notice));
+                self.record.history.push((self.now, Seen::Notice(notice)));
+            }
+            Output::Radio(command) => {
+                self.watcher.watch(self.now, Some(id), Happening::Commanded(&command));
+                if let Err(refusal) = self.medium.handle_command(self.now, RadioId(id.0), command) {
+                    self.trouble(id, format!("the medium refused a node: {refusal}"));
+                }
+            }
+        }
+    }
+
+    fn set_alarm(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        if let Some(due) = station.due.filter(|&due| station.alarm.is_none_or(|alarm| due < alarm)) {
+            station.alarm = Some(due);
+            self.alarms.push(Reverse((due, id)));
+        }
+    }
+
+    /// Puts the signature checks since the last bill down to this node.
+    fn bill(&mut self, id: NodeId) {
+        if let Some(work) = self.verifier.take_workload() {
+            self.stations[id.index()].meter.add(self.now, work);
+        }
+    }
+}

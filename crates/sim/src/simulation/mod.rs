@@ -1,0 +1,158 @@
+//! The run loop: whichever comes first of the medium, the scenario, the mischief and the nodes' alarms.
+
+mod drive;
+mod play;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use harrow_air::{Kind, Medium, Reception};
+use harrow_base::radio::Frame;
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::MemberId;
+use harrow_scenario::{NodeId, Part, Record, Scenario, Seen};
+use rand::SeedableRng;
+
+use crate::mischief::Mischief;
+use crate::run::Troubles;
+use crate::station::{Machine, Station};
+use crate::verifier::Memo;
+use crate::{Run, Watcher};
+
+/// How far one call of [`Simulation::advance`] goes.
+const STRIDE: Duration = Duration::from_secs(60);
+/// A run stops early only once the air has carried nothing but upkeep for this long.
+const QUIET: Duration = Duration::from_secs(900);
+
+pub struct Simulation<'a, W> {
+    scenario: &'a Scenario,
+    mischief: Mischief,
+    watcher: W,
+    now: Time,
+    events_played: usize,
+    pranks_played: usize,
+    medium: Medium,
+    stations: Vec<Station>,
+    alarms: BinaryHeap<Reverse<(Time, NodeId)>>,
+    echoes: BTreeMap<Time, (NodeId, Frame, Vec<Reception>)>,
+    verifier: Arc<Memo>,
+    dice: Dice,
+    last_business: Time,
+    record: Record,
+    troubles: Troubles,
+}
+
+/// In the order in which those that fall due together are dealt with.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Medium,
+    Prank,
+    Scenario,
+    Echo,
+    Alarm,
+}
+
+impl<'a, W: Watcher> Simulation<'a, W> {
+    pub fn new(scenario: &'a Scenario, mischief: Mischief, watcher: W) -> Self {
+        let mut dice = Dice::seed_from_u64(scenario.seed);
+        let mut medium = Medium::new(&scenario.charter.survey, scenario.charter.band, scenario.seed);
+        for id in scenario.node_ids() {
+            medium.add_radio(
+                if scenario.is_relay(id) { Kind::Relay } else { Kind::Handset },
+                scenario.node(id).site,
+            );
+        }
+        let mut simulation = Self {
+            scenario,
+            mischief,
+            watcher,
+            now: Time::ZERO,
+            events_played: 0,
+            pranks_played: 0,
+            medium,
+            stations: scenario.nodes.iter().map(|_| Station::new(&mut dice)).collect(),
+            alarms: BinaryHeap::new(),
+            echoes: BTreeMap::new(),
+            verifier: Arc::default(),
+            dice,
+            last_business: Time::ZERO,
+            record: Record::default(),
+            troubles: Troubles::default(),
+        };
+        for id in scenario.node_ids().filter(|&id| !matches!(scenario.node(id).part, Part::Clone(_))) {
+            simulation.switch_on(id, Start::Founding);
+        }
+        simulation
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Plays a little more of the scenario, and says whether there is any left.
+    pub fn advance(&mut self) -> bool {
+        let until = (self.now + STRIDE).min(self.scenario.end);
+        while let Some((due, source)) = self.next_due().filter(|&(due, _)| due <= until) {
+            self.now = due;
+            match source {
+                Source::Medium => self.poll_medium(),
+                Source::Prank => self.play_prank(),
+                Source::Scenario => self.play_event(),
+                Source::Echo => self.play_echo(),
+                Source::Alarm => self.ring_alarm(),
+            }
+        }
+        self.now = until;
+        until < self.scenario.end && !self.is_over()
+    }
+
+    /// Plays whatever is left, and ends with an audit and a look at every handset's balances.
+    pub fn finish(mut self) -> Run {
+        while self.advance() {}
+        self.audit();
+        let scenario = self.scenario;
+        for member in (0..scenario.charter.members.len()).map(MemberId::at) {
+            if let Some(Machine::Handset(handset)) =
+                &self.stations[scenario.handset_of(member).index()].machine
+                && let Some(balance) = handset.balance(member)
+            {
+                self.record.history.push((self.now, Seen::Balance(member, balance)));
+            }
+        }
+        let handsets = scenario.node_ids().filter(|&id| !scenario.is_relay(id));
+        let workloads = handsets.map(|id| (id, self.stations[id.index()].meter.busiest_hour));
+        Run {
+            busiest_handset: workloads.max_by_key(|&(_, workload)| workload),
+            unsettled: scenario.node_ids().filter(|id| !self.stations[id.index()].is_settled()).collect(),
+            record: self.record,
+            ended: self.now,
+            troubles: self.troubles.into_lines(),
+        }
+    }
+
+    fn next_due(&self) -> Option<(Time, Source)> {
+        [
+            (self.medium.poll_timeout(), Source::Medium),
+            (self.mischief.pranks.get(self.pranks_played).map(|&(at, ..)| at), Source::Prank),
+            (self.scenario.events.get(self.events_played).map(|event| event.at), Source::Scenario),
+            (self.echoes.first_key_value().map(|(&at, _)| at), Source::Echo),
+            (self.alarms.peek().map(|&Reverse((at, _))| at), Source::Alarm),
+        ]
+        .into_iter()
+        .filter_map(|(due, source)| Some((due?, source)))
+        .min()
+    }
+
+    fn is_over(&mut self) -> bool {
+        self.events_played == self.scenario.events.len()
+            && self.pranks_played == self.mischief.pranks.len()
+            && self.echoes.is_empty()
+            && self.now.since(self.last_business) >= QUIET
+            && self.stations.iter_mut().all(Station::is_settled)
+    }
+
+    fn trouble(&mut self, id: NodeId, what: String) {
+        self.troubles.add(self.now, &self.scenario.node(id).name, what);
+    }
+}

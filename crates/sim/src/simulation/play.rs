@@ -1,0 +1,105 @@
+//! What each of a scenario's events, and each prank, does to the world.
+
+use harrow_air::RadioId;
+use harrow_base::Start;
+use harrow_charter::RelayId;
+use harrow_scenario::{Action, NodeId, Seen};
+use rand::Rng;
+
+use super::Simulation;
+use crate::mischief::Prank;
+use crate::{Happening, Watcher};
+
+impl<W: Watcher> Simulation<'_, W> {
+    pub(super) fn play_event(&mut self) {
+        let action = &self.scenario.events[self.events_played].action;
+        self.events_played += 1;
+        self.last_business = self.now;
+        self.watcher.watch(self.now, action.node(), Happening::Played(action));
+        match *action {
+            Action::Request(id, ref request) => {
+                self.stations[id.index()].waiting.push_back(request.clone());
+                self.key_in(id);
+            }
+            Action::Move(id, site) => self.medium.carry(self.now, RadioId(id.0), site),
+            Action::Off(id) => self.switch_off(id),
+            Action::On(id) | Action::Recover(id) | Action::Clone(id) => self.switch_on(id, Start::Restart),
+            Action::Pause(id) => {
+                self.stations[id.index()].is_paused = self.stations[id.index()].machine.is_some();
+                self.medium.pause(RadioId(id.0));
+            }
+            Action::Resume(id) if self.stations[id.index()].is_paused => self.switch_on(id, Start::Restart),
+            Action::Resume(_) => {}
+            Action::Backup(id) => self.stations[id.index()].backup = self.stations[id.index()].disk.clone(),
+            Action::Restore(id) => self.stations[id.index()].disk = self.stations[id.index()].backup.clone(),
+            Action::Wipe(id) | Action::Destroy(id) => {
+                self.switch_off(id);
+                self.stations[id.index()].disk.clear();
+            }
+            Action::Lie(id) => {
+                self.stations[id.index()].start_lying();
+                self.drive(id);
+            }
+            Action::Cut(ref sites) => self.medium.cut(sites),
+            Action::Fade(db) => self.medium.fade(db),
+            Action::Audit => self.audit(),
+        }
+    }
+
+    pub(super) fn play_prank(&mut self) {
+        let (_, id, prank) = self.mischief.pranks[self.pranks_played];
+        self.pranks_played += 1;
+        self.watcher.watch(self.now, Some(id), Happening::Pranked(prank));
+        let station = &mut self.stations[id.index()];
+        match prank {
+            Prank::Trip(trip) => station.trip = Some(trip),
+            Prank::Mend if station.has_tripped => {
+                self.switch_off(id);
+                self.switch_on(id, Start::Restart);
+            }
+            Prank::Mend => station.trip = None,
+            Prank::Damage => station.damage_disk(),
+            Prank::Skew(seconds) => station.extra_skew_s = seconds,
+        }
+    }
+
+    pub(super) fn play_echo(&mut self) {
+        if let Some((_, (sender, frame, receptions))) = self.echoes.pop_first() {
+            self.deliver(sender, &frame, &receptions);
+        }
+    }
+
+    /// Starts a node that is off, or wakes one that is paused.
+    pub(super) fn switch_on(&mut self, id: NodeId, start: Start) {
+        let station = &mut self.stations[id.index()];
+        station.is_paused = false;
+        if station.machine.is_none()
+            && let Err(damaged) =
+                station.boot(self.scenario, id, &self.verifier, (start, self.dice.random()), self.now)
+            && !self.mischief.pranks.iter().any(|&(_, node, prank)| (node, prank) == (id, Prank::Damage))
+        {
+            self.trouble(id, format!("a node could not read what it wrote: {damaged}"));
+        }
+        self.medium.switch_on(self.now, RadioId(id.0));
+        self.drive(id);
+        self.key_in(id);
+    }
+
+    fn switch_off(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        (station.machine, station.is_paused, station.has_tripped) = (None, false, false);
+        self.medium.switch_off(RadioId(id.0));
+    }
+
+    pub(super) fn audit(&mut self) {
+        let charter = &self.scenario.charter;
+        let disks = (0..charter.relays.len()).map(|relay| (RelayId::at(relay), &self.stations[relay].disk));
+        let audit = harrow_node::audit(charter, &*self.verifier, disks);
+        // The auditor's checks are no node's work.
+        self.verifier.take_workload();
+        for finding in audit.findings {
+            self.troubles.add(self.now, "the audit", finding);
+        }
+        self.record.history.push((self.now, Seen::Audit(audit.balances)));
+    }
+}

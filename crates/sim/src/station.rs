@@ -1,0 +1,138 @@
+//! One node as a thing in the world: its machine while it has power, its disk, and its clock.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+
+use harrow_base::disk::{Damaged, Disk};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_node::{Boot, Handset, Node, Relay, Request};
+use harrow_scenario::{NodeId, Part, Scenario};
+use rand::Rng;
+
+use crate::mischief::Trip;
+use crate::verifier::{Memo, Meter};
+
+const SKEW_MICROS_MAX: i64 = 2_000_000;
+
+pub enum Machine {
+    Relay(Box<Relay>),
+    Handset(Box<Handset>),
+}
+
+impl Machine {
+    pub fn node(&mut self) -> &mut dyn Node {
+        match self {
+            Self::Relay(relay) => &mut **relay,
+            Self::Handset(handset) => &mut **handset,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Station {
+    pub machine: Option<Machine>,
+    /// What its clock read when the run began.
+    clock_at_start: Duration,
+    skew_micros: i64,
+    /// More skew, from its next start.
+    pub extra_skew_s: i32,
+    pub is_paused: bool,
+    pub lies: bool,
+    /// Only what has been synced. Whatever else the node meant to write goes with its machine.
+    pub disk: Disk,
+    pub backup: Disk,
+    /// What its members will key in once it is back.
+    pub waiting: VecDeque<Request>,
+    /// When the machine wants waking.
+    pub due: Option<Time>,
+    /// Its earliest entry among the simulation's alarms. Any others are stale.
+    pub alarm: Option<Time>,
+    /// How many times in a row it has asked to be woken at once.
+    pub spins: u32,
+    pub trip: Option<Trip>,
+    pub has_tripped: bool,
+    pub meter: Meter,
+}
+
+impl Station {
+    pub fn new(dice: &mut Dice) -> Self {
+        Self { skew_micros: dice.random_range(-SKEW_MICROS_MAX..=SKEW_MICROS_MAX), ..Self::default() }
+    }
+
+    pub fn clock(&self, now: Time) -> Time {
+        now + self.clock_at_start
+    }
+
+    /// When its clock will read `reading`.
+    pub fn when(&self, reading: Time) -> Time {
+        reading - self.clock_at_start
+    }
+
+    pub fn running(&mut self) -> Option<&mut Machine> {
+        self.machine.as_mut().filter(|_| !self.is_paused)
+    }
+
+    pub fn is_settled(&mut self) -> bool {
+        self.waiting.is_empty() && self.machine.as_mut().is_none_or(|machine| machine.node().is_settled())
+    }
+
+    /// Starts the machine from what the disk holds, and says so if that was damaged and had to be emptied.
+    pub fn boot(
+        &mut self,
+        scenario: &Scenario,
+        id: NodeId,
+        verifier: &Arc<Memo>,
+        (start, entropy): (Start, [u8; 32]),
+        now: Time,
+    ) -> Result<(), Damaged> {
+        let skew = self.skew_micros + 1_000_000 * i64::from(self.extra_skew_s);
+        self.clock_at_start =
+            Duration::from_micros(scenario.clock_at_start.as_micros().saturating_add_signed(skew));
+        let now = self.clock(now);
+        let start_from = |disk: &Disk| {
+            let boot = Boot {
+                charter: scenario.charter.clone(),
+                verifier: verifier.clone(),
+                disk,
+                start,
+                entropy,
+                now,
+            };
+            Ok(match (scenario.node(id).part, scenario.owner(id)) {
+                (Part::Relay(relay), _) => {
+                    let secret = Secret::from_seed(&scenario.relay_seed(relay));
+                    Machine::Relay(Box::new(Relay::new(boot, relay, secret)?))
+                }
+                (_, owner) => {
+                    Machine::Handset(Box::new(Handset::new(boot, owner.expect("a handset has an owner"))?))
+                }
+            })
+        };
+        let mut verdict = Ok(());
+        let machine = start_from(&self.disk).or_else(|damaged: Damaged| {
+            verdict = Err(damaged);
+            self.disk.clear();
+            start_from(&self.disk)
+        });
+        self.machine = Some(machine.expect("an empty disk has no damage"));
+        if mem::take(&mut self.lies) {
+            self.start_lying();
+        }
+        verdict
+    }
+
+    pub fn start_lying(&mut self) {
+        self.lies = true;
+        if let Some(Machine::Relay(relay)) = &mut self.machine {
+            relay.start_lying();
+        }
+    }
+
+    /// Adds to each table a row that no table could have written.
+    pub fn damage_disk(&mut self) {
+        let tables: BTreeSet<_> = self.disk.keys().filter_map(|key| key.first().copied()).collect();
+        self.disk.extend(tables.into_iter().map(|table| (vec![table], vec![0xff])));
+    }
+}
