@@ -1,0 +1,238 @@
+mod valley;
+
+use harrow_base::radio::Purpose;
+use harrow_base::{RequestId, Time};
+use harrow_charter::{MemberId, Urgency};
+use harrow_post::{INBOX_TEXTS_PER_SENDER_MAX, Text, TextError};
+use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
+
+const MINUTE: u64 = 60;
+const HOUR: u64 = 3600;
+
+fn purposes(carried: &[Sent]) -> Vec<Purpose> {
+    carried.iter().map(|sent| sent.parcel.purpose).collect()
+}
+
+#[test]
+fn a_first_text_needs_no_handshake_and_its_ack_can_wait_for_spare_airtime() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    let carried = valley.run(HOUR);
+    assert_eq!(purposes(&carried), [Purpose::Texts, Purpose::Acks]);
+    assert_eq!((carried[1].parcel.bytes.len(), carried[1].parcel.urgency), (5, Urgency::Errand));
+    assert_eq!(valley.inbox(BOB), ["Hello"]);
+    assert!(valley.post(ANN).outbox()[0].delivered);
+}
+
+#[test]
+fn a_reply_carries_the_ack() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Coming?");
+    valley.write(ANN, BOB, "Bring eggs");
+    valley.run(MINUTE);
+    valley.write(BOB, ANN, "Yes");
+    assert_eq!(purposes(&valley.run(1)), [Purpose::Texts]);
+    assert!(valley.post(ANN).is_settled());
+}
+
+#[test]
+fn members_of_one_household_have_their_own_texts() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, DAN, "For Dan");
+    valley.write(DAN, CAT, "For Cat");
+    valley.write(CAT, CAT, "Note to self");
+    valley.run(1);
+    assert_eq!(valley.inbox(DAN), ["For Dan"]);
+    assert_eq!(valley.inbox(CAT), ["Note to self", "For Cat"]);
+    assert!(valley.post(CAT).is_settled());
+}
+
+#[test]
+fn a_lost_text_arrives_within_five_minutes() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    valley.take_air();
+    valley.run(5 * MINUTE);
+    assert_eq!(valley.inbox(BOB), ["Hello"]);
+}
+
+#[test]
+fn a_later_text_reveals_a_lost_one_and_only_that_is_sent_again() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "One");
+    valley.take_air();
+    valley.write(ANN, BOB, "Two");
+    assert_eq!(purposes(&valley.run(MINUTE)), [Purpose::Texts, Purpose::Acks, Purpose::Retries]);
+    assert_eq!(valley.inbox(BOB), ["One", "Two"]);
+}
+
+#[test]
+fn a_text_that_is_stuck_in_a_queue_is_never_doubled() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "A text that takes two hours to cross the valley");
+    valley.wait(2 * HOUR);
+    let probes = &valley.air[1..];
+    assert!((1..=6).contains(&probes.len()));
+    assert!(probes.iter().all(|sent| sent.parcel.bytes.len() <= 6 && sent.parcel.urgency == Urgency::Errand));
+}
+
+#[test]
+fn a_stranded_text_tries_again_soon() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    let stranded = valley.take_air();
+    valley.strand(&stranded[0]);
+    valley.run(30);
+    assert_eq!(valley.inbox(BOB), ["Hello"]);
+}
+
+#[test]
+fn a_long_burst_is_not_held_up_by_its_acks() {
+    let mut valley = Valley::new(0);
+    (0..100).for_each(|number| valley.write(ANN, BOB, &number.to_string()));
+    valley.run(1);
+    assert_eq!(valley.inbox(BOB).len(), 100);
+}
+
+#[test]
+fn after_a_restart_a_text_costs_one_challenge_and_one_proof() {
+    for restarted in [ANN, BOB] {
+        let mut valley = Valley::new(0);
+        valley.restart(restarted);
+        valley.write(ANN, BOB, "Hello");
+        assert_eq!(purposes(&valley.run(0))[..3], [Purpose::Texts, Purpose::Upkeep, Purpose::Upkeep]);
+        assert_eq!(valley.inbox(BOB), ["Hello"]);
+        assert!(!purposes(&valley.run(HOUR)).contains(&Purpose::Retries));
+    }
+}
+
+#[test]
+fn a_restored_sender_can_say_the_same_thing_again() {
+    let mut valley = Valley::new(0);
+    valley.back_up(ANN);
+    valley.write(ANN, BOB, "ok then");
+    let first = valley.run(HOUR);
+    valley.restore(ANN);
+    valley.write(ANN, BOB, "ok then");
+    let second = valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["ok then", "ok then"]);
+    assert_ne!(first[0].parcel.bytes[5..], second[0].parcel.bytes[5..], "the keystream is fresh");
+}
+
+#[test]
+fn an_old_ack_does_not_fit_a_restored_senders_new_text() {
+    let mut valley = Valley::new(0);
+    valley.back_up(ANN);
+    valley.write(ANN, BOB, "Old");
+    let carried = valley.run(HOUR);
+    valley.restore(ANN);
+    valley.write(ANN, BOB, "New");
+    valley.deliver(&carried[1]);
+    assert!(!valley.post(ANN).is_settled());
+}
+
+#[test]
+fn a_text_that_a_backup_brings_back_is_not_stored_twice() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "One");
+    valley.back_up(ANN);
+    valley.write(ANN, BOB, "Two");
+    valley.run(HOUR);
+    valley.restore(ANN);
+    valley.write(ANN, BOB, "Three");
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["One", "Two", "Three"]);
+    valley.assert_nothing_is_lost();
+}
+
+#[test]
+fn nor_is_it_stored_behind_a_later_one_on_a_blank_handset() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "One");
+    valley.back_up(ANN);
+    valley.run(HOUR);
+    valley.lose(BOB);
+    valley.restart(ANN);
+    valley.write(ANN, BOB, "Two");
+    valley.run(HOUR);
+    valley.restore(ANN);
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["Two"]);
+    valley.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_blank_recipient_waits_for_an_unacked_text_and_not_for_an_acked_one() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Acked");
+    let recording = valley.run(HOUR);
+    valley.write(ANN, BOB, "Lost on the way");
+    valley.take_air();
+    valley.lose(BOB);
+    valley.deliver(&recording[0]);
+    valley.write(ANN, BOB, "Later");
+    valley.run(MINUTE);
+    assert_eq!(valley.inbox(BOB), ["Lost on the way", "Later"]);
+}
+
+#[test]
+fn texts_written_across_many_restarts_out_of_range_all_arrive() {
+    let mut valley = Valley::new(0);
+    for number in 0..40 {
+        valley.restart(ANN);
+        valley.write(ANN, BOB, &number.to_string());
+    }
+    valley.take_air();
+    valley.run(HOUR);
+    valley.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_full_inbox_makes_only_that_sender_wait() {
+    let mut valley = Valley::new(0);
+    for number in 0..=INBOX_TEXTS_PER_SENDER_MAX {
+        valley.write(ANN, BOB, &number.to_string());
+    }
+    valley.write(CAT, BOB, "Hello");
+    valley.run(HOUR);
+    assert!(!valley.post(ANN).is_settled() && valley.post(CAT).is_settled());
+    let now = valley.now;
+    valley.post(BOB).delete_texts(now, ANN, BOB);
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["Hello".into(), INBOX_TEXTS_PER_SENDER_MAX.to_string()]);
+    assert!(valley.is_settled());
+}
+
+#[test]
+fn a_flood_of_junk_draws_few_answers() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    let mut junk = valley.take_air().remove(0);
+    for number in 0..10_000_u32 {
+        junk.parcel.bytes = number.wrapping_mul(0x9e37_79b9).to_be_bytes().repeat(number as usize % 5);
+        valley.deliver(&junk);
+    }
+    assert_eq!(valley.air.len(), 1);
+    assert!(valley.inbox(BOB).is_empty());
+}
+
+#[test]
+fn asking_twice_under_one_number_sends_once() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    valley.restart(ANN);
+    let text = Text { sender: ANN, recipient: BOB, body: "Hello".into() };
+    assert_eq!(valley.post(ANN).write(Time::ZERO, RequestId(0), text), Ok(()));
+    assert_eq!(valley.post(ANN).outbox().len(), 1);
+}
+
+#[test]
+fn a_text_that_cannot_be_sent_is_turned_down() {
+    let mut valley = Valley::new(0);
+    let mut write = |sender, recipient, body: String| {
+        valley.post(ANN).write(Time::ZERO, RequestId(0), Text { sender, recipient, body })
+    };
+    assert_eq!(write(ANN, BOB, "x".repeat(1001)), Err(TextError::TooLong(1001)));
+    assert_eq!(write(BOB, ANN, String::new()), Err(TextError::NotOurMember));
+    assert_eq!(write(ANN, MemberId(99), String::new()), Err(TextError::UnknownRecipient));
+}

@@ -1,0 +1,295 @@
+//! A few handsets with disks, and a record of what their members saw, held against promise 4 as it grows.
+//! The tests play the network.
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+use std::sync::{Arc, LazyLock};
+
+use harrow_base::disk::Disk;
+use harrow_base::radio::Band;
+use harrow_base::{Dice, Duration, RequestId, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Amount, Charter, HandsetId, Member, MemberId, Parcel, SiteId, Survey, WardId};
+use harrow_post::{Notice, Post, Text};
+use rand::{Rng, SeedableRng};
+
+pub const ANN: MemberId = MemberId(0);
+pub const BOB: MemberId = MemberId(1);
+/// Cat and Dan share a handset.
+pub const CAT: MemberId = MemberId(2);
+pub const DAN: MemberId = MemberId(3);
+pub const MEMBERS: [MemberId; 4] = [ANN, BOB, CAT, DAN];
+const HOUSEHOLDS: [&[MemberId]; 3] = [&[ANN], &[BOB], &[CAT, DAN]];
+
+static SECRETS: LazyLock<[Secret; 4]> = LazyLock::new(|| [1, 2, 3, 4].map(|n| Secret::from_seed(&[n; 32])));
+static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+    let handset = |members: &[MemberId]| harrow_charter::Handset {
+        name: String::new(),
+        home: SiteId(0),
+        members: members.into(),
+    };
+    let member = |member: MemberId| Member {
+        name: String::new(),
+        handset: HandsetId::at(handset_of(member)),
+        credit_limit: Amount::default(),
+        ward: WardId(0),
+        key: SECRETS[member.index()].enrol().key,
+    };
+    Arc::new(Charter {
+        name: String::new(),
+        id: [7; 16],
+        network_key: [0; 32],
+        band: Band {
+            channels: 1,
+            max_frame_bytes: 200,
+            duty_cycle: 0.01,
+            duty_window_s: 3600,
+            fading_db: 3.0,
+        },
+        survey: Survey::default(),
+        relays: Vec::new(),
+        handsets: HOUSEHOLDS.map(handset).into(),
+        members: MEMBERS.map(member).into(),
+        wards: Vec::new(),
+    })
+});
+
+pub fn handset_of(member: MemberId) -> usize {
+    member.index().min(2)
+}
+
+/// A parcel on its way.
+#[derive(Clone, Debug)]
+pub struct Sent {
+    pub from: usize,
+    pub parcel: Parcel,
+}
+
+/// A disk, and which requests the texts on it are.
+#[derive(Clone, Default)]
+struct Saved {
+    disk: Disk,
+    outbox: Vec<usize>,
+    inbox: Vec<usize>,
+}
+
+struct Handset {
+    post: Post,
+    saved: Saved,
+    backup: Option<Saved>,
+    clock_ahead: Duration,
+}
+
+struct Request {
+    text: Text,
+    was_stored: bool,
+    was_acked: bool,
+    was_erased: bool,
+}
+
+pub struct Valley {
+    pub now: Time,
+    pub air: Vec<Sent>,
+    /// The next handset to write to its disk loses power first.
+    pub cuts_next_write: bool,
+    handsets: Vec<Handset>,
+    requests: Vec<Request>,
+    dice: Dice,
+}
+
+impl Valley {
+    pub fn new(seed: u64) -> Self {
+        let (now, mut dice) = (Time::from_secs(86_400), Dice::seed_from_u64(seed));
+        let handsets = (0..HOUSEHOLDS.len())
+            .map(|index| Handset {
+                post: start(index, &Disk::new(), Start::Founding, &mut dice, now),
+                saved: Saved::default(),
+                backup: None,
+                clock_ahead: Duration::ZERO,
+            })
+            .collect();
+        Self { now, air: Vec::new(), cuts_next_write: false, handsets, requests: Vec::new(), dice }
+    }
+
+    pub fn post(&mut self, member: MemberId) -> &mut Post {
+        &mut self.handsets[handset_of(member)].post
+    }
+
+    pub fn write(&mut self, sender: MemberId, recipient: MemberId, body: &str) {
+        let (index, request) = (handset_of(sender), self.requests.len());
+        let text = Text { sender, recipient, body: body.into() };
+        self.requests.push(Request {
+            text: text.clone(),
+            was_stored: false,
+            was_acked: false,
+            was_erased: false,
+        });
+        self.handsets[index].saved.outbox.push(request);
+        let cuts = std::mem::take(&mut self.cuts_next_write);
+        self.act(index, |post, now| post.write(now, RequestId(request as u64), text).unwrap());
+        self.cuts_next_write = cuts;
+    }
+
+    pub fn deliver(&mut self, sent: &Sent) {
+        let Address::Handset(to) = sent.parcel.to else { panic!("texts go to handsets") };
+        let from = Address::Handset(HandsetId::at(sent.from));
+        self.act(to.index(), |post, now| post.handle_parcel(now, from, &sent.parcel.bytes));
+    }
+
+    pub fn strand(&mut self, sent: &Sent) {
+        self.act(sent.from, |post, now| post.handle_stranded(now, &sent.parcel));
+    }
+
+    pub fn take_air(&mut self) -> Vec<Sent> {
+        std::mem::take(&mut self.air)
+    }
+
+    /// Lets time pass with nothing delivered.
+    pub fn wait(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.fire_next_timer(end) {}
+    }
+
+    /// Lets time pass with everything delivered at once, and returns what that was.
+    pub fn run(&mut self, seconds: u64) -> Vec<Sent> {
+        let (end, mut carried) = (self.now + Duration::from_secs(seconds), Vec::new());
+        while !self.air.is_empty() || self.fire_next_timer(end) {
+            for sent in self.take_air() {
+                self.deliver(&sent);
+                carried.push(sent);
+            }
+        }
+        carried
+    }
+
+    fn fire_next_timer(&mut self, end: Time) -> bool {
+        let timers = self.handsets.iter().enumerate();
+        let next =
+            timers.filter_map(|(index, it)| Some((it.post.poll_timeout()? - it.clock_ahead, index))).min();
+        let Some((due, index)) = next.filter(|(due, _)| *due <= end) else {
+            self.now = end;
+            return false;
+        };
+        self.now = self.now.max(due);
+        self.act(index, Post::handle_timeout);
+        true
+    }
+
+    pub fn restart(&mut self, member: MemberId) {
+        self.restart_handset(handset_of(member));
+    }
+
+    /// The clock is anything up to a day out after each start.
+    fn restart_handset(&mut self, index: usize) {
+        let handset = &mut self.handsets[index];
+        handset.clock_ahead = Duration::from_secs(self.dice.random_range(0..86_400));
+        handset.post =
+            start(index, &handset.saved.disk, Start::Restart, &mut self.dice, self.now + handset.clock_ahead);
+    }
+
+    pub fn back_up(&mut self, member: MemberId) {
+        let handset = &mut self.handsets[handset_of(member)];
+        handset.backup = Some(handset.saved.clone());
+    }
+
+    /// Does nothing if there is no backup.
+    pub fn restore(&mut self, member: MemberId) {
+        if let Some(backup) = self.handsets[handset_of(member)].backup.clone() {
+            self.replace_disk(handset_of(member), backup);
+        }
+    }
+
+    /// A blank handset takes the place of this one, whose backup goes with it.
+    pub fn lose(&mut self, member: MemberId) {
+        self.handsets[handset_of(member)].backup = None;
+        self.replace_disk(handset_of(member), Saved::default());
+    }
+
+    fn replace_disk(&mut self, index: usize, saved: Saved) {
+        let old = std::mem::replace(&mut self.handsets[index].saved, saved);
+        for &request in &old.outbox[self.handsets[index].saved.outbox.len()..] {
+            self.requests[request].was_erased = true;
+        }
+        self.restart_handset(index);
+    }
+
+    pub fn inbox(&mut self, member: MemberId) -> Vec<String> {
+        let inbox = self.post(member).inbox().into_iter();
+        inbox.filter(|entry| entry.text.recipient == member).map(|entry| entry.text.body).collect()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.handsets.iter().all(|handset| handset.post.is_settled())
+    }
+
+    pub fn assert_nothing_is_lost(&self) {
+        assert!(self.is_settled(), "every text is acknowledged in the end");
+        for request in self.requests.iter().filter(|request| !request.was_erased) {
+            assert!(request.was_stored && request.was_acked, "no text is lost: {:?}", request.text);
+        }
+        for handset in &self.handsets {
+            assert_eq!(
+                handset.post.inbox().len(),
+                handset.saved.inbox.len(),
+                "the inbox holds what was shown"
+            );
+        }
+    }
+
+    fn act(&mut self, index: usize, action: impl FnOnce(&mut Post, Time)) {
+        let handset = &mut self.handsets[index];
+        action(&mut handset.post, self.now + handset.clock_ahead);
+        let effects = handset.post.take_effects();
+        if !effects.writes.is_empty() && std::mem::take(&mut self.cuts_next_write) {
+            return self.restart_handset(index);
+        }
+        effects.writes.apply_to(&mut handset.saved.disk);
+        self.air.extend(effects.parcels.into_iter().map(|parcel| Sent { from: index, parcel }));
+        for notice in effects.notices {
+            match notice {
+                Notice::Stored(text) => self.see_stored(index, &text),
+                Notice::Acked(RequestId(request)) => {
+                    let request = &mut self.requests[request as usize];
+                    assert!(request.was_stored, "acknowledged only once stored: {:?}", request.text);
+                    request.was_acked = true;
+                }
+            }
+        }
+    }
+
+    /// Where a body was written twice, this is taken to be the first copy that has not yet arrived.
+    fn see_stored(&mut self, index: usize, text: &Text) {
+        assert_eq!(handset_of(text.recipient), index);
+        let copies = (0..self.requests.len()).filter(|&request| self.requests[request].text == *text);
+        let place =
+            copies.min_by_key(|&copy| self.requests[copy].was_stored).expect("only what was sent arrives");
+        let inbox = &mut self.handsets[index].saved.inbox;
+        assert!(!inbox.contains(&place), "a text arrives at most once: {text:?}");
+        for (later, other) in self.requests.iter().enumerate().skip(place + 1) {
+            if (other.text.sender, other.text.recipient) == (text.sender, text.recipient) {
+                // A text that arrives again is held only against what is still in the inbox.
+                let is_ahead =
+                    if self.requests[place].was_stored { inbox.contains(&later) } else { other.was_stored };
+                assert!(
+                    !is_ahead,
+                    "texts arrive in the sender's order: {text:?} after {:?}",
+                    other.text.body
+                );
+            }
+        }
+        for earlier in &self.requests[..place] {
+            let is_same_pair = (earlier.text.sender, earlier.text.recipient) == (text.sender, text.recipient);
+            assert!(
+                !is_same_pair || earlier.was_stored || earlier.was_erased,
+                "{:?} was passed",
+                earlier.text
+            );
+        }
+        inbox.push(place);
+        self.requests[place].was_stored = true;
+    }
+}
+
+fn start(index: usize, disk: &Disk, start: Start, dice: &mut Dice, now: Time) -> Post {
+    let keys = HOUSEHOLDS[index].iter().map(|&member| (member, SECRETS[member.index()].clone()));
+    Post::new(CHARTER.clone(), &keys.collect::<Vec<_>>(), disk, start, Dice::from_rng(dice), now).unwrap()
+}
