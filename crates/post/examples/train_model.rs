@@ -52,6 +52,7 @@ struct Model<const WIDTH: usize> {
     row_clues: u32,
     weight_clues: u32,
     dropout: f32,
+    familiar: Vec<bool>,
 }
 
 impl<const WIDTH: usize> Model<WIDTH> {
@@ -60,7 +61,12 @@ impl<const WIDTH: usize> Model<WIDTH> {
         let (mut reading, mut bits) = (Reading::default(), 0.0);
         let (mut rows, mut direct, mut slots) = (Vec::new(), Vec::new(), Vec::new());
         for (place, &byte) in line.iter().chain(&[END]).enumerate() {
-            let clues = reading.clues(&line[..place]);
+            let mut clues = reading.clues(&line[..place]);
+            for (kind, clue) in clues.iter_mut().enumerate() {
+                if !self.familiar[row(clue.rotate_left(32), self.familiar.len())] {
+                    *clue = (kind as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                }
+            }
             let mask = if rate > 0.0 && dice.random::<f32>() < self.dropout { !0x3e0 } else { !0 };
             rows.clear();
             rows.extend(
@@ -116,15 +122,36 @@ fn run<const WIDTH: usize>() {
         (0..count).map(|_| std::array::from_fn(|_| dice.random_range(-size..size))).collect()
     };
     let rows = knob("ROWS", 4096.0) as usize;
+    let mut counts = std::collections::HashMap::<u64, u32>::new();
+    for line in &lines[0][..lines[0].len() / 2] {
+        let mut reading = Reading::default();
+        for (place, &byte) in line.iter().chain(&[END]).enumerate() {
+            reading.clues(&line[..place]).into_iter().for_each(|clue| *counts.entry(clue).or_default() += 1);
+            reading.push(byte);
+        }
+    }
+    let mut counts: Vec<_> = counts.into_iter().map(|(clue, count)| (Reverse(count), clue)).collect();
+    counts.sort_unstable();
+    let mut familiar = vec![false; knob("FILTER", 30_000.0) as usize * 8];
+    for (_, clue) in counts.iter().take(knob("FAMILIAR", 30_000.0) as usize) {
+        let bit = row(clue.rotate_left(32), familiar.len());
+        familiar[bit] = true;
+    }
     let mut model = Model {
+        familiar,
         rows: noise(rows, 0.05),
         forks: noise(255, 0.3),
-        weights: vec![0.0; knob("BYTES", 290_000.0) as usize - (rows + 255) * WIDTH],
+        weights: vec![
+            0.0;
+            knob("BYTES", 290_000.0) as usize
+                - knob("FILTER", 30_000.0) as usize
+                - (rows + 255) * WIDTH
+        ],
         row_clues: knob("ROW_CLUES", 8191.0) as u32,
         weight_clues: knob("WEIGHT_CLUES", 8191.0) as u32,
         dropout: knob("DROPOUT", 0.0),
     };
-    let (steps, rate) = (knob("EPOCHS", 1.0) as usize * lines[0].len(), knob("RATE", 0.02));
+    let (steps, rate) = (knob("EPOCHS", 1.0) as usize * lines[0].len(), knob("RATE", 0.01));
     for (step, line) in lines[0].iter().cycle().take(steps).enumerate() {
         model.learn(line, &paths, rate * (1.0 - step as f32 / steps as f32), &mut dice);
     }
