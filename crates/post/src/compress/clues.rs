@@ -89,16 +89,6 @@ fn echo(past: &[u8]) -> u64 {
     if longest < 2 { 0 } else { (longest as u64) << 8 | u64::from(follower) }
 }
 
-/// Which of `count` rows a clue picks.
-pub fn row(clue: u64, count: usize) -> usize {
-    (((clue >> 32) * count as u64) >> 32) as usize
-}
-
-/// Which of `count` weights a clue picks at one fork of the tree of bytes.
-pub fn slot(clue: u64, fork: u8, count: usize) -> usize {
-    row((clue ^ u64::from(fork)).wrapping_mul(0x9e37_79b9_7f4a_7c15), count)
-}
-
 fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(1).wrapping_mul(0xd6e8_feb8_6659_fd93);
     (value ^ value >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
