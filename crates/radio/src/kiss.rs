@@ -1,0 +1,12 @@
+//! MeshCore's KISS modem protocol (`docs/kiss_modem_protocol.md` in its repository), as an SX1262
+//! board speaks it on a serial port or over TCP.
+
+mod framing;
+mod line;
+mod messages;
+mod modem;
+
+pub use framing::Deframer;
+pub use line::{Port, Signal};
+pub use messages::{FromModem, Modulation, ToModem};
+pub use modem::Modem;

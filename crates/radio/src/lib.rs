@@ -1,0 +1,33 @@
+//! How a node reaches real LoRa hardware: a relay through Semtech's UDP packet forwarder, and a
+//! handset through MeshCore's KISS modem.
+//!
+//! Each driver has a thread that waits on the hardware and passes on [`Radio::Signal`]s. Everything
+//! else happens on the caller's thread, at the time that the caller passes in.
+
+pub mod kiss;
+mod plan;
+pub mod semtech;
+
+use harrow_base::Time;
+use harrow_base::radio::{Answer, Command, Tuning};
+pub use plan::Plan;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    Heard { bytes: Vec<u8>, tuning: Tuning, snr_db: f32 },
+    Answer(Answer),
+}
+
+/// Every command that is owed an answer gets exactly one, whatever the hardware does or fails to do.
+pub trait Radio {
+    /// Word from the thread that waits on the hardware.
+    type Signal: Send + 'static;
+
+    fn handle_signal(&mut self, now: Time, signal: Self::Signal);
+    fn handle_command(&mut self, now: Time, command: Command);
+    fn handle_timeout(&mut self, now: Time);
+    fn poll_event(&mut self) -> Option<Event>;
+    fn poll_timeout(&self) -> Option<Time>;
+    /// Whether the hardware has spoken, and has not since failed to.
+    fn is_answering(&self) -> bool;
+}

@@ -1,0 +1,28 @@
+use serde::{Deserialize, Serialize};
+
+/// Forwarders print frequencies as decimal megahertz, which can be a few hertz out.
+const TOLERANCE_HZ: u32 = 1_000;
+
+/// Which frequency each channel number means, and how loudly to send. The same on every node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    pub channels_hz: Vec<u32>,
+    pub power_dbm: u8,
+}
+
+impl Plan {
+    /// The eight channels that EU868 concentrators are built for, at the 25 mW that the band allows.
+    pub fn eu868() -> Self {
+        let khz = [868_100, 868_300, 868_500, 867_100, 867_300, 867_500, 867_700, 867_900];
+        Self { channels_hz: khz.iter().map(|khz| khz * 1_000).collect(), power_dbm: 14 }
+    }
+
+    pub fn hz(&self, channel: u8) -> Option<u32> {
+        self.channels_hz.get(usize::from(channel)).copied()
+    }
+
+    pub fn channel(&self, hz: u32) -> Option<u8> {
+        self.channels_hz.iter().position(|centre| centre.abs_diff(hz) <= TOLERANCE_HZ)?.try_into().ok()
+    }
+}

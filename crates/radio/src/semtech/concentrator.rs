@@ -1,0 +1,151 @@
+//! A relay's driver. A forwarder says that it has taken a packet but never that it has sent it, so the
+//! driver works that out from the time on air.
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, UdpSocket};
+use std::{io, thread};
+
+use harrow_base::radio::{Answer, Command};
+use harrow_base::{Duration, Time};
+
+use super::{Datagram, Message, Txpk};
+use crate::{Event, Plan, Radio};
+
+/// The largest datagram there is. A forwarder may put many packets in one.
+const DATAGRAM_BYTES_MAX: usize = 65_535;
+
+pub struct Signal(SocketAddr, Datagram);
+
+pub struct Concentrator {
+    socket: UdpSocket,
+    plan: Plan,
+    tx_delay: Duration,
+    patience: Duration,
+    /// Where the last `PULL_DATA` came from, which is where packets to send must go.
+    forwarder: Option<SocketAddr>,
+    is_answering: bool,
+    token: u16,
+    sending: Option<Sending>,
+    events: VecDeque<Event>,
+}
+
+struct Sending {
+    /// The packet, for as long as no forwarder has called.
+    held: Option<Txpk>,
+    is_taken: bool,
+    time_on_air: Duration,
+    done_at: Time,
+}
+
+impl Concentrator {
+    /// `tx_delay` runs from the forwarder's taking a packet to its first symbol, and `patience` is how
+    /// long to wait for it to be taken.
+    pub fn open(
+        socket: UdpSocket,
+        plan: Plan,
+        tx_delay: Duration,
+        patience: Duration,
+        signal: impl Fn(Signal) -> bool + Send + 'static,
+    ) -> io::Result<Self> {
+        let reader = socket.try_clone()?;
+        thread::spawn(move || read(&reader, signal));
+        let (forwarder, sending, events) = (None, None, VecDeque::new());
+        Ok(Self {
+            socket,
+            plan,
+            tx_delay,
+            patience,
+            forwarder,
+            is_answering: false,
+            token: 0,
+            sending,
+            events,
+        })
+    }
+
+    fn hand_over(&mut self, now: Time) {
+        if let (Some(forwarder), Some(sending)) = (self.forwarder, &mut self.sending)
+            && let Some(packet) = sending.held.take()
+        {
+            sending.done_at = now + self.patience + sending.time_on_air;
+            let datagram = Datagram { token: self.token, message: Message::PullResp(packet) };
+            self.is_answering &= self.socket.send_to(&datagram.emit(), forwarder).is_ok();
+        }
+    }
+}
+
+/// Acknowledges here, so that the forwarder does not wait while the node syncs its disk.
+fn read(socket: &UdpSocket, signal: impl Fn(Signal) -> bool) {
+    let mut buffer = vec![0; DATAGRAM_BYTES_MAX];
+    loop {
+        let Ok((count, from)) = socket.recv_from(&mut buffer) else { continue };
+        let Some(datagram) = Datagram::parse(&buffer[..count]) else { continue };
+        let acknowledgement = match datagram.message {
+            Message::PushData(..) => Some(Message::PushAck),
+            Message::PullData(_) => Some(Message::PullAck),
+            _ => None,
+        };
+        if let Some(message) = acknowledgement {
+            // Forwarders only count acknowledgements, so a lost one costs nothing.
+            let _ = socket.send_to(&Datagram { token: datagram.token, message }.emit(), from);
+        }
+        if !signal(Signal(from, datagram)) {
+            return;
+        }
+    }
+}
+
+impl Radio for Concentrator {
+    type Signal = Signal;
+
+    fn handle_signal(&mut self, now: Time, Signal(from, Datagram { token, message }): Signal) {
+        match message {
+            Message::PullData(_) => {
+                (self.forwarder, self.is_answering) = (Some(from), true);
+                self.hand_over(now);
+            }
+            Message::PushData(_, packets) => self.events.extend(packets.iter().filter_map(|packet| {
+                let (tuning, bytes) = packet.frame(&self.plan)?;
+                Some(Event::Heard { bytes, tuning, snr_db: packet.lsnr })
+            })),
+            Message::TxAck(_, error) if token == self.token => {
+                if let Some(sending) = self.sending.as_mut().filter(|sending| !sending.is_taken) {
+                    sending.is_taken = true;
+                    sending.done_at = error.map_or(now + self.tx_delay + sending.time_on_air, |_| now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_command(&mut self, now: Time, command: Command) {
+        let Command::Send(frame) = command else { return };
+        self.token = self.token.wrapping_add(1);
+        self.sending = Some(Sending {
+            held: Txpk::new(&frame, &self.plan),
+            is_taken: false,
+            time_on_air: frame.tuning.sf.time_on_air(frame.bytes.len()),
+            done_at: now + self.patience,
+        });
+        self.hand_over(now);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        if let Some(sending) = self.sending.take_if(|sending| sending.done_at <= now) {
+            self.is_answering = sending.is_taken;
+            self.events.push_back(Event::Answer(Answer::Sent));
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.sending.as_ref().map(|sending| sending.done_at)
+    }
+
+    fn is_answering(&self) -> bool {
+        self.is_answering
+    }
+}

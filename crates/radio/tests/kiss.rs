@@ -1,0 +1,165 @@
+//! The bytes here are spelled out from the tables of MeshCore's specification, not made by our encoder.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+
+use harrow_base::radio::{Answer, Command, Frame, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_radio::kiss::{Deframer, FromModem, Modem, Modulation, Port, Signal};
+use harrow_radio::{Event, Plan, Radio};
+use nix::fcntl::OFlag;
+use nix::pty;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const COMMON: Tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
+const ROOM: Tuning = Tuning { channel: 3, sf: SpreadingFactor::Sf9 };
+
+/// TXDELAY 0, FullDuplex 1, SetTxPower 14.
+const SET_UP: &[u8] = b"\xc0\x01\x00\xc0\xc0\x05\x01\xc0\xc0\x06\x0a\x0e\xc0";
+/// SetRadio 868,100,000 Hz, 125,000 Hz, SF7, 4/5, then GetRadio.
+const TUNE_COMMON: &[u8] = b"\xc0\x06\x09\xa0\x27\xbe\x33\x48\xe8\x01\x00\x07\x05\xc0\xc0\x06\x0b\xc0";
+/// SetRadio 867,100,000 Hz, 125,000 Hz, SF9, 4/5, then GetRadio.
+const TUNE_ROOM: &[u8] = b"\xc0\x06\x09\x60\xe5\xae\x33\x48\xe8\x01\x00\x09\x05\xc0\xc0\x06\x0b\xc0";
+const TUNED_COMMON: &[u8] = b"\xc0\x06\xf0\xc0\xc0\x06\x8b\xa0\x27\xbe\x33\x48\xe8\x01\x00\x07\x05\xc0";
+
+/// The board's end of a pseudo-terminal. Dropping it pulls the plug.
+struct Board(File);
+
+impl Board {
+    fn plug_in(device: &Path) -> Self {
+        let master = pty::posix_openpt(OFlag::O_RDWR | OFlag::O_NOCTTY).unwrap();
+        pty::grantpt(&master).unwrap();
+        pty::unlockpt(&master).unwrap();
+        let _ = std::fs::remove_file(device);
+        std::os::unix::fs::symlink(pty::ptsname_r(&master).unwrap(), device).unwrap();
+        Self(std::os::fd::OwnedFd::from(master).into())
+    }
+
+    fn expect(&mut self, parts: &[&[u8]]) {
+        let mut bytes = vec![0; parts.concat().len()];
+        self.0.read_exact(&mut bytes).unwrap();
+        assert_eq!(bytes, parts.concat());
+    }
+
+    fn say(&mut self, bytes: &[u8]) {
+        self.0.write_all(bytes).unwrap();
+    }
+}
+
+struct Host {
+    modem: Modem,
+    signals: Receiver<Signal>,
+}
+
+impl Host {
+    fn listening_on(device: &Path) -> Self {
+        let (sender, signals) = channel();
+        let port = Port::Serial(device.to_str().unwrap().into());
+        let mut modem = Modem::open(port, Plan::eu868(), PATIENCE, move |signal| sender.send(signal).is_ok());
+        modem.handle_command(Time::ZERO, Command::Listen(COMMON));
+        Self { modem, signals }
+    }
+
+    fn take_signal(&mut self) {
+        self.modem.handle_signal(Time::ZERO, self.signals.recv_timeout(Duration::from_secs(60)).unwrap());
+    }
+
+    fn next_event(&mut self) -> Event {
+        loop {
+            match self.modem.poll_event() {
+                Some(event) => return event,
+                None => self.take_signal(),
+            }
+        }
+    }
+
+    fn set_up(&mut self, board: &mut Board) {
+        self.take_signal();
+        self.modem.handle_timeout(Time::ZERO);
+        board.expect(&[SET_UP, TUNE_COMMON]);
+        board.say(TUNED_COMMON);
+    }
+}
+
+fn send(tuning: Tuning, bytes: &[u8]) -> Command {
+    Command::Send(Frame { tuning, bytes: bytes.into(), purposes: Vec::new() })
+}
+
+#[test]
+fn a_handset_hears_asks_and_sends_over_a_serial_port() {
+    let folder = tempfile::tempdir().unwrap();
+    let device = folder.path().join("modem");
+    let mut board = Board::plug_in(&device);
+    let mut host = Host::listening_on(&device);
+    host.set_up(&mut board);
+
+    board.say(b"\xc0\x00a\xdb\xdcb\xdb\xdd\xc0\xc0\x06\xf9\xe3\x9c\xc0");
+    assert_eq!(
+        host.next_event(),
+        Event::Heard { bytes: b"a\xc0b\xdb".into(), tuning: COMMON, snr_db: -7.25 }
+    );
+
+    host.modem.handle_command(Time::ZERO, Command::Sense(ROOM));
+    board.expect(&[TUNE_ROOM, b"\xc0\x06\x0e\xc0"]);
+    board.say(b"\xc0\x06\x8e\x00\xc0");
+    assert_eq!(host.next_event(), Event::Answer(Answer::Clear));
+
+    host.modem.handle_command(Time::ZERO, send(ROOM, b"\xc0\r\n\xdb"));
+    board.expect(&[b"\xc0\x00\xdb\xdc\r\n\xdb\xdd\xc0"]);
+    board.say(b"\xc0\x06\xf8\x01\xc0");
+    assert_eq!(host.next_event(), Event::Answer(Answer::Sent));
+
+    host.modem.handle_timeout(Time::ZERO);
+    board.expect(&[TUNE_COMMON]);
+    assert_eq!(host.modem.poll_timeout(), None);
+}
+
+#[test]
+fn a_modem_that_is_unplugged_in_mid_frame_is_set_up_again_when_it_comes_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let device = folder.path().join("modem");
+    let mut board = Board::plug_in(&device);
+    let mut host = Host::listening_on(&device);
+    host.set_up(&mut board);
+    host.take_signal();
+    host.take_signal();
+    assert!(host.modem.is_answering());
+
+    host.modem.handle_command(Time::ZERO, send(COMMON, b"hello"));
+    std::fs::remove_file(&device).unwrap();
+    drop(board);
+    host.take_signal();
+    assert!(!host.modem.is_answering());
+    host.modem.handle_timeout(host.modem.poll_timeout().unwrap());
+    assert_eq!(host.modem.poll_event(), Some(Event::Answer(Answer::Sent)));
+
+    let mut board = Board::plug_in(&device);
+    host.set_up(&mut board);
+    board.say(b"\xc0\x00back\xc0\xc0\x06\xf9\x14\xb8\xc0");
+    assert_eq!(host.next_event(), Event::Heard { bytes: b"back".into(), tuning: COMMON, snr_db: 5.0 });
+}
+
+#[test]
+fn with_no_modem_the_channel_is_busy_and_the_node_goes_on() {
+    let mut host = Host::listening_on(Path::new("/no/such/modem"));
+    host.modem.handle_command(Time::ZERO, Command::Sense(COMMON));
+    assert_eq!(host.modem.poll_timeout(), Some(Time::ZERO + PATIENCE));
+    host.modem.handle_timeout(Time::ZERO + PATIENCE);
+    assert_eq!(host.modem.poll_event(), Some(Event::Answer(Answer::Busy)));
+}
+
+#[test]
+fn noise_and_overlong_frames_are_skipped() {
+    // The specification's own example: 869,618,000 Hz at a bandwidth of 62,500 Hz.
+    let radio = b"\xc0\x06\x8b\x50\x51\xd5\x33\x24\xf4\x00\x00\x08\x08\xc0";
+    let stream = [b"booting\r\n\xc0\x00\xdb\x01\xc0\xc0".as_slice(), &[0; 513], radio].concat();
+    let mut deframer = Deframer::default();
+    let frames: Vec<_> = stream.into_iter().filter_map(|byte| deframer.push(byte)).collect();
+
+    let modulation = Modulation { frequency_hz: 869_618_000, bandwidth_hz: 62_500, sf: 8, coding_rate: 8 };
+    assert_eq!(frames.len(), 1);
+    assert_eq!(FromModem::parse(&frames[0]), Some(FromModem::Radio(modulation)));
+    assert_eq!(modulation.tuning(&Plan::eu868()), None);
+}
