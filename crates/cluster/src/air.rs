@@ -1,0 +1,95 @@
+//! `harrow air`: the medium on real time, behind the protocols of real hardware.
+//!
+//! One thread runs the [`ether`], and so keeps the medium's time. Each radio has a task that speaks to its
+//! node as a [`modem`] or a packet [`forwarder`] would.
+
+mod ether;
+mod forwarder;
+mod modem;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, mpsc};
+
+use anyhow::{Context, Result};
+use harrow_air::{RadioId, Refusal};
+use harrow_base::Time;
+use harrow_base::radio::{Answer, Command, Frame};
+use harrow_daemon::{Clock, Lag};
+use harrow_scenario::Scenario;
+
+use crate::diary::{Diary, Line};
+use crate::{Layout, layout, process};
+
+/// A radio whose node is this far behind drops frames, as a real one's buffer would.
+const DELIVERIES_MAX: usize = 256;
+
+/// From a radio to the ether.
+enum Input {
+    Command(Time, RadioId, Command),
+    Stop,
+}
+
+/// From the ether to a radio.
+enum Delivery {
+    PowerOn,
+    Taken(Result<(), Refusal>),
+    Heard(Arc<Frame>, f32),
+    Answered(Answer),
+}
+
+/// A radio's side of its link with the ether.
+struct Antenna {
+    id: RadioId,
+    clock: Clock,
+    commands: mpsc::SyncSender<Input>,
+    deliveries: tokio::sync::mpsc::Receiver<(Time, Delivery)>,
+    lag: Arc<Mutex<Lag>>,
+}
+
+impl Antenna {
+    fn command(&self, command: Command) {
+        // It fails only once the ether has stopped.
+        let _ = self.commands.send(Input::Command(self.clock.now(), self.id, command));
+    }
+
+    async fn delivery(&mut self) -> Option<Delivery> {
+        let (due, delivery) = self.deliveries.recv().await?;
+        self.lag.lock().ok()?.note(due, self.clock.now());
+        Some(delivery)
+    }
+}
+
+/// Runs until it is interrupted.
+pub fn run(scenario: &Scenario, layout: &Layout, diary: &Path) -> Result<()> {
+    layout.check(scenario)?;
+    let (runtime, plan) = (process::runtime()?, layout::plan(scenario));
+    let (commands, inputs) = mpsc::sync_channel(DELIVERIES_MAX * scenario.nodes.len());
+    let (mut radios, mut lags) = (Vec::new(), Vec::new());
+    for node in scenario.node_ids() {
+        let ((radio, deliveries), lag) = (tokio::sync::mpsc::channel(DELIVERIES_MAX), Arc::default());
+        radios.push(radio);
+        lags.push(Arc::clone(&lag));
+        let antenna = Antenna {
+            id: RadioId(node.0),
+            clock: layout.clock(),
+            commands: commands.clone(),
+            deliveries,
+            lag,
+        };
+        let installed = if scenario.is_relay(node) {
+            runtime.block_on(forwarder::install(layout.relay_at(node), antenna, plan.clone()))
+        } else {
+            runtime.block_on(modem::install(layout.listen_at(node), antenna, plan.clone()))
+        };
+        installed.with_context(|| {
+            format!("the radio of {}: check --port and --machines", scenario.node(node).name)
+        })?;
+    }
+    runtime.spawn(async move { process::interruption().await.map(|()| commands.send(Input::Stop).is_ok()) });
+
+    let (mut diary, _) = Diary::open(diary, false)?;
+    ether::Ether::new(scenario, layout.clock(), radios, &mut diary).run(&inputs)?;
+    let mut own_lag = Lag::default();
+    lags.iter().filter_map(|lag| lag.lock().ok()).for_each(|lag| own_lag += *lag);
+    diary.write(&Line::Closed { own_lag, node_lag: Lag::default() })
+}

@@ -1,0 +1,101 @@
+//! What every machine of a rehearsal must agree on.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+
+use anyhow::{Context, Result, ensure};
+use harrow_base::Time;
+use harrow_daemon::Clock;
+use harrow_radio::Plan;
+use harrow_scenario::{NodeId, Scenario};
+
+/// Below the ports that the system hands out by itself.
+const PORTS: std::ops::Range<usize> = 10_000..32_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Layout {
+    pub start_unix_s: u64,
+    pub speed: f64,
+    /// The first runs the air, and the others share the nodes. With none, all is on this machine.
+    pub machines: Vec<String>,
+    /// Node `n`'s radio is at this port plus `n`: by UDP at a relay's machine, by TCP at the air's.
+    pub first_port: u16,
+}
+
+impl Layout {
+    pub fn check(&self, scenario: &Scenario) -> Result<()> {
+        ensure!((0.01..=10_000.0).contains(&self.speed), "--speed: give a number from 0.01 to 10000");
+        ensure!(self.machines.len() != 1, "--machines: name two or more, or leave it out");
+        let count = scenario.nodes.len();
+        ensure!(
+            usize::from(self.first_port) + count <= 1 << 16,
+            "--port: leave room above it for {count} nodes"
+        );
+        Ok(())
+    }
+
+    /// Finds a run of ports that nothing on this machine uses.
+    pub fn free_ports(count: usize) -> Result<u16> {
+        let is_free = |port| {
+            let address = (Ipv4Addr::LOCALHOST, port as u16);
+            TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+        };
+        // Rehearsals that start together look in different places.
+        let mut firsts: Vec<_> =
+            (PORTS.start..PORTS.end.saturating_sub(count)).step_by(count.max(1)).collect();
+        let turn = Clock::unix_now().subsec_micros() as usize % firsts.len().max(1);
+        firsts.rotate_left(turn);
+        let first = firsts.into_iter().find(|&first| (first..first + count).all(is_free));
+        first
+            .map(|port| port as u16)
+            .with_context(|| format!("found no {count} free ports in a row: give --port"))
+    }
+
+    /// Reads the scenario's time.
+    pub fn clock(&self) -> Clock {
+        Clock { start_unix_s: self.start_unix_s, start_reading_s: 0.0, speed: self.speed }
+    }
+
+    pub async fn sleep_until(&self, time: Time) {
+        while !self.clock().until(time).is_zero() {
+            tokio::time::sleep(self.clock().until(time)).await;
+        }
+    }
+
+    pub fn is_spread(&self) -> bool {
+        !self.machines.is_empty()
+    }
+
+    /// The place in `machines` of the one that runs this node.
+    pub fn machine_of(&self, node: NodeId) -> usize {
+        if self.is_spread() { 1 + node.index() % (self.machines.len() - 1) } else { 0 }
+    }
+
+    pub(crate) fn listen_at(&self, node: NodeId) -> SocketAddr {
+        let host = if self.is_spread() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+        (host, self.port(node)).into()
+    }
+
+    pub(crate) fn relay_at(&self, node: NodeId) -> String {
+        format!("{}:{}", self.host(self.machine_of(node)), self.port(node))
+    }
+
+    pub(crate) fn modem_at(&self, node: NodeId) -> String {
+        format!("{}:{}", self.host(0), self.port(node))
+    }
+
+    fn host(&self, machine: usize) -> &str {
+        self.machines.get(machine).map_or("127.0.0.1", String::as_str)
+    }
+
+    fn port(&self, node: NodeId) -> u16 {
+        self.first_port + node.0 as u16
+    }
+}
+
+/// EU868, with made-up frequencies above it if the scenario has more channels than that.
+pub(crate) fn plan(scenario: &Scenario) -> Plan {
+    let mut plan = Plan::eu868();
+    let lacking = usize::from(scenario.charter.band.channels).saturating_sub(plan.channels_hz.len());
+    plan.channels_hz.extend((870_100_000..).step_by(200_000).take(lacking));
+    plan
+}

@@ -1,0 +1,105 @@
+//! One node's share of a scenario, with every request put off until the node can take it.
+
+use harrow_base::Time;
+use harrow_node::Request;
+use harrow_scenario::{Action, NodeId, Part, Scenario};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// Gives it a folder with keys that have been used before, and no database.
+    Furnish,
+    Start,
+    Kill,
+    Freeze,
+    Thaw,
+    Backup,
+    Restore,
+    Wipe,
+    Destroy,
+    Lie,
+    Request(Request),
+    /// Copies its disk for the audit with this number.
+    Audit(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Power {
+    On,
+    Frozen,
+    Off,
+}
+
+impl Power {
+    pub fn after(self, step: &Step) -> Self {
+        match step {
+            Step::Start | Step::Thaw => Self::On,
+            Step::Freeze => Self::Frozen,
+            Step::Kill => Self::Off,
+            _ => self,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Script {
+    first_power: Power,
+    pub steps: Vec<(Time, Step)>,
+}
+
+impl Script {
+    pub fn of(scenario: &Scenario, node: NodeId) -> Self {
+        let is_clone = matches!(scenario.node(node).part, Part::Clone(_));
+        let first_power = if is_clone { Power::Off } else { Power::On };
+        let (mut steps, mut waiting, mut power, mut audits) = (Vec::new(), Vec::new(), first_power, 0);
+        for event in &scenario.events {
+            let mut due = match (&event.action, power) {
+                (Action::Audit, _) if scenario.is_relay(node) => {
+                    audits += 1;
+                    vec![Step::Audit(audits - 1)]
+                }
+                (action, _) if action.node() != Some(node) => continue,
+                (Action::Request(_, request), _) => {
+                    waiting.push(Step::Request(request.clone()));
+                    Vec::new()
+                }
+                (Action::Lie(_), _) => {
+                    waiting.push(Step::Lie);
+                    Vec::new()
+                }
+                (Action::Off(_), Power::On | Power::Frozen) => vec![Step::Kill],
+                (Action::On(_), Power::Off) => vec![Step::Start],
+                (Action::Pause(_), Power::On) => vec![Step::Freeze],
+                (Action::Resume(_) | Action::On(_), Power::Frozen) => vec![Step::Thaw],
+                (Action::Backup(_), _) => vec![Step::Backup],
+                (Action::Restore(_), _) => vec![Step::Restore],
+                (Action::Wipe(_), _) => vec![Step::Wipe],
+                (Action::Destroy(_), _) => vec![Step::Kill, Step::Destroy],
+                (Action::Recover(_) | Action::Clone(_), Power::Off) => vec![Step::Furnish, Step::Start],
+                _ => continue,
+            };
+            power = due.iter().fold(power, Power::after);
+            if power == Power::On {
+                due.append(&mut waiting);
+            }
+            steps.extend(due.into_iter().map(|step| (event.at, step)));
+        }
+        Self { first_power, steps }
+    }
+
+    /// The node's state once this many steps have been played.
+    pub fn power(&self, played: usize) -> Power {
+        self.steps[..played].iter().fold(self.first_power, |power, (_, step)| power.after(step))
+    }
+
+    /// When the node next goes down.
+    pub fn up_until(&self, played: usize) -> Option<Time> {
+        self.steps[played..]
+            .iter()
+            .find(|(_, step)| matches!(step, Step::Kill | Step::Freeze))
+            .map(|&(at, _)| at)
+    }
+
+    pub fn is_lying(&self, played: usize) -> bool {
+        self.steps[..played].iter().any(|(_, step)| *step == Step::Lie)
+    }
+}

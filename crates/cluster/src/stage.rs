@@ -1,0 +1,114 @@
+//! Where one machine keeps its share of a rehearsal.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use harrow_base::Start;
+use harrow_base::radio::TURNAROUND;
+use harrow_daemon::settings::{HandsetSettings, RelaySettings, Settings};
+use harrow_daemon::{Clock, Folder, Keys, write_charter, write_durably};
+use harrow_radio::kiss::Port;
+use harrow_scenario::{NodeId, Part, Scenario};
+
+use crate::layout::{self, Layout};
+
+const CHARTER: &str = "charter.bin";
+/// Says which rehearsal the folders beside it belong to.
+const LABEL: &str = "rehearsal.txt";
+const NODES: &str = "nodes";
+const BACKUPS: &str = "backups";
+const LOGS: &str = "logs";
+pub const DIARIES: &str = "diaries";
+/// Node names are one word, so none can be this.
+pub const AIR: &str = "the air";
+
+pub struct Stage {
+    pub scenario: Scenario,
+    pub layout: Layout,
+    pub root: PathBuf,
+}
+
+impl Stage {
+    /// Keeps what is there if it is from this same rehearsal, and clears away any other's.
+    pub fn set(scenario: Scenario, layout: Layout, root: &Path) -> Result<Self> {
+        let is_plain = |name: &String| !name.contains('/') && !name.starts_with('.');
+        let odd = scenario.nodes.iter().map(|node| &node.name).find(|name| !is_plain(name));
+        ensure!(odd.is_none(), "`{}` cannot name a node's folder: rename it", odd.map_or("", String::as_str));
+
+        let (label, folders) =
+            (format!("{layout:?}\n"), [NODES, BACKUPS, LOGS, DIARIES].map(|name| root.join(name)));
+        let last = fs::read_to_string(root.join(LABEL)).ok();
+        let is_foreign = last.is_none() && folders.iter().any(|folder| folder.exists());
+        ensure!(!is_foreign, "{} holds files that no rehearsal left: give another --out", root.display());
+        if last.as_ref() != Some(&label) {
+            let clear = || {
+                folders.iter().try_for_each(|folder| remove(fs::remove_dir_all(folder)))?;
+                fs::create_dir_all(root)?;
+                File::open(std::path::absolute(root.join(".."))?)?.sync_all()
+            };
+            clear().with_context(|| format!("cannot write in {}: give another --out", root.display()))?;
+            write_durably(&root.join(LABEL), label.as_bytes())?;
+        }
+        folders.iter().try_for_each(fs::create_dir_all)?;
+        write_charter(&root.join(CHARTER), &scenario.charter)?;
+        Ok(Self { scenario, layout, root: root.into() })
+    }
+
+    pub fn name(&self, node: NodeId) -> &str {
+        &self.scenario.node(node).name
+    }
+
+    pub fn folder(&self, node: NodeId) -> Folder {
+        Folder::at(self.root.join(NODES).join(self.name(node)))
+    }
+
+    pub fn backup(&self, node: NodeId) -> PathBuf {
+        self.root.join(BACKUPS).join(self.name(node))
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.root.join(LOGS).join(name)
+    }
+
+    pub fn diary(&self, name: &str) -> PathBuf {
+        self.root.join(DIARIES).join(name)
+    }
+
+    /// Gives a node its settings and its keys.
+    pub fn furnish(&self, node: NodeId, start: Start) -> Result<()> {
+        let Self { scenario, layout, .. } = self;
+        let mut settings = Settings {
+            charter: Path::new("../..").join(CHARTER),
+            api_port: 0,
+            clock: Clock { start_reading_s: scenario.clock_at_start.as_secs_f64(), ..layout.clock() },
+            plan: layout::plan(scenario),
+            relay: None,
+            handset: None,
+        };
+        let modem = Port::Tcp(layout.modem_at(node));
+        let key = |&member| (scenario.charter.member(member).name.clone(), scenario.member_seed(member));
+        let keys: Keys = match scenario.node(node).part {
+            Part::Relay(relay) => {
+                let (listen, tx_delay_ms) = (layout.listen_at(node), TURNAROUND.as_millis() as u64);
+                settings.relay = Some(RelaySettings { listen, tx_delay_ms, fault_tests: true });
+                [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
+            }
+            Part::Handset(handset) => {
+                settings.handset = Some(HandsetSettings { modem, forwards: true, guest: false });
+                scenario.charter.handset(handset).members.iter().map(key).collect()
+            }
+            Part::Clone(member) => {
+                settings.handset = Some(HandsetSettings { modem, forwards: false, guest: true });
+                [member].iter().map(key).collect()
+            }
+        };
+        self.folder(node).create(&settings, &keys, start)
+    }
+}
+
+/// What is not there needs no removing.
+pub fn remove(removal: std::io::Result<()>) -> std::io::Result<()> {
+    removal.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,76 @@
+//! Between the scenario's numbers and the API's names.
+
+use anyhow::{Context, Result, bail};
+use harrow_base::{RequestId, Time};
+use harrow_charter::{Charter, MemberId, RelayId};
+use harrow_daemon::api::forms::{self, NewPayment, NewText, State};
+use harrow_daemon::{Client, ClientError, Dated};
+use harrow_node::{Notice, Outcome, Request, Taking, Text};
+
+const NOT_FOUND: u16 = 404;
+
+/// Does what a member would do.
+pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Result<(), ClientError> {
+    let name = |member| charter.member(member).name.clone();
+    match request.clone() {
+        Request::Text(RequestId(id), Text { sender, recipient, body }) => {
+            let text = NewText { id, sender: Some(name(sender)), recipient: name(recipient), body };
+            client.text(&text).await.map(drop)
+        }
+        Request::Pay(RequestId(id), purchase) => {
+            let (payer, payee) = (Some(name(purchase.payer)), name(purchase.payee));
+            let amount = purchase.amount.hundredths();
+            client.pay(&NewPayment { id, payer, payee, amount, note: purchase.note }).await.map(drop)
+        }
+        Request::Release(RequestId(id)) => match client.release(id).await {
+            // The handset has forgotten the payment, so nothing happens.
+            Err(ClientError::Refused { status: NOT_FOUND, .. }) => Ok(()),
+            released => released.map(drop),
+        },
+    }
+}
+
+pub fn member(charter: &Charter, name: &str) -> Result<MemberId> {
+    let found = charter.members.iter().position(|member| member.name == name);
+    found.map(MemberId::at).with_context(|| format!("a handset spoke of {name}, who is no member"))
+}
+
+fn relay(charter: &Charter, name: &str) -> Result<RelayId> {
+    let found = (0..charter.relays.len()).map(RelayId::at).find(|&relay| charter.relay_name(relay) == name);
+    found.with_context(|| format!("a handset spoke of {name}, which is no relay"))
+}
+
+fn time(seconds: f64) -> Time {
+    Time::from_micros((seconds * 1e6).round() as u64)
+}
+
+pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
+    let notice = match entry.notice {
+        forms::Notice::Stored(forms::Text { sender, recipient, body }) => Notice::Stored(Text {
+            sender: member(charter, &sender)?,
+            recipient: member(charter, &recipient)?,
+            body,
+        }),
+        forms::Notice::Acked { id } => Notice::Acked(RequestId(id)),
+        forms::Notice::Signed { id, seq } => Notice::Signed { request: RequestId(id), seq },
+        forms::Notice::Received(taking) => Notice::Received(Taking {
+            payer: member(charter, &taking.payer)?,
+            seq: taking.seq,
+            payee: member(charter, &taking.payee)?,
+            amount: taking.amount.try_into()?,
+            signers: taking.signers.iter().map(|name| relay(charter, name)).collect::<Result<_>>()?,
+            certificate: hex::decode(taking.certificate)?,
+            received_at: time(taking.received_s),
+        }),
+        forms::Notice::Shown { id, state } => {
+            let outcome = match state {
+                State::Completed => Outcome::Completed,
+                State::Refused => Outcome::Refused,
+                State::Released => Outcome::Released,
+                State::Pending => bail!("a handset gave pending as the outcome of payment {id}"),
+            };
+            Notice::Shown { request: RequestId(id), outcome }
+        }
+    };
+    Ok(Dated { number: entry.number, at: time(entry.at_s), notice })
+}

@@ -1,0 +1,211 @@
+//! The JSON that the API takes and gives. Members and relays go by name, amounts are in hundredths, and
+//! times are seconds since the exchange was founded.
+
+use harrow_charter::{Charter, MemberId};
+use harrow_node::{InboxEntry, OutboxEntry, Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::{Dated, Lag};
+
+fn name(charter: &Charter, member: MemberId) -> String {
+    charter.member(member).name.clone()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub error: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub now_s: f64,
+    pub settled: bool,
+    pub radio_answering: bool,
+    pub lag: Lag,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewText {
+    pub id: u64,
+    pub sender: Option<String>,
+    pub recipient: String,
+    pub body: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewPayment {
+    pub id: u64,
+    pub payer: Option<String>,
+    pub payee: String,
+    pub amount: u64,
+    #[serde(default)]
+    pub note: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Balance {
+    pub member: String,
+    /// `None` while the handset does not know it.
+    pub amount: Option<i128>,
+    pub credit_limit: u64,
+}
+
+impl Balance {
+    pub fn new(charter: &Charter, member: MemberId, amount: Option<i128>) -> Self {
+        let credit_limit = charter.member(member).credit_limit.hundredths();
+        Self { member: name(charter, member), amount, credit_limit }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Text {
+    pub sender: String,
+    pub recipient: String,
+    pub body: String,
+}
+
+impl Text {
+    fn new(charter: &Charter, text: harrow_node::Text) -> Self {
+        Self { sender: name(charter, text.sender), recipient: name(charter, text.recipient), body: text.body }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incoming {
+    #[serde(flatten)]
+    pub text: Text,
+    pub stored_s: f64,
+}
+
+impl Incoming {
+    pub fn new(charter: &Charter, entry: InboxEntry) -> Self {
+        Self { text: Text::new(charter, entry.text), stored_s: entry.stored_at.as_secs_f64() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub id: u64,
+    #[serde(flatten)]
+    pub text: Text,
+    pub written_s: f64,
+    pub delivered: bool,
+}
+
+impl Outgoing {
+    pub fn new(charter: &Charter, entry: OutboxEntry) -> Self {
+        let (text, written_s) = (Text::new(charter, entry.text), entry.written_at.as_secs_f64());
+        Self { id: entry.request.0, text, written_s, delivered: entry.delivered }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Pending,
+    Completed,
+    Refused,
+    Released,
+}
+
+impl From<Outcome> for State {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Completed => Self::Completed,
+            Outcome::Refused => Self::Refused,
+            Outcome::Released => Self::Released,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Payment {
+    pub id: u64,
+    pub payer: String,
+    pub payee: String,
+    pub amount: u64,
+    pub note: String,
+    pub keyed_s: f64,
+    pub state: State,
+}
+
+impl Payment {
+    pub fn new(charter: &Charter, payment: harrow_node::Payment) -> Self {
+        Self {
+            id: payment.request.0,
+            payer: name(charter, payment.purchase.payer),
+            payee: name(charter, payment.purchase.payee),
+            amount: payment.purchase.amount.hundredths(),
+            note: payment.purchase.note,
+            keyed_s: payment.keyed_at.as_secs_f64(),
+            state: payment.outcome.map_or(State::Pending, State::from),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Taking {
+    pub payer: String,
+    pub seq: u32,
+    pub payee: String,
+    pub amount: u64,
+    pub signers: Vec<String>,
+    /// In hex.
+    pub certificate: String,
+    pub received_s: f64,
+}
+
+impl Taking {
+    pub fn new(charter: &Charter, taking: harrow_node::Taking) -> Self {
+        Self {
+            payer: name(charter, taking.payer),
+            seq: taking.seq,
+            payee: name(charter, taking.payee),
+            amount: taking.amount.hundredths(),
+            signers: taking.signers.iter().map(|&relay| charter.relay_name(relay).into()).collect(),
+            certificate: hex::encode(taking.certificate),
+            received_s: taking.received_at.as_secs_f64(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "saw", rename_all = "lowercase")]
+pub enum Notice {
+    Stored(Text),
+    Acked { id: u64 },
+    Signed { id: u64, seq: u32 },
+    Received(Taking),
+    Shown { id: u64, state: State },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub number: u64,
+    pub at_s: f64,
+    #[serde(flatten)]
+    pub notice: Notice,
+}
+
+impl Entry {
+    pub fn new(charter: &Charter, dated: Dated) -> Self {
+        use harrow_node::Notice as Own;
+        let notice = match dated.notice {
+            Own::Stored(text) => Notice::Stored(Text::new(charter, text)),
+            Own::Acked(request) => Notice::Acked { id: request.0 },
+            Own::Signed { request, seq } => Notice::Signed { id: request.0, seq },
+            Own::Received(taking) => Notice::Received(Taking::new(charter, taking)),
+            Own::Shown { request, outcome } => Notice::Shown { id: request.0, state: outcome.into() },
+        };
+        Self { number: dated.number, at_s: dated.at.as_secs_f64(), notice }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Feed {
+    /// The number of the newest notice. It goes back if the disk was put back.
+    pub last: u64,
+    pub notices: Vec<Entry>,
+}

@@ -1,0 +1,59 @@
+//! Who may use the API. Listening on loopback keeps out other machines, the token other users of this
+//! one, and the `Host` and `Origin` checks other web sites, even one whose name resolves to 127.0.0.1.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+
+use super::Problem;
+
+/// Room for the longest text with every byte escaped.
+const BODY_BYTES_MAX: usize = 16 << 10;
+
+struct Guard {
+    hosts: [String; 2],
+    /// Hashes compare in constant time.
+    token: blake3::Hash,
+}
+
+pub fn guarded(routes: Router, address: SocketAddr, token: &str) -> Router {
+    let hosts = [address.to_string(), format!("localhost:{}", address.port())];
+    let guard = Arc::new(Guard { hosts, token: blake3::hash(token.as_bytes()) });
+    routes
+        .fallback(unknown)
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(from_fn_with_state(guard, admit))
+}
+
+async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Result<Response, Problem> {
+    guard.check(request.headers())?;
+    Ok(next.run(request).await)
+}
+
+async fn unknown(uri: Uri) -> Problem {
+    Problem(StatusCode::NOT_FOUND, format!("this node has no {}: docs/api.md lists what it has", uri.path()))
+}
+
+impl Guard {
+    fn check(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+        let is_ours = |host: &str| self.hosts.iter().any(|ours| ours == host);
+        let is_own_page = |origin: &str| origin.strip_prefix("http://").is_some_and(is_ours);
+        if !text(header::HOST).is_some_and(is_ours) || !text(header::ORIGIN).is_none_or(is_own_page) {
+            let sentence = format!("other sites may not use this node: go to http://{}", self.hosts[0]);
+            return Err(Problem(StatusCode::FORBIDDEN, sentence));
+        }
+        let token = text(header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
+        if token.is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {
+            let sentence =
+                "send `Authorization: Bearer` and what is in the file `token` in the node's folder";
+            return Err(Problem(StatusCode::UNAUTHORIZED, sentence.into()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+use axum::Json;
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+
+use super::forms::Refusal;
+use crate::driver::Halted;
+
+/// Why a request was turned down, as a sentence that names the place and the cure.
+#[derive(Debug)]
+pub struct Problem(pub StatusCode, pub String);
+
+impl Problem {
+    pub fn invalid(sentence: impl Into<String>) -> Self {
+        Self(StatusCode::UNPROCESSABLE_ENTITY, sentence.into())
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.0, Json(Refusal { error: self.1 })).into_response()
+    }
+}
+
+impl From<Halted> for Problem {
+    fn from(halted: Halted) -> Self {
+        Self(StatusCode::INSUFFICIENT_STORAGE, halted.0)
+    }
+}
+
+macro_rules! unreadable {
+    ($($rejection:ty),*) => {$(
+        impl From<$rejection> for Problem {
+            fn from(rejection: $rejection) -> Self {
+                let sentence = format!("{}: docs/api.md shows what to send", rejection.body_text());
+                Self(rejection.status(), sentence)
+            }
+        }
+    )*};
+}
+unreadable!(JsonRejection, PathRejection, QueryRejection);

@@ -1,0 +1,103 @@
+//! The other end of the API, for the command line and for rehearsals.
+
+use http_body_util::{BodyExt, Full};
+use hyper::body::Bytes;
+use hyper::{Method, Request, header};
+use hyper_util::rt::TokioIo;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+
+use crate::Folder;
+use crate::api::forms::{Balance, Feed, Incoming, NewPayment, NewText, Outgoing, Payment, Refusal, Status};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The request may or may not have been taken. Sending it again, with the same id, is safe.
+    #[error("no node answers for {0}: start it with `harrow handset {0}`")]
+    Unreachable(String),
+    #[error("{sentence}")]
+    Refused { status: u16, sentence: String },
+}
+
+/// Finds the node afresh for each request, so it outlives the node's restarts.
+#[derive(Clone, Debug)]
+pub struct Client(pub Folder);
+
+impl Client {
+    pub async fn status(&self) -> Result<Status, ClientError> {
+        self.get("/v1/status").await
+    }
+
+    pub async fn balances(&self) -> Result<Vec<Balance>, ClientError> {
+        self.get("/v1/balances").await
+    }
+
+    pub async fn inbox(&self) -> Result<Vec<Incoming>, ClientError> {
+        self.get("/v1/inbox").await
+    }
+
+    pub async fn payments(&self) -> Result<Vec<Payment>, ClientError> {
+        self.get("/v1/payments").await
+    }
+
+    pub async fn feed(&self, after: u64, wait_s: u64) -> Result<Feed, ClientError> {
+        self.get(&format!("/v1/feed?after={after}&wait_s={wait_s}")).await
+    }
+
+    pub async fn text(&self, text: &NewText) -> Result<Outgoing, ClientError> {
+        self.post("/v1/texts", text).await
+    }
+
+    pub async fn pay(&self, payment: &NewPayment) -> Result<Payment, ClientError> {
+        self.post("/v1/payments", payment).await
+    }
+
+    pub async fn release(&self, id: u64) -> Result<Payment, ClientError> {
+        self.post(&format!("/v1/payments/{id}/release"), &()).await
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.call(Method::GET, path, Vec::new()).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        form: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        self.call(Method::POST, path, serde_json::to_vec(form).expect("a form is plain data")).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<T, ClientError> {
+        let unreachable = || ClientError::Unreachable(self.0.path().display().to_string());
+        match self.exchange(method, path, body).await.ok_or_else(unreachable)? {
+            (200, bytes) => serde_json::from_slice(&bytes).map_err(|_| unreachable()),
+            // It is some other node that has the port now.
+            (401, _) => Err(unreachable()),
+            (status, bytes) => {
+                let Refusal { error } = serde_json::from_slice(&bytes).map_err(|_| unreachable())?;
+                Err(ClientError::Refused { status, sentence: error })
+            }
+        }
+    }
+
+    async fn exchange(&self, method: Method, path: &str, body: Vec<u8>) -> Option<(u16, Bytes)> {
+        let address = self.0.address()?;
+        let request = (Request::builder().method(method).uri(path))
+            .header(header::HOST, address.to_string())
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.0.token().ok()?))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Full::new(Bytes::from(body)));
+        let stream = TokioIo::new(TcpStream::connect(address).await.ok()?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await.ok()?;
+        tokio::spawn(connection);
+        let response = sender.send_request(request.ok()?).await.ok()?;
+        Some((response.status().as_u16(), response.into_body().collect().await.ok()?.to_bytes()))
+    }
+}

@@ -1,0 +1,73 @@
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use harrow_base::Time;
+use serde::{Deserialize, Serialize};
+
+/// Turns the machine's time into the exchange's. Every node of an exchange has the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Clock {
+    /// When the clock starts, which is the midnight before the exchange's founding. Until then it stands still.
+    pub start_unix_s: u64,
+    /// What it reads then. Above 0 only in rehearsals, which start at any time of day.
+    #[serde(default)]
+    pub start_reading_s: f64,
+    /// Above 1 only in rehearsals, where the radio is `harrow air`.
+    #[serde(default = "real_time")]
+    pub speed: f64,
+}
+
+fn real_time() -> f64 {
+    1.0
+}
+
+impl Clock {
+    pub fn unix_now() -> Duration {
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+
+    pub fn now(&self) -> Time {
+        self.first_reading() + Self::unix_now().saturating_sub(self.start()).mul_f64(self.speed)
+    }
+
+    /// How long the machine must sleep for this clock to reach `time`.
+    pub fn until(&self, time: Time) -> Duration {
+        (self.start() + time.since(self.first_reading()).div_f64(self.speed)).saturating_sub(Self::unix_now())
+    }
+
+    fn first_reading(&self) -> Time {
+        Time::from_micros((self.start_reading_s * 1e6).round() as u64)
+    }
+
+    fn start(&self) -> Duration {
+        Duration::from_secs(self.start_unix_s)
+    }
+}
+
+/// How often the machine, and not the radio, was what something waited for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    pub steps: u64,
+    pub late: u64,
+}
+
+impl Lag {
+    /// In the exchange's time. It is about the time on air of one short frame.
+    pub const LATE: Duration = Duration::from_millis(100);
+
+    pub fn note(&mut self, due: Time, done: Time) {
+        self.steps += 1;
+        self.late += u64::from(done.since(due) > Self::LATE);
+    }
+
+    pub fn late_share(self) -> f64 {
+        self.late as f64 / self.steps.max(1) as f64
+    }
+}
+
+impl std::ops::AddAssign for Lag {
+    fn add_assign(&mut self, other: Self) {
+        self.steps += other.steps;
+        self.late += other.late;
+    }
+}

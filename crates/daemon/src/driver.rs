@@ -1,0 +1,256 @@
+//! The one loop that turns a state machine: take an input, save what came of it, and only then let
+//! anything out, whether a frame, a notice or a client's answer.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+
+use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_base::radio::Heard;
+use harrow_base::{Duration, Start, Time};
+use harrow_node::{Node, Output};
+use harrow_radio::{Event, Radio};
+use tokio::sync::{oneshot, watch};
+
+use crate::{Clock, Folder, Lag, Store, StoreError};
+
+/// When this many wait, the radio's thread and the API's wait too.
+const INPUTS_MAX: usize = 256;
+/// How often a node that has lost its disk tries it again, in the machine's time.
+const HALT_WAIT: Duration = Duration::from_secs(2);
+/// The longest sleep, so that a step of the machine's clock is noticed.
+const SLEEP_MAX: Duration = Duration::from_secs(60);
+
+/// Why the node is doing nothing, in plain words.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Halted(pub String);
+
+/// What a client's question may see and touch.
+pub struct Turn<'a, N> {
+    pub node: &'a mut N,
+    pub store: &'a Store,
+    pub now: Time,
+    pub is_radio_answering: bool,
+    pub lag: Lag,
+}
+
+type Ask<N> = Box<dyn FnOnce(Turn<N>) + Send>;
+
+struct Question<N> {
+    ask: Ask<N>,
+    saved: oneshot::Sender<Result<(), Halted>>,
+}
+
+enum Input<N, S> {
+    Signal(S),
+    Question(Question<N>),
+}
+
+/// Each input comes with the time at which it began to wait.
+type Inputs<N, S> = mpsc::SyncSender<(Time, Input<N, S>)>;
+
+/// How other threads reach the node.
+pub struct Handle<N> {
+    send: Arc<dyn Fn(Question<N>) + Send + Sync>,
+    last_notice: watch::Receiver<u64>,
+}
+
+impl<N> Clone for Handle<N> {
+    fn clone(&self) -> Self {
+        Self { send: self.send.clone(), last_notice: self.last_notice.clone() }
+    }
+}
+
+impl<N> Handle<N> {
+    /// Runs `question` on the node's thread, and answers once all that it changed is on the disk.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(Turn<N>) -> T + Send + 'static,
+    ) -> Result<T, Halted> {
+        let ((answer, answered), (saved, is_saved)) = (oneshot::channel(), oneshot::channel());
+        (self.send)(Question { ask: Box::new(|turn| drop(answer.send(question(turn)))), saved });
+        let stopped = |_| Halted("the node has stopped: start it again".into());
+        is_saved.await.map_err(stopped)??;
+        answered.await.map_err(stopped)
+    }
+
+    /// Waits until the feed ends anywhere but at `number`.
+    pub async fn feed_moves_from(&self, number: u64) {
+        let _ = self.last_notice.clone().wait_for(|&last| last != number).await;
+    }
+}
+
+type Boot<N> = Box<dyn Fn(&Disk, Start, Time) -> Result<N, Damaged>>;
+
+pub struct Driver<N, R: Radio> {
+    folder: Folder,
+    clock: Clock,
+    boot: Boot<N>,
+    radio: R,
+    inputs: mpsc::Receiver<(Time, Input<N, R::Signal>)>,
+    last_notice: watch::Sender<u64>,
+    now: Time,
+    lag: Lag,
+}
+
+impl<N: Node + 'static, R: Radio> Driver<N, R> {
+    /// `boot` builds the machine, at the start and again whenever the disk comes back.
+    pub fn new(
+        folder: Folder,
+        clock: Clock,
+        boot: impl Fn(&Disk, Start, Time) -> Result<N, Damaged> + 'static,
+        open_radio: impl FnOnce(Box<dyn Fn(R::Signal) -> bool + Send>) -> std::io::Result<R>,
+    ) -> std::io::Result<(Self, Handle<N>)> {
+        let (questions, inputs): (Inputs<N, R::Signal>, _) = mpsc::sync_channel(INPUTS_MAX);
+        let signals = questions.clone();
+        let radio =
+            open_radio(Box::new(move |signal| signals.send((clock.now(), Input::Signal(signal))).is_ok()))?;
+        let send = Arc::new(move |question| drop(questions.send((clock.now(), Input::Question(question)))));
+        let (last_notice, watcher) = watch::channel(0);
+        let (boot, now, lag) = (Box::new(boot), Time::ZERO, Lag::default());
+        let driver = Self { folder, clock, boot, radio, inputs, last_notice, now, lag };
+        Ok((driver, Handle { send, last_notice: watcher }))
+    }
+
+    /// Returns only if another process has the folder, or if nothing can reach the node any more.
+    pub fn run(mut self) -> Result<(), StoreError> {
+        let mut last_said = None;
+        loop {
+            let error = match self.start().and_then(|(node, store)| self.turn_over(node, store)) {
+                Err(StoreError::InUse) => return Err(StoreError::InUse),
+                Err(error) => error,
+                Ok(()) => return Ok(()),
+            };
+            let halted = Halted(format!("{}: {error}", self.folder.database().display()));
+            if last_said.replace(halted.clone()).as_ref() != Some(&halted) {
+                say(&halted.0);
+            }
+            self.sit_out(&halted);
+        }
+    }
+
+    fn start(&mut self) -> Result<(N, Store), StoreError> {
+        let path = self.folder.database();
+        let mut start = self.folder.take_start()?;
+        let mut boot = |driver: &mut Self| {
+            let start = std::mem::replace(&mut start, Start::Restart);
+            let store = Store::open(&path)?;
+            let now = driver.tick();
+            let node = (driver.boot)(&store.disk()?, start, now);
+            Ok((node.map_err(|damaged| StoreError::Damaged(damaged.to_string()))?, store))
+        };
+        match boot(self) {
+            Err(error @ StoreError::Damaged(_)) => {
+                say(&format!("{}: {error}; it is set aside, and the node starts empty", path.display()));
+                Store::set_aside(&path)?;
+                boot(self)
+            }
+            started => started,
+        }
+    }
+
+    fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<(), StoreError> {
+        self.last_notice.send_replace(store.last_notice());
+        self.carry_out(&mut node, &mut store)?;
+        loop {
+            let timeout = [node.poll_timeout(), self.radio.poll_timeout()].into_iter().flatten().min();
+            let wake_at = timeout.unwrap_or(Time::from_micros(u64::MAX));
+            let (due, input) = match self.inputs.recv_timeout(self.clock.until(wake_at).min(SLEEP_MAX)) {
+                Ok((came, input)) => (came, Some(input)),
+                Err(RecvTimeoutError::Timeout) => (wake_at.max(self.now), None),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            };
+            let now = self.tick();
+            let mut asker = None;
+            match input {
+                Some(Input::Signal(signal)) => self.radio.handle_signal(now, signal),
+                Some(Input::Question(Question { ask, saved })) => {
+                    let (is_radio_answering, lag) = (self.radio.is_answering(), self.lag);
+                    ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag });
+                    asker = Some(saved);
+                }
+                // Only when no input waits, since one of them may be the answer that seems overdue.
+                None => self.radio.handle_timeout(now),
+            }
+            let is_stirred = self.stir(&mut node) || asker.is_some();
+            let saved = if is_stirred { self.carry_out(&mut node, &mut store) } else { Ok(()) };
+            if let Some(asker) = asker {
+                let told = saved.as_ref().map_err(|error| Halted(error.to_string())).copied();
+                let _ = asker.send(told);
+            }
+            saved?;
+            self.lag.note(due, self.clock.now());
+        }
+    }
+
+    /// Hands the node what the radio has for it, and its timeout. Returns whether it may have outputs.
+    fn stir(&mut self, node: &mut N) -> bool {
+        let mut is_stirred = false;
+        while let Some(event) = self.radio.poll_event() {
+            is_stirred |= match event {
+                Event::Heard { bytes, tuning, snr_db } => {
+                    node.handle_frame(self.now, Heard { bytes: &bytes, tuning, snr_db })
+                }
+                Event::Answer(answer) => {
+                    node.handle_answer(self.now, answer);
+                    true
+                }
+            };
+        }
+        if node.poll_timeout().is_some_and(|timeout| timeout <= self.now) {
+            node.handle_timeout(self.now);
+            is_stirred = true;
+        }
+        is_stirred
+    }
+
+    /// All the saves of one turn share a transaction. Saving early is safe, since to the rest of the
+    /// valley it looks like a frame that was lost.
+    fn carry_out(&mut self, node: &mut N, store: &mut Store) -> Result<(), StoreError> {
+        let (mut writes, mut notices, mut commands) = (Writes::default(), Vec::new(), Vec::new());
+        while let Some(output) = node.poll_output(self.now) {
+            match output {
+                Output::Save(more) => writes.0.extend(more.0),
+                Output::Show(notice) => notices.push(notice),
+                Output::Radio(command) => commands.push(command),
+            }
+        }
+        if !writes.is_empty() || !notices.is_empty() {
+            store.save(&writes, self.now, &notices)?;
+        }
+        if !notices.is_empty() {
+            self.last_notice.send_replace(store.last_notice());
+        }
+        let now = self.tick();
+        commands.into_iter().for_each(|command| self.radio.handle_command(now, command));
+        Ok(())
+    }
+
+    /// Turns every client away and lets the radio finish, so that the next machine finds it idle.
+    fn sit_out(&mut self, halted: &Halted) {
+        let until = self.tick() + HALT_WAIT.mul_f64(self.clock.speed);
+        while self.now < until || self.radio.poll_timeout().is_some() {
+            let wake_at = self.radio.poll_timeout().unwrap_or(until);
+            let input = self.inputs.recv_timeout(self.clock.until(wake_at));
+            let now = self.tick();
+            match input {
+                Ok((_, Input::Signal(signal))) => self.radio.handle_signal(now, signal),
+                Ok((_, Input::Question(question))) => drop(question.saved.send(Err(halted.clone()))),
+                Err(_) => self.radio.handle_timeout(now),
+            }
+            while self.radio.poll_event().is_some() {}
+        }
+    }
+
+    /// The machine's clock may be set back, but the node's never goes back.
+    fn tick(&mut self) -> Time {
+        self.now = self.now.max(self.clock.now());
+        self.now
+    }
+}
+
+/// The log may be on the very disk that is full, which must not bring the node down.
+pub(crate) fn say(words: &str) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stderr(), "{words}");
+}

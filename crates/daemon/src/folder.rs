@@ -1,0 +1,160 @@
+//! All that a node keeps is in one folder, which only its owner can enter.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use harrow_base::Start;
+use harrow_charter::Charter;
+use harrow_charter::keys::Secret;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::settings::Settings;
+
+const SETTINGS: &str = "settings.toml";
+const KEYS: &str = "keys.toml";
+const DATABASE: &str = "node.redb";
+const TOKEN: &str = "token";
+const ADDRESS: &str = "address";
+/// Made with the keys, and removed before they are first used.
+const UNUSED: &str = "keys-unused";
+
+/// The seeds of a relay's key or a household's, under the names that the charter gives their holders.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Keys(BTreeMap<String, Seed>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Seed(#[serde(with = "hex")] [u8; 32]);
+
+impl FromIterator<(String, [u8; 32])> for Keys {
+    fn from_iter<I: IntoIterator<Item = (String, [u8; 32])>>(seeds: I) -> Self {
+        Self(seeds.into_iter().map(|(name, seed)| (name, Seed(seed))).collect())
+    }
+}
+
+impl Keys {
+    pub fn secrets(&self) -> impl Iterator<Item = (&str, Secret)> {
+        self.0.iter().map(|(name, seed)| (name.as_str(), Secret::from_seed(&seed.0)))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// Sets a node up. `start` is [`Start::Founding`] only if no device has ever used these keys.
+    pub fn create(&self, settings: &Settings, keys: &Keys, start: Start) -> Result<()> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+        made.with_context(|| format!("cannot make {}", self.0.display()))?;
+        write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())?;
+        if start == Start::Founding {
+            write_durably(&self.0.join(UNUSED), b"")?;
+        }
+        write_durably(&self.0.join(SETTINGS), toml::to_string(settings)?.as_bytes())
+    }
+
+    pub fn exists(&self) -> bool {
+        self.0.join(SETTINGS).exists()
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn database(&self) -> PathBuf {
+        self.0.join(DATABASE)
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        let settings: Settings = self.read_toml(SETTINGS)?;
+        let is_sane = (0.01..=10_000.0).contains(&settings.clock.speed);
+        ensure!(is_sane, "{}: set clock.speed to 1, or leave it out", self.0.join(SETTINGS).display());
+        Ok(settings)
+    }
+
+    pub fn keys(&self) -> Result<Keys> {
+        self.read_toml(KEYS)
+    }
+
+    pub fn charter(&self) -> Result<Charter> {
+        read_charter(&self.0.join(self.settings()?.charter))
+    }
+
+    /// Answers [`Start::Founding`] once in the life of the keys. An empty database proves nothing, since
+    /// a wiped one is empty too.
+    pub fn take_start(&self) -> io::Result<Start> {
+        match fs::remove_file(self.0.join(UNUSED)) {
+            Ok(()) => File::open(&self.0)?.sync_all().map(|()| Start::Founding),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Start::Restart),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What a client must show to use the API. It is made when it is first asked for.
+    pub(crate) fn token(&self) -> Result<String> {
+        let path = self.0.join(TOKEN);
+        if !path.exists() {
+            write_durably(&path, hex::encode(entropy()).as_bytes())?;
+        }
+        let token = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(token.trim().len() >= 32, "{} is too short to keep anyone out: remove it", path.display());
+        Ok(token.trim().into())
+    }
+
+    /// Where the API listened at the node's last start.
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        fs::read_to_string(self.0.join(ADDRESS)).ok()?.parse().ok()
+    }
+
+    pub(crate) fn set_address(&self, address: SocketAddr) -> Result<()> {
+        write_durably(&self.0.join(ADDRESS), address.to_string().as_bytes())
+    }
+
+    fn read_toml<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let path = self.0.join(name);
+        let text = fs::read_to_string(&path)
+            .with_context(|| format!("cannot read {}: name a node's folder", path.display()))?;
+        toml::from_str(&text).with_context(|| format!("{} needs mending", path.display()))
+    }
+}
+
+pub(crate) fn entropy() -> [u8; 32] {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).expect("the operating system has a random source");
+    bytes
+}
+
+pub fn read_charter(path: &Path) -> Result<Charter> {
+    let cure = || format!("cannot read the charter {}: get a copy from the steward", path.display());
+    let bytes = fs::read(path).with_context(cure)?;
+    let sound = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
+    sound.and_then(|(body, _)| postcard::from_bytes(body).ok()).context("it is damaged").with_context(cure)
+}
+
+pub fn write_charter(path: &Path, charter: &Charter) -> Result<()> {
+    let mut bytes = postcard::to_allocvec(charter).expect("a charter is plain data");
+    bytes.extend(*blake3::hash(&bytes).as_bytes());
+    write_durably(path, &bytes)
+}
+
+/// Replaces a private file, so that a power cut leaves either the old one or the whole new one.
+pub fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || {
+        let draft = path.with_added_extension("new");
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,19 @@
+//! A relay or a handset as a real process.
+//!
+//! [`run_relay`] and [`run_handset`] read a node's [`Folder`], open its radio and its [`Store`], and
+//! leave the [`driver`] to turn the state machine. A second thread serves the [`api`].
+
+pub mod api;
+mod client;
+mod clock;
+pub mod driver;
+mod folder;
+mod run;
+pub mod settings;
+mod store;
+
+pub use client::{Client, ClientError};
+pub use clock::{Clock, Lag};
+pub use folder::{Folder, Keys, read_charter, write_charter, write_durably};
+pub use run::{relay_of, run_handset, run_relay};
+pub use store::{Dated, Snapshot, Store, StoreError};

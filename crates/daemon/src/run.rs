@@ -1,0 +1,140 @@
+//! From a folder to a running node.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::Router;
+use harrow_base::disk::Disk;
+use harrow_base::{Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::Pairings;
+use harrow_charter::{Charter, MemberId, RelayId};
+use harrow_node::{Boot, Handset, Owner, Relay};
+use harrow_radio::kiss::Modem;
+use harrow_radio::semtech::Concentrator;
+
+use crate::driver::{Driver, say};
+use crate::folder::entropy;
+use crate::settings::{HandsetSettings, Settings};
+use crate::{Folder, api};
+
+/// How long a radio may take to answer, in the machine's time.
+const RADIO_PATIENCE: Duration = Duration::from_secs(1);
+
+pub fn run_relay(folder: &Folder) -> Result<()> {
+    let (settings, charter) = read(folder)?;
+    let place = folder.path().display();
+    let own = settings.relay.as_ref().with_context(|| format!("{place}: add [relay] to settings.toml"))?;
+    let (id, secret) = relay_of(folder, &charter)?;
+    let socket = UdpSocket::bind(own.listen)
+        .with_context(|| format!("{place}: cannot listen on {}: change relay.listen", own.listen))?;
+
+    let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
+    let shared = charter.clone();
+    let (driver, handle) = Driver::new(
+        folder.clone(),
+        settings.clock,
+        move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
+        |signal| Concentrator::open(socket, settings.plan.clone(), tx_delay, patience, signal),
+    )?;
+    serve(folder, &settings, api::relay::routes(handle, own.fault_tests))?;
+    driver.run().with_context(|| place.to_string())
+}
+
+pub fn run_handset(folder: &Folder) -> Result<()> {
+    let (settings, charter) = read(folder)?;
+    let place = folder.path().display();
+    let own =
+        settings.handset.as_ref().with_context(|| format!("{place}: add [handset] to settings.toml"))?;
+    let members = members_of(folder, &charter)?;
+    let household = members.iter().map(|&(member, _)| member).collect();
+    let owner = owner_of(members, own, &charter).with_context(|| format!("{place}: keys.toml"))?;
+
+    let shared = charter.clone();
+    let (driver, handle) = Driver::new(
+        folder.clone(),
+        settings.clock,
+        move |disk, start, now| Handset::new(boot(&shared, disk, start, now), owner.clone()),
+        |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), patience(&settings), signal)),
+    )?;
+    serve(folder, &settings, api::handset::routes(api::Household { handle, charter, members: household }))?;
+    driver.run().with_context(|| place.to_string())
+}
+
+fn read(folder: &Folder) -> Result<(Settings, Arc<Charter>)> {
+    let (settings, charter) = (folder.settings()?, folder.charter()?);
+    let (place, channels) = (folder.path().display(), charter.band.channels);
+    ensure!(
+        settings.plan.channels_hz.len() >= channels.into(),
+        "{place}: the exchange uses {channels} channels: list them all in plan.channels_hz"
+    );
+    Ok((settings, Arc::new(charter)))
+}
+
+fn patience(settings: &Settings) -> Duration {
+    RADIO_PATIENCE.mul_f64(settings.clock.speed)
+}
+
+fn boot<'a>(charter: &Arc<Charter>, disk: &'a Disk, start: Start, now: Time) -> Boot<'a> {
+    Boot { charter: charter.clone(), verifier: Arc::new(Pairings), disk, start, entropy: entropy(), now }
+}
+
+/// Which relay a folder belongs to.
+pub fn relay_of(folder: &Folder, charter: &Charter) -> Result<(RelayId, Secret)> {
+    let (keys, place) = (folder.keys()?, folder.path().display());
+    let (name, secret) = keys.secrets().next().with_context(|| format!("{place}: keys.toml is empty"))?;
+    let key = secret.enrol().key;
+    let found = charter.relays.iter().position(|relay| relay.key == key);
+    let cure =
+        || format!("{place}: no relay in the charter has the key of {name}: check both with the steward");
+    Ok((RelayId::at(found.with_context(cure)?), secret))
+}
+
+fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secret)>> {
+    let (mut members, place) = (Vec::new(), folder.path().display());
+    for (name, secret) in folder.keys()?.secrets() {
+        let key = secret.enrol().key;
+        let found = charter.members.iter().position(|member| member.key == key);
+        let cure = || format!("{place}: no member in the charter has the key of {name}: ask the steward");
+        members.push((MemberId::at(found.with_context(cure)?), secret));
+    }
+    members.sort_by_key(|&(member, _)| member);
+    Ok(members)
+}
+
+fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &Charter) -> Result<Owner> {
+    let (first, secret) = members.first().cloned().context("it holds no key: add the members' keys")?;
+    if own.guest {
+        ensure!(members.len() == 1, "a guest handset holds one key: remove the others");
+        return Ok(Owner::Guest(first, secret));
+    }
+    let household = &charter.handset(charter.member(first).handset).members;
+    if !members.iter().map(|(member, _)| member).eq(household) {
+        let names: Vec<_> = household.iter().map(|&member| charter.member(member).name.as_str()).collect();
+        bail!("this handset needs the keys of {} and no others", names.join(", "));
+    }
+    Ok(Owner::Household { members, forwards: own.forwards })
+}
+
+fn serve(folder: &Folder, settings: &Settings, routes: Router) -> Result<()> {
+    let (place, port) = (folder.path().display(), settings.api_port);
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+        .with_context(|| format!("{place}: cannot listen on port {port}: change api_port"))?;
+    let address = listener.local_addr()?;
+    let routes = api::guarded(routes, address, &folder.token()?);
+    if folder.address() != Some(address) {
+        folder.set_address(address)?;
+    }
+    listener.set_nonblocking(true)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::spawn(move || {
+        let served = runtime
+            .block_on(async { axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await });
+        if let Err(error) = served {
+            say(&format!("the API has stopped: {error}"));
+        }
+    });
+    Ok(())
+}

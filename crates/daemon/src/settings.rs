@@ -1,0 +1,49 @@
+//! `settings.toml`: all that differs between a rehearsal and a roof.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use harrow_radio::Plan;
+use harrow_radio::kiss::Port;
+use serde::{Deserialize, Serialize};
+
+use crate::Clock;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// From the node's folder, unless it is absolute.
+    pub charter: PathBuf,
+    /// The API's port on 127.0.0.1. With 0, any free one.
+    #[serde(default)]
+    pub api_port: u16,
+    pub clock: Clock,
+    pub plan: Plan,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relay: Option<RelaySettings>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub handset: Option<HandsetSettings>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelaySettings {
+    /// Where the packet forwarder sends to.
+    pub listen: SocketAddr,
+    /// From the forwarder's taking a packet to its first symbol.
+    pub tx_delay_ms: u64,
+    /// Lets the API tell this relay to lie. Never on a roof.
+    #[serde(default)]
+    pub fault_tests: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HandsetSettings {
+    pub modem: Port,
+    /// Whether it spends its battery on other people's frames.
+    pub forwards: bool,
+    /// A second device with one member's key, used only to pay.
+    #[serde(default)]
+    pub guest: bool,
+}

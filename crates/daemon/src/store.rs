@@ -1,0 +1,171 @@
+//! A node's database: the state machine's rows, and the feed of what it has shown.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::{fs, io, panic};
+
+use harrow_base::Time;
+use harrow_base::disk::{Disk, Writes};
+use harrow_node::Notice;
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+
+use crate::Clock;
+
+const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
+const FEED: TableDefinition<u64, &[u8]> = TableDefinition::new("feed");
+
+/// Several market days at the busiest stall. The inbox and the takings do not rest on the feed.
+const FEED_NOTICES_MAX: u64 = 20_000;
+/// The machine keeps its own state in memory, so a cache would only hold it twice.
+const CACHE_BYTES: usize = 256 << 10;
+/// How many times to read a file that keeps changing before giving up on it.
+const SNAPSHOT_TRIES: usize = 200;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the database is damaged ({0})")]
+    Damaged(String),
+    #[error("another process has the database open: stop that one first")]
+    InUse,
+    #[error("the disk is full, so this node promises nothing: free some space, and it will carry on")]
+    Full,
+    #[error("the disk has failed ({0}), so this node promises nothing: mend it, and it will carry on")]
+    Failed(String),
+}
+
+impl<E: Into<redb::Error>> From<E> for StoreError {
+    fn from(error: E) -> Self {
+        use redb::Error;
+        match error.into() {
+            Error::DatabaseAlreadyOpen => Self::InUse,
+            Error::Corrupted(how) => Self::Damaged(how),
+            Error::Io(error) => match error.kind() {
+                ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Self::Damaged(error.to_string()),
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => Self::Full,
+                _ => Self::Failed(error.to_string()),
+            },
+            other => Self::Failed(other.to_string()),
+        }
+    }
+}
+
+/// A notice, with its place in the feed. The first is number 1.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Dated {
+    pub number: u64,
+    pub at: Time,
+    pub notice: Notice,
+}
+
+pub struct Store {
+    database: Database,
+    last_notice: u64,
+}
+
+impl Store {
+    /// Checks every page, and makes an empty database if there is none.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let store = Self::open_with(|builder| builder.create(path))?;
+        fs::File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
+        Ok(store)
+    }
+
+    /// Opens a database that is kept somewhere other than a file.
+    pub fn open_on(backend: impl StorageBackend) -> Result<Self, StoreError> {
+        Self::open_with(|builder| builder.create_with_backend(backend))
+    }
+
+    fn open_with(
+        open: impl FnOnce(&redb::Builder) -> Result<Database, redb::DatabaseError>,
+    ) -> Result<Self, StoreError> {
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = panic::catch_unwind(panic::AssertUnwindSafe(|| open(&builder)))
+            .map_err(|_| StoreError::Damaged("it cannot be opened".into()))??;
+        let transaction = database.begin_write()?;
+        transaction.open_table(ROWS)?;
+        let last_notice = transaction.open_table(FEED)?.last()?.map_or(0, |(number, _)| number.value());
+        transaction.commit()?;
+        Ok(Self { database, last_notice })
+    }
+
+    /// Moves a damaged database out of the way, and keeps it for whoever wants to know what happened.
+    pub fn set_aside(path: &Path) -> io::Result<()> {
+        fs::rename(path, path.with_added_extension(format!("damaged-{}", Clock::unix_now().as_millis())))
+    }
+
+    pub fn disk(&self) -> Result<Disk, StoreError> {
+        let table = self.database.begin_read()?.open_table(ROWS)?;
+        let rows =
+            table.iter()?.map(|row| row.map(|(key, value)| (key.value().into(), value.value().into())));
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// One synced transaction, so that no crash can part a notice from what it tells of.
+    pub fn save(&mut self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {
+        let transaction = self.database.begin_write()?;
+        {
+            let (mut rows, mut feed) = (transaction.open_table(ROWS)?, transaction.open_table(FEED)?);
+            for (key, value) in &writes.0 {
+                match value {
+                    Some(value) => rows.insert(key.as_slice(), value.as_slice())?,
+                    None => rows.remove(key.as_slice())?,
+                };
+            }
+            for (number, notice) in (self.last_notice + 1..).zip(notices) {
+                let bytes = postcard::to_allocvec(&(at, notice)).expect("a notice is plain data");
+                feed.insert(number, bytes.as_slice())?;
+                feed.remove(number.saturating_sub(FEED_NOTICES_MAX))?;
+            }
+        }
+        transaction.commit()?;
+        self.last_notice += notices.len() as u64;
+        Ok(())
+    }
+
+    pub fn last_notice(&self) -> u64 {
+        self.last_notice
+    }
+
+    pub fn notices_after(&self, number: u64, count_max: usize) -> Result<Vec<Dated>, StoreError> {
+        let table = self.database.begin_read()?.open_table(FEED)?;
+        let rows = table.range(number.saturating_add(1)..)?.take(count_max);
+        rows.map(|row| {
+            let (number, bytes) = row?;
+            let (at, notice) = postcard::from_bytes(bytes.value())
+                .map_err(|_| StoreError::Damaged("a notice cannot be read".into()))?;
+            Ok(Dated { number: number.value(), at, notice })
+        })
+        .collect()
+    }
+}
+
+/// A database file as a power cut would have left it. Taking one needs nothing of the node, which may be
+/// running, frozen or dead.
+pub struct Snapshot(pub Vec<u8>);
+
+impl Snapshot {
+    /// Two readings that agree were not torn by a write. A missing file is an empty database.
+    pub fn take(path: &Path) -> Result<Self, StoreError> {
+        let read = || match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            bytes => bytes,
+        };
+        let mut last = read()?;
+        for _ in 0..SNAPSHOT_TRIES {
+            if std::mem::replace(&mut last, read()?) == last {
+                return Ok(Self(last));
+            }
+        }
+        Err(StoreError::InUse)
+    }
+
+    /// A private copy in memory, recovered as the node would recover it.
+    pub fn open(&self) -> Result<Store, StoreError> {
+        let backend = InMemoryBackend::new();
+        let copied = backend.set_len(self.0.len() as u64).and_then(|()| backend.write(0, &self.0));
+        copied.map_err(|error| StoreError::Failed(error.to_string()))?;
+        Store::open_on(backend)
+    }
+}
