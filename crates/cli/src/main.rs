@@ -1,7 +1,14 @@
 //! The one program. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+mod air;
+mod audit;
+mod cluster;
+mod demo;
 mod draw;
 mod join;
+mod member;
+mod money;
+mod node;
 mod plan;
 mod sim;
 mod wards;
@@ -14,6 +21,16 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "harrow", version)]
 enum Command {
+    Demo(demo::Args),
+    #[command(flatten)]
+    Member(member::Command),
+    /// Run a relay, behind a Semtech packet forwarder
+    Relay(node::Args),
+    /// Run a handset, behind a KISS modem
+    Handset(node::Args),
+    Audit(audit::Args),
+    Air(air::Args),
+    Cluster(cluster::Args),
     Join(join::Args),
     Plan(plan::Args),
     Sim(sim::Args),
@@ -23,6 +40,13 @@ enum Command {
 
 fn main() -> ExitCode {
     let done = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
+        Command::Member(command) => member::run(command),
+        Command::Relay(args) => node::relay(args),
+        Command::Handset(args) => node::handset(args),
+        Command::Audit(args) => audit::run(args),
+        Command::Air(args) => air::run(args),
+        Command::Cluster(args) => cluster::run(args),
         Command::Join(args) => join::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Sim(args) => sim::run(args),

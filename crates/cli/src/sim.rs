@@ -97,8 +97,12 @@ fn print_health(scenario: &Scenario, run: &Run) {
     for trouble in run.troubles.iter().take(LISTED_MAX) {
         println!("TROUBLE: {trouble}");
     }
+    print_promises(scenario, &run.record);
+}
+
+pub fn print_promises(scenario: &Scenario, record: &Record) {
     let mut breaches = BTreeMap::<_, Vec<_>>::new();
-    for breach in promises::check(scenario, &run.record) {
+    for breach in promises::check(scenario, record) {
         breaches.entry(breach.promise).or_default().push(breach.case);
     }
     if breaches.is_empty() {

@@ -61,6 +61,11 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// How many it looks after, running or not.
+    pub fn processes(&self) -> usize {
+        self.keepers.len() + self.air.iter().len()
+    }
+
     pub fn scenario(&self) -> &Scenario {
         &self.stage.scenario
     }

@@ -3,13 +3,15 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_daemon::Clock;
 use harrow_radio::Plan;
 use harrow_scenario::{NodeId, Scenario};
 
 /// Below the ports that the system hands out by itself.
 const PORTS: std::ops::Range<usize> = 10_000..32_000;
+
+const START_WAIT_PER_NODE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
@@ -31,6 +33,12 @@ impl Layout {
             "--port: leave room above it for {count} nodes"
         );
         Ok(())
+    }
+
+    /// A start that leaves time for every process to come up. The air has to found the exchange again, which
+    /// took `founding` here.
+    pub fn soonest_start(scenario: &Scenario, founding: Duration) -> u64 {
+        (Clock::unix_now() + 2 * founding + START_WAIT_PER_NODE * scenario.nodes.len() as u32).as_secs() + 2
     }
 
     /// Finds a run of ports that nothing on this machine uses.

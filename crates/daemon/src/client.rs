@@ -25,6 +25,12 @@ pub enum ClientError {
 pub struct Client(pub Folder);
 
 impl Client {
+    /// A number for a new request. It is below 2^53, so that any reader of JSON can hold it.
+    pub fn fresh_id() -> u64 {
+        let [a, b, c, d, e, f, g, h, ..] = crate::folder::entropy();
+        u64::from_le_bytes([a, b, c, d, e, f, g, h]) >> 11
+    }
+
     pub async fn status(&self) -> Result<Status, ClientError> {
         self.get("/v1/status").await
     }

@@ -1,0 +1,37 @@
+use std::path::PathBuf;
+
+use harrow_cluster::Layout;
+use harrow_scenario::Scenario;
+
+/// Play the radios and the hills between them, for relays and handsets that run as real processes
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario's folder
+    scenario: PathBuf,
+    /// The file to note every frame in
+    #[arg(long, value_name = "FILE")]
+    diary: PathBuf,
+    /// When the scenario starts, as `date +%s` counts
+    #[arg(long, value_name = "SECONDS")]
+    start_at: u64,
+    /// How many times faster than life
+    #[arg(long, value_name = "N", default_value_t = 1.0)]
+    speed: f64,
+    /// Node n's radio is at this port plus n, counting the relays first
+    #[arg(long)]
+    port: u16,
+    /// As for `harrow cluster`
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    machines: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    harrow_cluster::process::follow_parent();
+    let layout = Layout {
+        start_unix_s: args.start_at,
+        speed: args.speed,
+        machines: args.machines,
+        first_port: args.port,
+    };
+    harrow_cluster::air::run(&Scenario::load(&args.scenario, None)?, &layout, &args.diary)
+}

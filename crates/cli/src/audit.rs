@@ -1,0 +1,56 @@
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use harrow_charter::MemberId;
+use harrow_charter::signature::Pairings;
+use harrow_daemon::{Folder, Snapshot, relay_of};
+use serde_json::json;
+
+use crate::money;
+
+/// Verify the certificates on the relays' disks, and list every balance and their sum
+#[derive(clap::Args)]
+pub struct Args {
+    /// The relays' folders, running or not. Handsets' folders among them are passed over
+    #[arg(required = true)]
+    folders: Vec<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let charter = Folder::at(&args.folders[0]).charter()?;
+    let (mut disks, mut unread) = (BTreeMap::new(), Vec::new());
+    for folder in args.folders.iter().map(Folder::at) {
+        if folder.settings()?.relay.is_some() {
+            let (relay, _) = relay_of(&folder, &charter)?;
+            match Snapshot::take(&folder.database()).and_then(|snapshot| snapshot.open()?.disk()) {
+                Ok(disk) => _ = disks.insert(relay, disk),
+                Err(error) => unread.push(format!("{}: {error}", folder.database().display())),
+            }
+        }
+    }
+    disks.keys().next().context("no relay's disk could be read: name the relays' folders")?;
+    let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
+    audit.findings.append(&mut unread);
+
+    let balance = |index| audit.balances.get(&MemberId::at(index)).copied().unwrap_or(0);
+    let balances = charter.members.iter().enumerate().map(|(index, member)| (&member.name, balance(index)));
+    let (sum, read, relays) = (audit.balances.values().sum::<i128>(), disks.len(), charter.relays.len());
+    if args.json {
+        let report = json!({
+            "balances": balances.collect::<BTreeMap<_, _>>(), "sum": sum, "payments": audit.payments,
+            "relays_read": read, "relays": relays, "findings": audit.findings,
+        });
+        println!("{report:#}");
+    } else {
+        balances.for_each(|(name, amount)| println!("{name:<20} {:>14}", money::show(amount)));
+        println!("{:<20} {:>14}", "sum", money::show(sum));
+        println!("payments verified: {}, on the disks of {read} of {relays} relays", audit.payments);
+        audit.findings.iter().for_each(|finding| println!("FOUND: {finding}"));
+    }
+    ensure!(sum == 0 && audit.findings.is_empty(), "the books are not in order: see what was found");
+    Ok(())
+}

@@ -1,0 +1,124 @@
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use harrow_base::Time;
+use harrow_cluster::{Cluster, Layout, process};
+use harrow_daemon::Clock;
+use harrow_scenario::{Figures, Scenario};
+
+use crate::sim::{print_promises, progress_bar};
+
+/// What machines that cannot look at each other's ports agree on.
+const SPREAD_PORT: u16 = 17_000;
+
+/// Play a scenario with every node its own process, on real sockets and disks
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario's folder
+    scenario: PathBuf,
+    /// The folder for the nodes' disks and the run's record
+    #[arg(long, value_name = "RUN")]
+    out: PathBuf,
+    /// How many times faster than life
+    #[arg(long, value_name = "N", default_value_t = 1.0)]
+    speed: f64,
+    /// Stop at this second of the scenario, if that is before its end
+    #[arg(long, value_name = "SECONDS")]
+    until: Option<u64>,
+    /// The first of as many ports as there are nodes
+    #[arg(long)]
+    port: Option<u16>,
+    #[command(flatten)]
+    spread: Spread,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On several machines")]
+struct Spread {
+    /// Every machine's address. The first runs the air, and the others share the nodes
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires_all = ["me", "start_at"])]
+    machines: Vec<String>,
+    /// Which of them this is. After a power cut, the same command carries on
+    #[arg(long, value_name = "HOST", requires = "machines")]
+    me: Option<String>,
+    /// When the scenario starts, as `date +%s` counts
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u64>,
+    /// Play nothing, and make one record from every machine's RUN/diaries
+    #[arg(long, value_name = "FOLDER", num_args = 1.., conflicts_with = "machines")]
+    merge: Vec<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let began = Instant::now();
+    let scenario = Scenario::load(&args.scenario, None)?;
+    let Spread { machines, me, start_at, merge } = args.spread;
+    if !merge.is_empty() {
+        return report(&scenario, &merge, &args.out);
+    }
+    let machine =
+        me.map(|me| machines.iter().position(|host| *host == me).context("--me: name one of --machines"));
+    let machine = machine.transpose()?.unwrap_or(0);
+    let layout = Layout {
+        start_unix_s: start_at.unwrap_or_else(|| Layout::soonest_start(&scenario, began.elapsed())),
+        speed: args.speed,
+        first_port: match args.port {
+            Some(port) => port,
+            None if machines.is_empty() => Layout::free_ports(scenario.nodes.len())?,
+            None => SPREAD_PORT,
+        },
+        machines,
+    };
+    let end = args.until.map_or(scenario.end, |until| scenario.end.min(Time::from_secs(until)));
+
+    let rehearsal = async {
+        let starting = Instant::now();
+        let mut cluster =
+            Cluster::start(scenario.clone(), &args.scenario, layout.clone(), machine, &args.out).await?;
+        println!("{} processes were up in {:.1?}", cluster.processes(), starting.elapsed());
+        let is_settled = tokio::select! {
+            played = cluster.play(end) => played?,
+            () = show_progress(layout.clock(), end) => false,
+        };
+        let hours = layout.clock().now().as_secs_f64() / 3600.0;
+        let state = if is_settled { ", until all was settled" } else { "" };
+        println!("played {hours:.1} h in {:.1?}{state}", began.elapsed());
+        cluster.finish().await
+    };
+    let diaries = until_interrupted(rehearsal)?;
+    if layout.is_spread() {
+        println!("gather {} from every machine, and give them to --merge", diaries.display());
+        return Ok(());
+    }
+    report(&scenario, &[diaries], &args.out)
+}
+
+/// Every process that `work` started is dead or dying when this returns.
+pub fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    process::runtime()?.block_on(async {
+        tokio::select! {
+            biased;
+            interrupted = process::interruption() => interrupted.and_then(|()| bail!("interrupted")),
+            done = work => done,
+        }
+    })
+}
+
+async fn show_progress(clock: Clock, end: Time) {
+    let bar = progress_bar(end.as_secs()).with_finish(indicatif::ProgressFinish::AndClear);
+    loop {
+        let seconds = clock.now().as_secs();
+        bar.set_position(seconds);
+        bar.set_message(format!("{} h {:02} min played", seconds / 3600, seconds / 60 % 60));
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+fn report(scenario: &Scenario, diaries: &[PathBuf], out: &Path) -> Result<()> {
+    let (record, health) = harrow_cluster::merge(scenario, diaries)?;
+    record.write(scenario, out)?;
+    println!("the record is in {}\n\n{}\n{health}", out.display(), Figures::of(scenario, &record));
+    print_promises(scenario, &record);
+    Ok(())
+}

@@ -1,0 +1,20 @@
+//! Amounts as people write them: `12.50` is 1,250 hundredths.
+
+use harrow_charter::Amount;
+
+pub fn parse(text: &str) -> Result<u64, String> {
+    let (units, cents) = text.split_once('.').unwrap_or((text, "0"));
+    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    if !is_digits(units) || !is_digits(cents) || cents.len() > 2 {
+        return Err("write it in digits with at most two after the point, like 12.50".into());
+    }
+    let hundredths =
+        format!("{units}{cents:0<2}").parse().ok().filter(|&sum: &u64| Amount::try_from(sum).is_ok());
+    hundredths.ok_or_else(|| "that is more than one payment can hold: pay less".into())
+}
+
+pub fn show(hundredths: impl Into<i128>) -> String {
+    let hundredths = hundredths.into();
+    let (sign, size) = (if hundredths < 0 { "-" } else { "" }, hundredths.unsigned_abs());
+    format!("{sign}{}.{:02}", size / 100, size % 100)
+}

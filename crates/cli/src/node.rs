@@ -1,0 +1,20 @@
+use std::path::PathBuf;
+
+use harrow_cluster::process::follow_parent;
+use harrow_daemon::Folder;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, with its settings.toml and keys.toml
+    folder: PathBuf,
+}
+
+pub fn relay(args: Args) -> anyhow::Result<()> {
+    follow_parent();
+    harrow_daemon::run_relay(&Folder::at(args.folder))
+}
+
+pub fn handset(args: Args) -> anyhow::Result<()> {
+    follow_parent();
+    harrow_daemon::run_handset(&Folder::at(args.folder))
+}
