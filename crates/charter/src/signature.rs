@@ -31,6 +31,10 @@ impl Signature {
         Some(Self(sum.to_signature().compress()))
     }
 
+    pub fn is_point(&self) -> bool {
+        self.point().is_some()
+    }
+
     pub(crate) fn point(&self) -> Option<min_sig::Signature> {
         min_sig::Signature::uncompress(&self.0).ok()
     }

@@ -1,0 +1,83 @@
+//! What the certificates on the relays' disks add up to.
+//!
+//! Witnesses are seen at different moments, but each holds everything that its votes rested on. So the
+//! certificates of all of them together have no gaps, and every payment in them has both its sides.
+
+use alloc::collections::BTreeMap;
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk};
+use harrow_charter::signature::Verifier;
+use harrow_charter::{Charter, MemberId, RelayId};
+
+use crate::papers::{Order, Record};
+use crate::rules::{Round, Seq};
+use crate::witness::books::LOG;
+use crate::witness::locks::LOCKS;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Audit {
+    pub balances: BTreeMap<MemberId, i128>,
+    pub payments: usize,
+    /// Whatever should never be, in plain words. Empty in a sound exchange.
+    pub findings: Vec<String>,
+}
+
+pub fn audit<'a>(
+    charter: &Charter,
+    verifier: &dyn Verifier,
+    disks: impl IntoIterator<Item = (RelayId, &'a Disk)>,
+) -> Audit {
+    let mut findings = Vec::new();
+    let mut verified = BTreeMap::new();
+    let mut settled: BTreeMap<(MemberId, Seq), Order> = BTreeMap::new();
+    for (relay, disk) in disks {
+        let relay = charter.relay_name(relay);
+        let rows: Vec<_> = LOG.load(disk).unwrap_or_else(|damage| {
+            findings.push(format!("{relay} cannot be read: {damage}"));
+            Vec::new()
+        });
+        for (_, record) in rows {
+            let Record::Certificate(certificate) = &record else { continue };
+            let key = (record.key(charter), certificate.tally.signature);
+            if !*verified.entry(key).or_insert_with(|| record.is_proof(charter, verifier)) {
+                findings.push(format!("{relay} holds a certificate that does not verify"));
+                continue;
+            }
+            for (_, order) in certificate.certified() {
+                if settled.entry((order.payer, order.seq)).or_insert(*order) != order {
+                    let payer = &charter.member(order.payer).name;
+                    findings.push(format!(
+                        "{relay} holds a second certificate for {payer}'s number {}",
+                        order.seq
+                    ));
+                }
+            }
+        }
+    }
+
+    let mut balances: BTreeMap<_, _> =
+        (0..charter.members.len()).map(|member| (MemberId::at(member), 0)).collect();
+    for (&(payer, seq), order) in &settled {
+        if seq > 0 && !settled.contains_key(&(payer, seq - 1)) {
+            findings.push(format!("no relay holds {}'s number {}", charter.member(payer).name, seq - 1));
+        }
+        if let Some((payee, _)) = order.payment() {
+            *balances.entry(payer).or_default() -= order.amount();
+            *balances.entry(payee).or_default() += order.amount();
+        }
+    }
+    for (member, balance) in charter.members.iter().zip(balances.values()) {
+        if *balance < -i128::from(member.credit_limit) {
+            findings.push(format!("{} stands at {balance}, below their limit", member.name));
+        }
+    }
+    Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings }
+}
+
+/// The votes that a relay has cast at numbers which it has not seen settled.
+pub fn open_votes(disk: &Disk) -> Result<Vec<(Round, Order)>, Damaged> {
+    Ok(LOCKS.load::<Vec<_>>(disk)?.into_iter().flat_map(|(_, open)| open.lock.votes).collect())
+}

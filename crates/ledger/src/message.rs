@@ -1,0 +1,220 @@
+//! Everything that handsets and witnesses say to each other about money.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::radio::Purpose;
+use harrow_charter::{Address, Charter, HandsetId, MemberId, SiteId, WardId};
+
+use crate::papers::{
+    Opening, Record, Reference, Reports, Seats, SignedOrder, Statement, Submission, Tally, Wire,
+};
+use crate::rules::Seq;
+
+/// Declares the messages once, and derives from that how each is written: its number, then its fields.
+macro_rules! messages {
+    ($($(#[$doc:meta])* $number:literal $name:ident $purpose:ident { $($field:ident: $type:ty),* })*) => {
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        pub enum Message {
+            $($(#[$doc])* $name { $($field: $type),* },)*
+        }
+
+        impl Message {
+            pub fn purpose(&self) -> Purpose {
+                match self {
+                    $(Self::$name { .. } => Purpose::$purpose,)*
+                }
+            }
+        }
+
+        impl Wire for Message {
+            fn emit(&self, to: &mut Writer, charter: &Charter) {
+                match self {
+                    $(Self::$name { $($field),* } => {
+                        to.number($number, 2);
+                        $($field.emit(to, charter);)*
+                    })*
+                }
+            }
+
+            fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+                match from.number(2)? {
+                    $($number => Ok(Self::$name { $($field: Wire::parse(from, charter)?),* }),)*
+                    _ => Err(Malformed),
+                }
+            }
+        }
+    };
+}
+
+messages! {
+    // A payment, from first to last.
+
+    /// A payer to whichever clerk is in the ward's room.
+    4 Offer Orders { order: SignedOrder }
+    /// A clerk to the room: it is gathering, and has this payer's order.
+    5 Gathering Orders { ward: WardId, clerk: Nonce, closes_in_s: u32, taken: Option<MemberId> }
+    /// A clerk to the room: this payer is to be the clerk instead.
+    6 YourTurn Orders { payer: MemberId, closes_in_s: u32 }
+    /// A clerk to a ward.
+    0 Submit Orders { submission: Submission }
+    /// The first witness to the second. The others overhear it.
+    1 Call Orders { submission: Submission, clerk: Address }
+    /// A witness to the next.
+    2 Tour Votes { ward: WardId, batch: Reference, visited: Seats, tally: Tally }
+    /// The last witness to the clerk. The others overhear it.
+    3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally }
+    /// A witness to the clerk: some signature in the batch is false.
+    12 Spoiled Retries { batch: Reference }
+    /// A certificate or a statement, from anyone to anyone who may lack it.
+    7 Show Certificates { record: Record }
+    /// A payee to a payer.
+    8 Receipt Acks { tag: Nonce }
+
+    // Unlocking a number.
+
+    /// A key holder to their ward, and on round all seven seats.
+    13 Inquiry Retries { opening: Opening, asker: Option<Address>, visited: Seats, reports: Option<Reports> }
+    /// The last witness to the key holder.
+    14 Reported Retries { reports: Reports }
+    /// A witness to a member's own handset: this number needs its attention.
+    15 Nudge Upkeep { payer: MemberId, seq: Seq }
+
+    // Statements.
+
+    /// A handset to a ward.
+    16 AskStatement Upkeep { ward: WardId, member: MemberId, challenge: Nonce, is_urgent: bool }
+    /// A witness to the next.
+    17 Draft Upkeep { statement: Statement, asker: Address, visited: Seats, redrafts: u32, is_urgent: bool }
+
+    // Witnesses keeping up with each other.
+
+    /// Send me this batch, or opening.
+    9 WantPaper Retries { ward: WardId, paper: Reference }
+    /// Send me the votes on this batch.
+    10 WantSeal Retries { ward: WardId, batch: Reference }
+    /// Send me what settles this payer's numbers from `next` on, or else what proves their latest takings.
+    11 WantAccount Retries { payer: MemberId, next: Seq }
+    /// An opening that was wanted.
+    18 Opened Upkeep { opening: Opening }
+    /// This is what I hold of the log. Send me what I lack.
+    19 Compare Upkeep { ward: WardId, nonce: Nonce, is_waking: bool, holding: Holding }
+    /// The answer to `Compare`. `tag` authenticates it.
+    20 Compared Upkeep { ward: WardId, differing: Vec<bool>, open: Vec<Reference>, tag: Nonce }
+}
+
+/// 32 bits that cannot be guessed: a random number, or a tag under a shared key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Nonce(pub u32);
+
+impl Nonce {
+    /// A forger gets one guess in four thousand million for each frame that it can send.
+    pub fn tag(key: &[u8; 32], message: &[u8]) -> Self {
+        let [a, b, c, d, ..] = *blake3::keyed_hash(key, message).as_bytes();
+        Self(u32::from_be_bytes([a, b, c, d]))
+    }
+}
+
+/// A place in a log: a record's stamp, then the first 16 bits of its hash.
+pub type Position = u64;
+
+/// What a witness holds of one stretch of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub from: Position,
+    /// Where each part of the stretch ends, but the last.
+    pub cuts: Vec<Position>,
+    /// `None` for no end.
+    pub until: Option<Position>,
+    /// Whether `digests` has one for each record, rather than one for each part.
+    pub is_list: bool,
+    pub digests: Vec<Reference>,
+}
+
+impl Wire for Holding {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.number(self.from, 24);
+        to.number(self.cuts.len() as u64, 1);
+        to.flag(self.until.is_some());
+        let mut last = self.from;
+        for &position in self.cuts.iter().chain(&self.until) {
+            to.number(position - last, 24);
+            last = position;
+        }
+        to.flag(self.is_list);
+        self.digests.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let start = from.number(24)?;
+        let (count, has_end) = (from.number(1)?, from.flag()?);
+        let mut last = start;
+        let mut step = || {
+            last += from.number(24)?;
+            if last >> 48 == 0 { Ok(last) } else { Err(Malformed) }
+        };
+        let cuts = (0..count).map(|_| step()).collect::<Result<_, _>>()?;
+        let until = has_end.then(step).transpose()?;
+        Ok(Self { from: start, cuts, until, is_list: from.flag()?, digests: Wire::parse(from, charter)? })
+    }
+}
+
+impl Wire for Nonce {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.fixed(self.0.into(), 32);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        Ok(Self(from.fixed(32)? as u32))
+    }
+}
+
+impl Wire for u32 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number((*self).into(), 4);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.small(4)
+    }
+}
+
+impl Wire for bool {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.flag(*self);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.flag()
+    }
+}
+
+/// Whether an address is one that a member's device can have. Only those are ever put in a message.
+pub fn is_device(address: Address) -> bool {
+    matches!(address, Address::Handset(_) | Address::Guest { .. })
+}
+
+impl Wire for Address {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.flag(matches!(self, Self::Guest { .. }));
+        match *self {
+            Self::Handset(handset) => to.index(handset.index(), charter.handsets.len()),
+            Self::Guest { near, number } => {
+                to.index(near.index(), charter.survey.sites.len());
+                to.fixed(number.into(), 16);
+            }
+            _ => unreachable!("only a device's address is passed on"),
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(if from.flag()? {
+            Self::Guest {
+                near: SiteId::at(from.index(charter.survey.sites.len())?),
+                number: from.fixed(16)? as u16,
+            }
+        } else {
+            Self::Handset(HandsetId::at(from.index(charter.handsets.len())?))
+        })
+    }
+}

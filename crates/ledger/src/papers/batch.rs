@@ -1,0 +1,202 @@
+//! Orders from one ward that travel, and are voted on, together.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::signature::{Signature, Verifier};
+use harrow_charter::{Charter, WardId};
+use serde::{Deserialize, Serialize};
+
+use super::order::Columns;
+use super::{Grounds, Order, SignedOrder, Wire};
+use crate::rules::Round;
+
+/// When a clerk says that it closed a batch. It is a label to sort by, and nothing trusts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp(pub u32);
+
+impl Stamp {
+    const UNIT_S: u64 = 8;
+
+    pub fn at(time: Time) -> Self {
+        Self((time.as_secs() / Self::UNIT_S).try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn time(self) -> Time {
+        Time::from_secs(u64::from(self.0) * Self::UNIT_S)
+    }
+}
+
+impl Wire for Stamp {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number(self.0.into(), 20);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.small(20).map(Self)
+    }
+}
+
+/// 24 bits of a hash, to name something that the hearer probably holds. A clash costs only time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reference(pub [u8; 3]);
+
+impl Reference {
+    pub fn of(&[a, b, c, ..]: &[u8; 32]) -> Self {
+        Self([a, b, c])
+    }
+}
+
+impl Wire for Reference {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.bytes(&self.0);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.array().map(Self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub ward: WardId,
+    pub stamp: Stamp,
+    pub round: Round,
+    /// From one to [`Batch::ORDERS_MAX`], in the order of their payers, and no payer twice.
+    pub orders: Vec<Order>,
+}
+
+impl Batch {
+    pub const ORDERS_MAX: usize = 64;
+
+    pub fn digest(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.ward.0.to_be_bytes());
+        hasher.update(&self.stamp.0.to_be_bytes());
+        hasher.update(&self.round.to_be_bytes());
+        for order in &self.orders {
+            hasher.update(&order.canonical());
+        }
+        hasher.finalize().into()
+    }
+
+    pub fn reference(&self) -> Reference {
+        Reference::of(&self.digest())
+    }
+
+    /// How many of the ward's members lie between each payer and the one before.
+    fn gaps(&self, charter: &Charter) -> Vec<u64> {
+        let members = &charter.ward(self.ward).members;
+        let mut first = 0;
+        let gap = |order: &Order| {
+            let gap =
+                members[first..].binary_search(&order.payer).expect("payers are of the ward, and in order");
+            first += gap + 1;
+            gap as u64
+        };
+        self.orders.iter().map(gap).collect()
+    }
+}
+
+/// Writes, and returns, the Golomb order in which this column is shortest.
+fn emit_column_order(to: &mut Writer, column: impl Iterator<Item = u64> + Clone) -> u32 {
+    let bits =
+        |order: &u32| column.clone().map(|value| 2 * (value + (1 << order)).ilog2() - order).sum::<u32>();
+    let order = (0..16).min_by_key(bits).unwrap_or(0);
+    to.fixed(order.into(), 4);
+    order
+}
+
+impl Wire for Batch {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.ward.emit(to, charter);
+        self.stamp.emit(to, charter);
+        to.number(self.round.into(), 0);
+        to.number(self.orders.len() as u64 - 1, 2);
+        let gaps = self.gaps(charter);
+        let gap_order = emit_column_order(to, gaps.iter().copied());
+        let seq = emit_column_order(to, self.orders.iter().map(|order| order.seq.into()));
+        let payee =
+            emit_column_order(to, self.orders.iter().filter_map(Order::payment).map(|(to, _)| to.0.into()));
+        for (order, gap) in self.orders.iter().zip(gaps) {
+            to.number(gap, gap_order);
+            order.emit_after_payer(to, Columns { seq, payee });
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, stamp, round) =
+            (WardId::parse(from, charter)?, Stamp::parse(from, charter)?, from.small(0)?);
+        let count = super::listed(from.small(2)?, Self::ORDERS_MAX)? + 1;
+        let gap_order = from.fixed(4)? as u32;
+        let columns = Columns { seq: from.fixed(4)? as u32, payee: from.fixed(4)? as u32 };
+        let mut members = charter.ward(ward).members.iter();
+        let mut orders = Vec::with_capacity(count);
+        for _ in 0..count {
+            let payer = *members.nth(from.small(gap_order)?).ok_or(Malformed)?;
+            orders.push(Order::parse_after_payer(from, payer, columns, charter)?);
+        }
+        Ok(Self { ward, stamp, round, orders })
+    }
+}
+
+/// A batch as it is put to the witnesses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    pub batch: Batch,
+    /// The sum of the payers' signatures.
+    pub signature: Signature,
+    /// Present in every round but the first, where the batch holds one order.
+    pub grounds: Option<Grounds>,
+}
+
+impl Submission {
+    /// Folds orders of one ward, from different payers, into a batch for the first round.
+    /// `None` if there are none, or if a signature is not even a point of the curve.
+    pub fn gather(orders: &[SignedOrder], stamp: Stamp, charter: &Charter) -> Option<Self> {
+        let signature = orders.iter().try_fold(Signature::NONE, |sum, signed| sum.plus(&signed.signature))?;
+        Some(Self { signature, ..Self::unsigned(orders, stamp, charter)? })
+    }
+
+    /// The same without the work of adding signatures, to see how long it would be.
+    pub fn unsigned(orders: &[SignedOrder], stamp: Stamp, charter: &Charter) -> Option<Self> {
+        let ward = charter.member(orders.first()?.order.payer).ward;
+        let mut orders: Vec<_> = orders.iter().map(|signed| signed.order).collect();
+        orders.sort();
+        Some(Self {
+            batch: Batch { ward, stamp, round: 0, orders },
+            signature: Signature::NONE,
+            grounds: None,
+        })
+    }
+
+    /// Whether every payer signed their order for this round, and every witness its report.
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let Batch { round, orders, .. } = &self.batch;
+        let admits_split = self.grounds.as_ref().is_some_and(|grounds| grounds.admits_split);
+        let claims: Vec<_> = orders.iter().map(|order| order.claim(*round, admits_split, charter)).collect();
+        let is_grounded = match (&self.grounds, orders.as_slice()) {
+            (None, _) => *round == 0,
+            (Some(Grounds { reports, .. }), [order]) => {
+                (reports.payer, reports.seq) == (order.payer, order.seq)
+                    && reports.are_genuine(charter, verifier)
+            }
+            (Some(_), _) => false,
+        };
+        is_grounded && verifier.verify(&claims, &self.signature)
+    }
+}
+
+impl Wire for Submission {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.batch.emit(to, charter);
+        self.grounds.emit(to, charter);
+        self.signature.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (batch, grounds) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { batch, grounds, signature: Wire::parse(from, charter)? })
+    }
+}

@@ -1,0 +1,148 @@
+//! Witnesses' votes on a batch, summed into one signature.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Claim, Signature, Verifier};
+use harrow_charter::{Charter, MemberId, QUORUM};
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Order, Seat, Seats, Wire, heading, listed, seat_key};
+use crate::rules::Objection;
+
+/// The orders that one witness turned down, by their place in the batch. It voted for all the others.
+pub type Objections = BTreeMap<u8, Objection>;
+
+const OBJECTIONS: [Objection; 4] =
+    [Objection::Settled, Objection::Behind, Objection::Funds, Objection::Locked];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub votes: BTreeMap<Seat, Objections>,
+    pub signature: Signature,
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self { votes: BTreeMap::new(), signature: Signature::NONE }
+    }
+}
+
+fn vote_message(digest: &[u8; 32], objections: &Objections, charter: &Charter) -> Vec<u8> {
+    let mut message = heading("vote", charter);
+    message.extend(digest);
+    message.extend(objections.iter().flat_map(|(&place, &objection)| [place, objection as u8]));
+    message
+}
+
+impl Tally {
+    /// Adds a vote to a tally that is empty or genuine, unless the seat has voted already.
+    pub fn sign(
+        &mut self,
+        batch: &Batch,
+        seat: Seat,
+        objections: Objections,
+        secret: &Secret,
+        charter: &Charter,
+    ) {
+        let vote = secret.sign(&vote_message(&batch.digest(), &objections, charter));
+        if let (Some(sum), false) = (self.signature.plus(&vote), self.votes.contains_key(&seat)) {
+            self.signature = sum;
+            self.votes.insert(seat, objections);
+        }
+    }
+
+    /// The seats that voted for the order at this place.
+    pub fn backers(&self, place: usize) -> Seats {
+        let backs = |(seat, objections): (&Seat, &Objections)| {
+            (!objections.contains_key(&(place as u8))).then_some(*seat)
+        };
+        self.votes.iter().filter_map(backs).collect()
+    }
+
+    pub fn objections_to(&self, place: usize) -> impl Iterator<Item = Objection> {
+        self.votes.values().filter_map(move |objections| objections.get(&(place as u8)).copied())
+    }
+
+    pub fn is_genuine(&self, batch: &Batch, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let mut alike: BTreeMap<&Objections, Vec<_>> = BTreeMap::new();
+        for (&seat, objections) in &self.votes {
+            alike.entry(objections).or_default().push(seat_key(charter, batch.ward, seat));
+        }
+        let digest = batch.digest();
+        let claim =
+            |(objections, signers)| Claim { signers, message: vote_message(&digest, objections, charter) };
+        verifier.verify(&alike.into_iter().map(claim).collect::<Vec<_>>(), &self.signature)
+    }
+}
+
+impl Wire for Tally {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.votes.keys().copied().collect::<Seats>().emit(to, charter);
+        let is_unanimous = self.votes.values().all(Objections::is_empty);
+        to.flag(is_unanimous);
+        for objections in self.votes.values().filter(|_| !is_unanimous) {
+            to.number(objections.len() as u64, 0);
+            for (&place, &objection) in objections {
+                to.number(place.into(), 3);
+                to.index(objection as usize, OBJECTIONS.len());
+            }
+        }
+        self.signature.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (seats, is_unanimous) = (Seats::parse(from, charter)?, from.flag()?);
+        let mut votes = BTreeMap::new();
+        for seat in seats.iter() {
+            let count = if is_unanimous { 0 } else { from.number(0)? };
+            let objection = |_| {
+                let place = listed(from.small(3)?, Batch::ORDERS_MAX)? as u8;
+                Ok((place, OBJECTIONS[from.index(OBJECTIONS.len())?]))
+            };
+            votes.insert(seat, (0..count).map(objection).collect::<Result<_, _>>()?);
+        }
+        Ok(Self { votes, signature: Wire::parse(from, charter)? })
+    }
+}
+
+/// A batch with its votes. It certifies those of its orders that five witnesses voted for, which is
+/// usually all and may be none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    pub batch: Batch,
+    pub tally: Tally,
+}
+
+impl Certificate {
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        self.tally.is_genuine(&self.batch, charter, verifier)
+    }
+
+    pub fn certifies(&self, place: usize) -> bool {
+        self.tally.backers(place).count() >= QUORUM
+    }
+
+    /// The certified orders, with their places in the batch.
+    pub fn certified(&self) -> impl Iterator<Item = (usize, &Order)> {
+        self.batch.orders.iter().enumerate().filter(|(place, _)| self.certifies(*place))
+    }
+
+    /// This payer's order and its place, certified or not.
+    pub fn order_of(&self, payer: MemberId) -> Option<(usize, &Order)> {
+        self.batch.orders.iter().enumerate().find(|(_, order)| order.payer == payer)
+    }
+}
+
+impl Wire for Certificate {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.batch.emit(to, charter);
+        self.tally.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { batch: Wire::parse(from, charter)?, tally: Wire::parse(from, charter)? })
+    }
+}

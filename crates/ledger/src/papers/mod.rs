@@ -1,0 +1,154 @@
+//! Everything that is signed, and how it is written on the air. `docs/protocol.md` specifies the same.
+
+mod batch;
+mod certificate;
+mod order;
+mod record;
+mod statement;
+mod unlocking;
+
+use alloc::vec::Vec;
+
+pub use batch::{Batch, Reference, Stamp, Submission};
+pub use certificate::{Certificate, Objections, Tally};
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::SigningKey;
+use harrow_charter::signature::Signature;
+use harrow_charter::{Charter, MemberId, SEATS, WardId};
+pub use order::{Deed, Mark, Order, Reason, SignedOrder};
+pub use record::{Record, RecordKey};
+use serde::{Deserialize, Serialize};
+pub use statement::{Figures, Statement};
+pub use unlocking::{Grounds, Opening, Reports};
+
+/// A thing with a form on the air. `parse` accepts only members and wards that the charter lists.
+pub trait Wire: Sized {
+    fn emit(&self, to: &mut Writer, charter: &Charter);
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed>;
+
+    fn to_bytes(&self, charter: &Charter) -> Vec<u8> {
+        let mut writer = Writer::new();
+        self.emit(&mut writer, charter);
+        writer.finish()
+    }
+
+    fn from_bytes(bytes: &[u8], charter: &Charter) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let parsed = Self::parse(&mut reader, charter)?;
+        reader.finish().map(|()| parsed)
+    }
+}
+
+impl Wire for MemberId {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number(self.0.into(), 11);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        listed(from.small(11)?, charter.members.len()).map(Self::at)
+    }
+}
+
+impl Wire for WardId {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number(self.0.into(), 2);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        listed(from.small(2)?, charter.wards.len()).map(Self::at)
+    }
+}
+
+impl Wire for Signature {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.bytes(&self.0);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.array().map(Self)
+    }
+}
+
+impl<T: Wire> Wire for Option<T> {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.flag(self.is_some());
+        if let Some(inner) = self {
+            inner.emit(to, charter);
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        from.flag()?.then(|| T::parse(from, charter)).transpose()
+    }
+}
+
+/// Every item takes at least a bit, so the input's length bounds the list's.
+impl<T: Wire> Wire for Vec<T> {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.number(self.len() as u64, 1);
+        self.iter().for_each(|item| item.emit(to, charter));
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        (0..from.number(1)?).map(|_| T::parse(from, charter)).collect()
+    }
+}
+
+fn listed(index: usize, count: usize) -> Result<usize, Malformed> {
+    if index < count { Ok(index) } else { Err(Malformed) }
+}
+
+/// A witness's place among its ward's seven.
+pub type Seat = usize;
+
+/// Some of a ward's seats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seats(u8);
+
+impl Seats {
+    pub fn with(self, seat: Seat) -> Self {
+        Self(self.0 | 1 << seat)
+    }
+
+    pub fn contains(self, seat: Seat) -> bool {
+        self.0 >> seat & 1 == 1
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Seat> {
+        (0..SEATS).filter(move |&seat| self.contains(seat))
+    }
+
+    pub fn others(self) -> Self {
+        Self(!self.0 & ((1 << SEATS) - 1))
+    }
+}
+
+impl FromIterator<Seat> for Seats {
+    fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> Self {
+        seats.into_iter().fold(Self::default(), Self::with)
+    }
+}
+
+impl Wire for Seats {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        (0..SEATS).for_each(|seat| to.flag(self.contains(seat)));
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        (0..SEATS)
+            .try_fold(Self::default(), |seats, seat| Ok(if from.flag()? { seats.with(seat) } else { seats }))
+    }
+}
+
+fn seat_key(charter: &Charter, ward: WardId, seat: Seat) -> &SigningKey {
+    &charter.relay(charter.ward(ward).seats[seat]).key.signing
+}
+
+/// The start of a signed message. It keeps kinds of message, and exchanges, apart.
+fn heading(kind: &str, charter: &Charter) -> Vec<u8> {
+    [b"harrow ", kind.as_bytes(), &[0], &charter.id].concat()
+}

@@ -1,0 +1,194 @@
+//! An order is what a payer wants one sequence number to be used for.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Claim, Signature};
+use harrow_charter::{Amount, Charter, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::{Wire, heading, listed};
+use crate::rules::{Round, Seq};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Order {
+    pub payer: MemberId,
+    pub seq: Seq,
+    pub deed: Deed,
+    /// Present whenever the device cannot be sure that it alone has been signing for the account.
+    pub mark: Option<Mark>,
+    /// Every payment at an earlier number has been receipted, so a blank handset need not look further back.
+    pub all_receipted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Deed {
+    Pay {
+        payee: MemberId,
+        amount: Amount,
+    },
+    /// Uses up the number and moves no money.
+    Void(Reason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Reason {
+    Refused,
+    Released,
+    /// Shuts out whatever the handset signed in a life that it has forgotten.
+    Fence,
+}
+
+/// Tells an order from one for the same sum that another device, or a forgotten life, signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub random: u32,
+    /// The device is not the member's own handset, which must therefore be told.
+    pub is_guest: bool,
+}
+
+/// The Golomb orders in which a sequence number and a payee are written.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Columns {
+    pub seq: u32,
+    pub payee: u32,
+}
+
+const ALONE: Columns = Columns { seq: 5, payee: 11 };
+/// Prices are mostly round, so an amount is written as digits times one of these.
+const SCALES: [u64; 4] = [1, 10, 100, 1000];
+/// Amounts that end in no zero have the most digits.
+const DIGITS_ORDERS: [u32; 4] = [9, 6, 3, 2];
+const REASONS: [Reason; 3] = [Reason::Refused, Reason::Released, Reason::Fence];
+
+impl Order {
+    pub fn payment(&self) -> Option<(MemberId, Amount)> {
+        match self.deed {
+            Deed::Pay { payee, amount } => Some((payee, amount)),
+            Deed::Void(_) => None,
+        }
+    }
+
+    pub fn amount(&self) -> i128 {
+        self.payment().map_or(0, |(_, amount)| amount.into())
+    }
+
+    pub fn is_from_guest(&self) -> bool {
+        self.mark.is_some_and(|mark| mark.is_guest)
+    }
+
+    /// The 27 bytes that stand for the order in every signed message.
+    pub(crate) fn canonical(&self) -> Vec<u8> {
+        let (kind, payee, amount) = match self.deed {
+            Deed::Pay { payee, amount } => (0, payee.0, amount.hundredths()),
+            Deed::Void(reason) => (1 + reason as u8, 0, 0),
+        };
+        let (marked, random) = self.mark.map_or((0, 0), |mark| (1 + u8::from(mark.is_guest), mark.random));
+        let fields: [&[u8]; 7] = [
+            &self.payer.0.to_be_bytes(),
+            &self.seq.to_be_bytes(),
+            &[kind],
+            &payee.to_be_bytes(),
+            &amount.to_be_bytes(),
+            &[u8::from(self.all_receipted), marked],
+            &random.to_be_bytes(),
+        ];
+        fields.concat()
+    }
+
+    /// What the payer signs to put this order forward in a round.
+    pub fn claim<'a>(&self, round: Round, admits_split: bool, charter: &'a Charter) -> Claim<'a> {
+        let mut message = heading("order", charter);
+        message.extend(self.canonical());
+        message.extend(round.to_be_bytes());
+        message.push(admits_split.into());
+        Claim { signers: [&charter.member(self.payer).key.signing].into(), message }
+    }
+
+    /// Signs for the first round.
+    pub fn sign(self, secret: &Secret, charter: &Charter) -> SignedOrder {
+        SignedOrder { order: self, signature: secret.sign(&self.claim(0, false, charter).message) }
+    }
+
+    pub(super) fn emit_after_payer(&self, to: &mut Writer, columns: Columns) {
+        to.number(self.seq.into(), columns.seq);
+        let is_plain = self.payment().is_some() && self.mark.is_none() && self.all_receipted;
+        to.flag(is_plain);
+        if !is_plain {
+            to.flag(self.all_receipted);
+            to.flag(self.mark.is_some());
+            if let Some(mark) = self.mark {
+                to.flag(mark.is_guest);
+                to.fixed(mark.random.into(), 32);
+            }
+            to.flag(self.payment().is_some());
+        }
+        match self.deed {
+            Deed::Void(reason) => to.index(reason as usize, REASONS.len()),
+            Deed::Pay { payee, amount } => {
+                let amount = amount.hundredths();
+                let scale = SCALES.iter().rposition(|&scale| amount.is_multiple_of(scale)).unwrap_or(0);
+                to.number(payee.0.into(), columns.payee);
+                to.index(scale, SCALES.len());
+                to.number(amount / SCALES[scale], DIGITS_ORDERS[scale]);
+            }
+        }
+    }
+
+    pub(super) fn parse_after_payer(
+        from: &mut Reader,
+        payer: MemberId,
+        columns: Columns,
+        charter: &Charter,
+    ) -> Result<Self, Malformed> {
+        let seq = from.small(columns.seq)?;
+        let (mut all_receipted, mut mark, mut pays) = (true, None, true);
+        if !from.flag()? {
+            all_receipted = from.flag()?;
+            if from.flag()? {
+                mark = Some(Mark { is_guest: from.flag()?, random: from.fixed(32)? as u32 });
+            }
+            pays = from.flag()?;
+        }
+        let deed = if pays {
+            let payee = MemberId::at(listed(from.small(columns.payee)?, charter.members.len())?);
+            let scale = from.index(SCALES.len())?;
+            let amount = from.number(DIGITS_ORDERS[scale])?.saturating_mul(SCALES[scale]);
+            Deed::Pay { payee, amount: amount.try_into().map_err(|_| Malformed)? }
+        } else {
+            Deed::Void(REASONS[from.index(REASONS.len())?])
+        };
+        Ok(Self { payer, seq, deed, mark, all_receipted })
+    }
+}
+
+impl Wire for Order {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.payer.emit(to, charter);
+        self.emit_after_payer(to, ALONE);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let payer = MemberId::parse(from, charter)?;
+        Self::parse_after_payer(from, payer, ALONE, charter)
+    }
+}
+
+/// An order as a payer hands it to a clerk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignedOrder {
+    pub order: Order,
+    pub signature: Signature,
+}
+
+impl Wire for SignedOrder {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.order.emit(to, charter);
+        self.signature.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { order: Wire::parse(from, charter)?, signature: Wire::parse(from, charter)? })
+    }
+}

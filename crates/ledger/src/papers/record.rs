@@ -1,0 +1,67 @@
+//! What a witness keeps for good: anything that five witnesses have signed.
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::Charter;
+use harrow_charter::signature::Verifier;
+use serde::{Deserialize, Serialize};
+
+use super::{Certificate, Stamp, Statement, Wire};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Certificate(Certificate),
+    Statement(Statement),
+}
+
+/// Records that prove the same thing have the same key, whoever signed them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordKey {
+    pub stamp: Stamp,
+    pub hash: [u8; 16],
+}
+
+impl Record {
+    pub fn key(&self, charter: &Charter) -> RecordKey {
+        let mut hasher = blake3::Hasher::new();
+        let stamp = match self {
+            Self::Certificate(certificate) => {
+                let places = certificate.certified().fold(0u64, |places, (place, _)| places | 1 << place);
+                hasher.update(&certificate.batch.digest()).update(&places.to_be_bytes());
+                certificate.batch.stamp
+            }
+            Self::Statement(statement) => {
+                hasher.update(&statement.message(charter));
+                statement.figures.until
+            }
+        };
+        let mut hash = [0; 16];
+        hasher.finalize_xof().fill(&mut hash);
+        RecordKey { stamp, hash }
+    }
+
+    /// Whether five witnesses did sign something in it.
+    pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        match self {
+            Self::Certificate(it) => it.certified().next().is_some() && it.is_genuine(charter, verifier),
+            Self::Statement(it) => it.has_quorum() && it.is_genuine(charter, verifier),
+        }
+    }
+}
+
+impl Wire for Record {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.flag(matches!(self, Self::Statement(_)));
+        match self {
+            Self::Certificate(certificate) => certificate.emit(to, charter),
+            Self::Statement(statement) => statement.emit(to, charter),
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(if from.flag()? {
+            Self::Statement(Wire::parse(from, charter)?)
+        } else {
+            Self::Certificate(Wire::parse(from, charter)?)
+        })
+    }
+}

@@ -1,0 +1,121 @@
+//! A ward's word on how much its members have paid one member, in all.
+//!
+//! Totals only grow, so one statement stands in for any number of certificates. It gives a blank handset
+//! its takings back, and lets a stallholder prove a day's trade in one frame.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Claim, Signature, Verifier};
+use harrow_charter::{Charter, MemberId, QUORUM, WardId};
+use serde::{Deserialize, Serialize};
+
+use super::{Seat, Seats, Stamp, Wire, heading, seat_key};
+use crate::rules::Seq;
+
+/// Witnesses see a ward at different moments, so they agree on bounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures {
+    /// Each signer holds certificates for at least this much.
+    pub least: i128,
+    /// No signer has voted for, or holds certificates for, more than this. Any certificate shares an
+    /// honest signer with any statement, so nothing that was final before the asking is left out.
+    pub most: i128,
+    /// No batch that a signer counted is stamped later.
+    pub until: Stamp,
+    /// In the member's own ward: a number before which every payment has been receipted.
+    pub resume_at: Seq,
+    /// And what the member had paid before that number.
+    pub spent: i128,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    pub ward: WardId,
+    pub member: MemberId,
+    /// Chosen by the asker, so that an old statement cannot pass for a new one.
+    pub challenge: u32,
+    pub figures: Figures,
+    pub signers: Seats,
+    pub signature: Signature,
+}
+
+impl Statement {
+    pub fn unsigned(ward: WardId, member: MemberId, challenge: u32, figures: Figures) -> Self {
+        Self { ward, member, challenge, figures, signers: Seats::default(), signature: Signature::NONE }
+    }
+
+    pub(super) fn message(&self, charter: &Charter) -> Vec<u8> {
+        let Figures { least, most, until, resume_at, spent } = self.figures;
+        let fields: [&[u8]; 9] = [
+            &heading("statement", charter),
+            &self.ward.0.to_be_bytes(),
+            &self.member.0.to_be_bytes(),
+            &self.challenge.to_be_bytes(),
+            &least.to_be_bytes(),
+            &most.to_be_bytes(),
+            &until.0.to_be_bytes(),
+            &resume_at.to_be_bytes(),
+            &spent.to_be_bytes(),
+        ];
+        fields.concat()
+    }
+
+    /// Adds a signature to a statement that is unsigned or genuine, unless the seat has signed already.
+    pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
+        let signature = secret.sign(&self.message(charter));
+        if let (Some(sum), false) = (self.signature.plus(&signature), self.signers.contains(seat)) {
+            self.signature = sum;
+            self.signers = self.signers.with(seat);
+        }
+    }
+
+    /// Whether the signers so far did sign.
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let signers = self.signers.iter().map(|seat| seat_key(charter, self.ward, seat)).collect();
+        verifier.verify(&[Claim { signers, message: self.message(charter) }], &self.signature)
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.signers.count() >= QUORUM
+    }
+}
+
+/// A total can outgrow any one amount, so it is written as a high and a low part.
+const LOW_BITS: u32 = 60;
+
+fn emit_total(to: &mut Writer, total: i128, order: u32) {
+    to.number((total >> LOW_BITS) as u64, 0);
+    to.number(total as u64 % (1 << LOW_BITS), order);
+}
+
+fn parse_total(from: &mut Reader, order: u32) -> Result<i128, Malformed> {
+    let high: u32 = from.small(0)?;
+    Ok((i128::from(high) << LOW_BITS) + i128::from(from.number(order)?))
+}
+
+impl Wire for Statement {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        let Figures { least, most, until, resume_at, spent } = self.figures;
+        self.ward.emit(to, charter);
+        self.member.emit(to, charter);
+        to.fixed(self.challenge.into(), 32);
+        emit_total(to, least, 8);
+        emit_total(to, most - least, 0);
+        until.emit(to, charter);
+        to.number(resume_at.into(), 0);
+        emit_total(to, spent, 4);
+        self.signers.emit(to, charter);
+        self.signature.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, member) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (challenge, least) = (from.fixed(32)? as u32, parse_total(from, 8)?);
+        let (most, until) = (least + parse_total(from, 0)?, Wire::parse(from, charter)?);
+        let figures = Figures { least, most, until, resume_at: from.small(0)?, spent: parse_total(from, 4)? };
+        let (signers, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { ward, member, challenge, figures, signers, signature })
+    }
+}

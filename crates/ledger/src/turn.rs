@@ -1,0 +1,76 @@
+//! What a witness or a wallet has at hand while it deals with one input.
+
+use alloc::vec::Vec;
+
+use harrow_base::disk::Writes;
+use harrow_base::{Dice, Duration, Time};
+use harrow_charter::signature::Verifier;
+use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
+use rand::Rng;
+
+use crate::message::Message;
+use crate::papers::Wire;
+use crate::wallet::Notice;
+
+/// What is left for the node to do. The writes reach the disk before anything is shown or sent.
+#[derive(Debug, Default)]
+pub struct Effects {
+    pub writes: Writes,
+    pub notices: Vec<Notice>,
+    pub parcels: Vec<Parcel>,
+}
+
+/// What the ledger may ask about the network that carries its messages.
+pub trait Carrier {
+    /// What it costs to reach a relay, or `None` if it seems to be down.
+    fn cost_to(&self, relay: RelayId) -> Option<Duration>;
+    /// The largest message that travels in one piece.
+    fn piece_bytes(&self) -> usize;
+}
+
+pub struct Turn<'a> {
+    pub now: Time,
+    pub charter: &'a Charter,
+    pub verifier: &'a dyn Verifier,
+    pub carrier: &'a dyn Carrier,
+    pub dice: &'a mut Dice,
+    pub effects: &'a mut Effects,
+}
+
+impl Turn<'_> {
+    pub(crate) fn send(&mut self, to: Address, urgency: Urgency, message: &Message) {
+        let bytes = message.to_bytes(self.charter);
+        self.effects.parcels.push(Parcel { to, urgency, purpose: message.purpose(), bytes });
+    }
+
+    pub(crate) fn writes(&mut self) -> &mut Writes {
+        &mut self.effects.writes
+    }
+
+    /// Between one and one and a half times `wait` from now, so that nodes do not act in step.
+    pub(crate) fn after_about(&mut self, wait: Duration) -> Time {
+        self.now + wait.mul_f32(self.dice.random_range(1.0..1.5))
+    }
+}
+
+/// A wait that doubles with each try, up to a limit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Backoff {
+    pub first: Duration,
+    pub longest: Duration,
+}
+
+impl Backoff {
+    pub const fn secs(first: u64, longest: u64) -> Self {
+        Self { first: Duration::from_secs(first), longest: Duration::from_secs(longest) }
+    }
+
+    pub fn after(self, tries: u32) -> Duration {
+        self.first.saturating_mul(1 << tries.min(20)).min(self.longest)
+    }
+}
+
+/// The earliest of some times that may not be set.
+pub(crate) fn earliest<const N: usize>(times: [Option<Time>; N]) -> Option<Time> {
+    times.into_iter().flatten().min()
+}

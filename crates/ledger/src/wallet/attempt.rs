@@ -1,0 +1,181 @@
+//! Getting the open number settled: try the signed order, mend what the witnesses object to, and open
+//! further rounds if they are locked on something else or the member wants the payment released.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, SEATS, Urgency};
+use rand::Rng;
+
+use super::Heard;
+use super::bustle::Bustle;
+use super::clerk::Manner;
+use super::purse::Purse;
+use crate::message::Message;
+use crate::papers::{Batch, Grounds, Opening, Reports, Seats, Stamp, Submission};
+use crate::rules::{self, Objection, Round, Thresholds};
+use crate::turn::{Backoff, Turn};
+
+/// From a batch's leaving to the next try. The clerk has sent it again twice by then.
+const ANSWER_WAIT: Backoff = Backoff::secs(50, 120);
+/// Once the ward has been silent for this many tries, it is asked only rarely.
+const PROMPT_TRIES: u32 = 16;
+const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
+/// From an objection to the next try, which leaves time for the cure to arrive first.
+const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
+const REPORTS_WAIT: Backoff = Backoff::secs(25, 120);
+/// Stands in for the wait while the order is still being handed to a clerk.
+const HANDOVER_WAIT: Duration = Duration::from_secs(180);
+/// A try that is this many after the first does not rely on other clerks, now and then.
+const WARY_FROM_TRY: u32 = 2;
+/// Clocks differ, so a batch stamped this long before a try began may still be that try's.
+const STAMP_SLACK: Duration = Duration::from_secs(15);
+
+pub struct Attempt {
+    due: Time,
+    tries: u32,
+    /// When the latest try began. `None` once the witnesses have answered it.
+    began: Option<Time>,
+    objections: u32,
+    is_unlocking: bool,
+    /// The round that was opened, while the device has yet to sign anything in it.
+    opened: Option<Round>,
+}
+
+impl Attempt {
+    fn new(now: Time, is_unlocking: bool) -> Self {
+        Self { due: now, tries: 0, began: None, objections: 0, is_unlocking, opened: None }
+    }
+
+    pub fn unlocking(now: Time) -> Self {
+        Self::new(now, true)
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    pub fn is_unlocking(&self) -> bool {
+        self.is_unlocking
+    }
+
+    fn wait(&self, backoff: Backoff) -> Duration {
+        if self.tries > PROMPT_TRIES { SLOW_ANSWER_WAIT } else { backoff.after(self.tries.saturating_sub(1)) }
+    }
+}
+
+impl Purse {
+    pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        let Some(order) = self.account.signed else { return };
+        let must_unlock = self.account.round > 0 || self.wish() != Some(order);
+        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
+        if turn.now < attempt.due {
+            return;
+        }
+        (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
+        let (tries, objections) = (attempt.tries, attempt.objections);
+        if attempt.is_unlocking {
+            return self.open_round(turn);
+        }
+        attempt.due = turn.now + HANDOVER_WAIT;
+        if tries > 1 {
+            self.prove_funds(turn);
+        }
+        let manner = if tries == 1 && self.is_walking() || tries == 2 && objections == 1 {
+            Manner::Alone
+        } else if tries > WARY_FROM_TRY && bustle.is_answering(turn.now, self.ward) && turn.dice.random() {
+            Manner::Wary
+        } else if self.till.is_trading(turn.now) {
+            Manner::Stallholder
+        } else {
+            Manner::Sociable
+        };
+        self.clerk.submit(turn, order.sign(&self.secret, turn.charter), manner, tries == 1, bustle);
+    }
+
+    /// The wait for an answer runs from when the order leaves.
+    pub(super) fn follow_departure(&mut self, turn: &mut Turn) {
+        if let (Some(leaves_at), Some(attempt)) = (self.clerk.take_departure(), &mut self.attempt)
+            && attempt.began.is_some()
+        {
+            attempt.due = turn.after_about(attempt.wait(ANSWER_WAIT)) + leaves_at.since(turn.now);
+        }
+    }
+
+    /// A batch came back in which the member's order did not get five votes.
+    pub(super) fn hear_refusal(&mut self, turn: &mut Turn, heard: &Heard, place: usize) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let is_current =
+            attempt.began.is_some_and(|began| began - STAMP_SLACK <= heard.certificate.batch.stamp.time());
+        let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
+        if !is_current || objections.is_empty() || !heard.is_genuine(turn) {
+            return;
+        }
+        attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
+        (attempt.began, attempt.objections) = (None, attempt.objections + 1);
+        attempt.is_unlocking |= objections.contains(&Objection::Locked);
+        if objections.contains(&Objection::Funds) {
+            self.evidence.doubt();
+            self.prove_funds(turn);
+        }
+        if objections.contains(&Objection::Behind) {
+            self.show_last(turn, Address::Ward(self.ward));
+        }
+    }
+
+    fn open_round(&mut self, turn: &mut Turn) {
+        let Some(attempt) = &mut self.attempt else { return };
+        // A round in which nothing has been signed can be asked about again.
+        let round = *attempt.opened.get_or_insert(self.account.round.saturating_add(1));
+        attempt.due = turn.after_about(attempt.wait(REPORTS_WAIT));
+        let tries = attempt.tries;
+        self.account.round = round;
+        self.save(turn);
+
+        let any_seat = turn.charter.ward(self.ward).seats[turn.dice.random_range(0..SEATS)];
+        let to = if tries % 2 == 1 { Address::Ward(self.ward) } else { Address::Relay(any_seat) };
+        // Witnesses that missed the number before cannot report on this one.
+        if tries % 3 == 0 {
+            self.show_last(turn, to);
+        }
+        let opening = Opening::sign(self.member, self.account.next, round, &self.secret, turn.charter);
+        turn.send(
+            to,
+            Urgency::Payment,
+            &Message::Inquiry { opening, asker: None, visited: Seats::default(), reports: None },
+        );
+    }
+
+    pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {
+        let (Some(wish), Some(attempt)) = (self.wish(), &mut self.attempt) else { return };
+        let Some(round) = attempt.opened.filter(|_| reports.seq == wish.seq) else { return };
+        if !reports.are_genuine(turn.charter, turn.verifier) {
+            return;
+        }
+        let locks = reports.to_locks();
+        // Another device has been in this round or beyond, say more witnesses than can be lying. Go past it.
+        let mut first_free: Vec<_> = locks
+            .iter()
+            .map(|lock| lock.promised.saturating_add(lock.vote_in(lock.promised).is_some().into()))
+            .collect();
+        first_free.sort_unstable();
+        if let Some(&later) =
+            first_free.iter().nth_back(Thresholds::USUAL.backers - 1).filter(|&&free| free > round)
+        {
+            attempt.opened = Some(later);
+            attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries));
+            return;
+        }
+        let Some(rules::Proposal { value: order, admits_split }) = rules::propose(round, &wish, &locks)
+        else {
+            return;
+        };
+        (attempt.opened, attempt.began) = (None, Some(turn.now));
+        let submission = Submission {
+            batch: Batch { ward: self.ward, stamp: Stamp::at(turn.now), round, orders: [order].into() },
+            signature: self.secret.sign(&order.claim(round, admits_split, turn.charter).message),
+            grounds: Some(Grounds { reports: reports.clone(), admits_split }),
+        };
+        self.clerk.dispatch(turn, submission, Vec::new());
+    }
+}

@@ -1,0 +1,92 @@
+//! What a member asks of their wallet, and what it shows them.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::{RequestId, Time};
+use harrow_charter::{Amount, MemberId, RelayId};
+use serde::{Deserialize, Serialize};
+
+use crate::rules::Seq;
+
+pub const NOTE_BYTES_MAX: usize = 200;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purchase {
+    pub payer: MemberId,
+    pub payee: MemberId,
+    pub amount: Amount,
+    /// Kept with the payment on the payer's handset.
+    pub note: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PayError {
+    #[error("this handset does not hold the payer's key: pay from their own handset")]
+    NotOurMember,
+    #[error("the payee is not in the directory: pick a name from it")]
+    UnknownPayee,
+    #[error("members cannot pay themselves: pick another payee")]
+    ToSelf,
+    #[error("the amount is zero: enter what is to be paid")]
+    Nothing,
+    #[error("a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")]
+    NoteTooLong,
+    #[error("too many payments are pending on this handset: wait for some to finish")]
+    TooManyPending,
+    #[error("that request number was used for a different payment: use a new one")]
+    NumberReused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Completed,
+    Refused,
+    Released,
+}
+
+/// What a pending payment is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waiting {
+    /// An earlier payment of the same member's.
+    InLine,
+    /// The wards' word on what the member has been paid.
+    Funds,
+    /// Five votes.
+    Witnesses,
+    /// The witnesses' reports, to finish or release it.
+    Unlocking,
+    /// It is final, and the payee has yet to say that they hold the certificate.
+    Receipt,
+}
+
+/// A payment that was keyed in on this handset.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payment {
+    pub request: RequestId,
+    pub purchase: Purchase,
+    pub keyed_at: Time,
+    /// `None` while it is pending.
+    pub outcome: Option<Outcome>,
+    /// `None` once it has an outcome.
+    pub waiting: Option<Waiting>,
+}
+
+/// A payment that the payee has verified and stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taking {
+    pub payer: MemberId,
+    pub seq: Seq,
+    pub payee: MemberId,
+    pub amount: Amount,
+    pub signers: Vec<RelayId>,
+    pub certificate: Vec<u8>,
+    pub received_at: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    Signed { request: RequestId, seq: Seq },
+    Received(Taking),
+    Shown { request: RequestId, outcome: Outcome },
+}

@@ -1,0 +1,130 @@
+//! Seeing a certified payment to its payee. The payer keeps the certificate, and goes on showing it,
+//! until the payee's own receipt comes.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Charter, MemberId, Urgency};
+
+use super::bustle::Bustle;
+use crate::message::{Message, Nonce};
+use crate::papers::{Certificate, Order, Record};
+use crate::rules::Seq;
+use crate::turn::{Backoff, Turn};
+
+const DELIVERIES: Table<(MemberId, Seq), (Order, Certificate, Option<RequestId>)> = Table::new(0x22);
+
+/// In a market the clerk calls the certificate out, and the payer steps in only if no receipt follows.
+const CLERKS_CALLS: Duration = Duration::from_secs(10);
+const AGAIN: Backoff = Backoff::secs(8, 90);
+/// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
+const PROMPT_TRIES: u32 = 16;
+const SLOW_AGAIN: Duration = Duration::from_secs(600);
+/// In a market the payee is almost surely in earshot, so only one try in this many troubles the relays.
+const TRIES_PER_SEARCH: u32 = 4;
+
+/// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
+pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
+    let key = secret.shared_with(&charter.member(other).key, "harrow 2027 receipt");
+    Nonce::tag(&key, &[&charter.id[..], &order.canonical()].concat())
+}
+
+struct Delivery {
+    certificate: Certificate,
+    payee: MemberId,
+    /// `None` for a payment that was keyed in on another device, or forgotten.
+    request: Option<RequestId>,
+    receipt: Nonce,
+    due: Time,
+    tries: u32,
+}
+
+pub struct Deliveries {
+    payer: MemberId,
+    open: BTreeMap<Seq, Delivery>,
+}
+
+impl Deliveries {
+    pub fn load(turn: &Turn, payer: MemberId, secret: &Secret, disk: &Disk) -> Result<Self, Damaged> {
+        let mut deliveries = Self { payer, open: BTreeMap::new() };
+        for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
+            deliveries.open(turn, secret, row, turn.now);
+        }
+        Ok(deliveries)
+    }
+
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        secret: &Secret,
+        order: Order,
+        certificate: Certificate,
+        request: Option<RequestId>,
+        bustle: &Bustle,
+    ) {
+        let is_called = certificate.batch.orders.len() > 1 || bustle.is_brisk(turn.now);
+        let due = if is_called {
+            turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now))
+        } else {
+            turn.now
+        };
+        let row = (order, certificate, request);
+        DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
+        self.open(turn, secret, row, due);
+    }
+
+    fn open(
+        &mut self,
+        turn: &Turn,
+        secret: &Secret,
+        row: (Order, Certificate, Option<RequestId>),
+        due: Time,
+    ) {
+        let (order, certificate, request) = row;
+        if let Some((payee, _)) = order.payment() {
+            let receipt = receipt(&order, secret, payee, turn.charter);
+            self.open.insert(order.seq, Delivery { certificate, payee, request, receipt, due, tries: 0 });
+        }
+    }
+
+    /// If the receipt ends a delivery, returns that delivery's request.
+    pub fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) -> Option<Option<RequestId>> {
+        let (seq, delivery) = self.open.extract_if(.., |_, delivery| delivery.receipt == tag).next()?;
+        DELIVERIES.remove(turn.writes(), &(self.payer, seq));
+        Some(delivery.request)
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        let now = turn.now;
+        for delivery in self.open.values_mut().filter(|delivery| delivery.due <= now) {
+            let is_prompt = delivery.tries < PROMPT_TRIES;
+            let to = if is_prompt && bustle.is_brisk(now) && delivery.tries % TRIES_PER_SEARCH != 1 {
+                Address::Nearby
+            } else {
+                Address::Handset(turn.charter.member(delivery.payee).handset)
+            };
+            let (urgency, wait) = if is_prompt {
+                (Urgency::Payment, AGAIN.after(delivery.tries))
+            } else {
+                (Urgency::Text, SLOW_AGAIN)
+            };
+            turn.send(
+                to,
+                urgency,
+                &Message::Show { record: Record::Certificate(delivery.certificate.clone()) },
+            );
+            (delivery.due, delivery.tries) = (turn.after_about(wait), delivery.tries + 1);
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.open.values().map(|delivery| delivery.due).min()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+}

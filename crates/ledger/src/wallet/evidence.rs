@@ -1,0 +1,109 @@
+//! Spending takings. A member's witnesses know what their own ward has paid the member, and nothing else
+//! until they are shown it. They are shown only when a payment needs it, and only as much as it needs.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+
+use super::till::{Drawer, Till};
+use crate::message::Message;
+use crate::papers::{Certificate, Record, Wire};
+use crate::rules::Seq;
+use crate::turn::Turn;
+
+/// Where more records than this are needed, it is cheaper to have a statement drawn up.
+const RECORDS_MAX: usize = 4;
+
+/// What the member's witnesses are believed to have seen of one ward's payments.
+#[derive(Clone, Default)]
+struct Shown {
+    payments: BTreeSet<(MemberId, Seq)>,
+    certified: i128,
+    stated: i128,
+}
+
+impl Shown {
+    fn total(&self) -> i128 {
+        self.certified.max(self.stated)
+    }
+
+    /// What one more record can raise this to at best, and that record.
+    fn best_step(&self, drawer: &Drawer, turn: &Turn) -> Option<(Self, Record)> {
+        let unshown = drawer.held.iter().filter(|(payment, _)| !self.payments.contains(payment));
+        let by_certificate =
+            unshown.max_by_key(|(_, held)| held.taking.amount).and_then(|(payment, held)| {
+                let mut after = self.clone();
+                after.payments.insert(*payment);
+                after.certified += i128::from(held.taking.amount);
+                Some((
+                    after,
+                    Record::Certificate(
+                        Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?,
+                    ),
+                ))
+            });
+        let by_statement = (drawer.statement.clone()).map(|statement| {
+            (Self { stated: statement.figures.least, ..self.clone() }, Record::Statement(statement))
+        });
+        let steps = by_certificate.into_iter().chain(by_statement);
+        steps.filter(|(after, _)| after.total() > self.total()).max_by_key(|(after, _)| after.total())
+    }
+}
+
+#[derive(Default)]
+pub struct Evidence {
+    shown: BTreeMap<WardId, Shown>,
+    /// What was shown before the last showing, which may not have arrived.
+    before: BTreeMap<WardId, Shown>,
+}
+
+impl Evidence {
+    /// Shows the ward enough to prove takings of `needed`. If that takes statements which the till does
+    /// not have, asks for them and returns false.
+    pub fn prove(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {
+        if needed <= 0 {
+            return true;
+        }
+        let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
+        let needed = needed - till.drawers[home.index()].at_least();
+        let (mut shown, mut records) = (self.shown.clone(), Vec::new());
+        let total = |shown: &BTreeMap<WardId, Shown>| shown.values().map(Shown::total).sum::<i128>();
+        while total(&shown) < needed {
+            let step = |ward: WardId| {
+                let now = shown.get(&ward).cloned().unwrap_or_default();
+                let (after, record) = now.best_step(&till.drawers[ward.index()], turn)?;
+                Some((after.total() - now.total(), ward, after, record))
+            };
+            let Some((_, ward, after, record)) = others().filter_map(step).max_by_key(|(gain, ..)| *gain)
+            else {
+                break;
+            };
+            shown.insert(ward, after);
+            records.push(record);
+        }
+
+        let certificates = records.iter().filter(|record| matches!(record, Record::Certificate(_))).count();
+        if total(&shown) < needed || certificates > RECORDS_MAX {
+            let is_understated = |ward: &WardId| {
+                let drawer = &till.drawers[ward.index()];
+                drawer.at_least() > drawer.statement.as_ref().map_or(0, |statement| statement.figures.least)
+            };
+            let understated: Vec<_> = others().filter(is_understated).collect();
+            understated.into_iter().for_each(|ward| till.hurry(turn, ward));
+            return false;
+        }
+        if !records.is_empty() {
+            self.before = core::mem::replace(&mut self.shown, shown);
+        }
+        for record in records {
+            turn.send(Address::Ward(home), Urgency::Payment, &Message::Show { record });
+        }
+        true
+    }
+
+    /// The witnesses have not seen the money. First the last showing is taken back, and then all of them.
+    pub fn doubt(&mut self) {
+        self.shown = core::mem::take(&mut self.before);
+    }
+}

@@ -1,0 +1,159 @@
+//! The money of the members who share one handset.
+
+mod attempt;
+mod bustle;
+mod clerk;
+mod client;
+mod deliveries;
+mod evidence;
+mod payments;
+mod purse;
+mod till;
+
+use alloc::vec::Vec;
+use core::cell::OnceCell;
+
+use harrow_base::disk::{Damaged, Disk};
+use harrow_base::{RequestId, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Amount, MemberId, WardId};
+
+use self::bustle::Bustle;
+pub use self::client::{NOTE_BYTES_MAX, Notice, Outcome, PayError, Payment, Purchase, Taking, Waiting};
+use self::purse::Purse;
+use crate::message::Message;
+use crate::papers::{Certificate, Record};
+use crate::turn::Turn;
+
+pub struct Wallet {
+    purses: Vec<Purse>,
+    bustle: Bustle,
+}
+
+/// A certificate as it was heard. A handset cannot afford to verify all that it overhears, so this one
+/// is verified when it first turns out to matter.
+struct Heard<'a> {
+    certificate: &'a Certificate,
+    from: Address,
+    is_genuine: OnceCell<bool>,
+}
+
+impl Heard<'_> {
+    fn is_genuine(&self, turn: &Turn) -> bool {
+        *self.is_genuine.get_or_init(|| self.certificate.is_genuine(turn.charter, turn.verifier))
+    }
+}
+
+impl Wallet {
+    /// A guest is a device with a member's key that is not their handset. It only pays.
+    pub fn new(
+        turn: &mut Turn,
+        members: &[(MemberId, Secret)],
+        is_guest: bool,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Self, Damaged> {
+        let purse = |(member, secret): &(MemberId, Secret)| {
+            Purse::load(turn, *member, secret.clone(), is_guest, disk, start)
+        };
+        let mut wallet =
+            Self { purses: members.iter().map(purse).collect::<Result<_, _>>()?, bustle: Bustle::default() };
+        wallet.handle_timeout(turn);
+        Ok(wallet)
+    }
+
+    pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
+        if let Some(earlier) = self.purses.iter().find_map(|purse| purse.payments.get(request)) {
+            return if earlier.purchase == purchase { Ok(()) } else { Err(PayError::NumberReused) };
+        }
+        let purse = self
+            .purses
+            .iter_mut()
+            .find(|purse| purse.member == purchase.payer)
+            .ok_or(PayError::NotOurMember)?;
+        if purchase.payee.index() >= turn.charter.members.len() {
+            return Err(PayError::UnknownPayee);
+        } else if purchase.payee == purchase.payer {
+            return Err(PayError::ToSelf);
+        } else if purchase.amount == Amount::ZERO {
+            return Err(PayError::Nothing);
+        } else if purchase.note.len() > NOTE_BYTES_MAX {
+            return Err(PayError::NoteTooLong);
+        }
+        purse.pay(turn, request, purchase)?;
+        purse.advance(turn, &self.bustle);
+        Ok(())
+    }
+
+    /// Asks to cancel a payment. It may be too late, and a request that is not known is ignored.
+    pub fn release(&mut self, turn: &mut Turn, request: RequestId) {
+        for purse in &mut self.purses {
+            purse.release(turn, request);
+            purse.advance(turn, &self.bustle);
+        }
+    }
+
+    /// Says whether anything came of it. In a market most messages concern somebody else.
+    pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        let mut mattered = false;
+        for index in 0..self.purses.len() {
+            if let Some(certificate) =
+                self.purses[index].clerk.handle_message(turn, from, message, &self.bustle)
+            {
+                self.hear_certificate(turn, from, &certificate);
+            }
+            mattered |= self.purses[index].handle_message(turn, from, message);
+        }
+        if let Message::Show { record: Record::Certificate(certificate) } = message {
+            mattered |= self.hear_certificate(turn, from, certificate);
+        }
+        mattered |= self.purses.iter().any(|purse| purse.clerk.is_busy());
+        if mattered {
+            self.handle_timeout(turn);
+        }
+        mattered
+    }
+
+    fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
+        self.bustle.hear(turn.now, &certificate.batch);
+        let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
+        let hear =
+            |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
+        self.purses.iter_mut().fold(false, hear)
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        self.purses.iter_mut().for_each(|purse| purse.advance(turn, &self.bustle));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.purses.iter().filter_map(Purse::due).min()
+    }
+
+    /// The ward's room in which the handset should be listening, if any.
+    pub fn room(&self) -> Option<WardId> {
+        self.purses.iter().find_map(|purse| purse.clerk.room())
+    }
+
+    pub fn balance(&self, member: MemberId) -> Option<i128> {
+        self.purses.iter().find(|purse| purse.member == member).map(Purse::balance)
+    }
+
+    /// Oldest first for each member.
+    pub fn payments(&self) -> Vec<Payment> {
+        self.purses.iter().flat_map(Purse::list_payments).collect()
+    }
+
+    /// Oldest first.
+    pub fn takings(&self) -> Vec<Taking> {
+        let mut takings: Vec<_> =
+            self.purses.iter().flat_map(|purse| purse.till.takings()).cloned().collect();
+        takings.sort_by_key(|taking| taking.received_at);
+        takings
+    }
+
+    /// Whether nothing is pending, and the balances are known to be true.
+    pub fn is_settled(&self) -> bool {
+        self.purses.iter().all(Purse::is_settled)
+    }
+}

@@ -1,0 +1,104 @@
+//! The payments that one member has keyed in on this handset.
+
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{RequestId, Time};
+use harrow_charter::MemberId;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::client::{Notice, Outcome, Purchase};
+use crate::turn::Turn;
+
+const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    InLine,
+    /// Final, and not yet receipted.
+    Certified,
+    Done(Outcome),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keyed {
+    /// Payments are signed in the order in which they were keyed in.
+    pub place: usize,
+    pub purchase: Purchase,
+    pub keyed_at: Time,
+    /// What the ledger knows this request by, in an order that is marked.
+    pub mark: u32,
+    /// It was keyed in while the handset could not be sure of its place in the account.
+    pub must_mark: bool,
+    pub wants_release: bool,
+    pub stage: Stage,
+}
+
+pub struct Payments {
+    all: BTreeMap<RequestId, Keyed>,
+    line: VecDeque<RequestId>,
+}
+
+impl Payments {
+    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+        let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
+        all.retain(|_, keyed| keyed.purchase.payer == member);
+        let mut payments = Self { all, line: VecDeque::new() };
+        let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
+        payments.line = in_line.map(|(request, _)| request).collect();
+        Ok(payments)
+    }
+
+    pub fn key_in(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase, must_mark: bool) {
+        let (place, keyed_at, mark) = (self.count(), turn.now, turn.dice.random());
+        let keyed =
+            Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage: Stage::InLine };
+        PAYMENTS.put(turn.writes(), &request, &keyed);
+        self.all.insert(request, keyed);
+        self.line.push_back(request);
+    }
+
+    /// Notes the wish, and says whether it comes in time to be tried.
+    pub fn ask_release(&mut self, turn: &mut Turn, request: RequestId) -> bool {
+        let in_line =
+            self.all.get_mut(&request).filter(|keyed| keyed.stage == Stage::InLine && !keyed.wants_release);
+        let Some(keyed) = in_line else { return false };
+        keyed.wants_release = true;
+        PAYMENTS.put(turn.writes(), &request, keyed);
+        true
+    }
+
+    pub fn move_to(&mut self, turn: &mut Turn, request: RequestId, stage: Stage) {
+        let Some(keyed) = self.all.get_mut(&request) else { return };
+        keyed.stage = stage;
+        PAYMENTS.put(turn.writes(), &request, keyed);
+        self.line.retain(|other| *other != request);
+        if let Stage::Done(outcome) = stage {
+            turn.effects.notices.push(Notice::Shown { request, outcome });
+        }
+    }
+
+    pub fn get(&self, request: RequestId) -> Option<&Keyed> {
+        self.all.get(&request)
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {
+        self.line.iter().map(|request| (*request, &self.all[request]))
+    }
+
+    pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {
+        self.line().next()
+    }
+
+    pub fn oldest_first(&self) -> Vec<(RequestId, &Keyed)> {
+        let mut all: Vec<_> = self.all.iter().map(|(request, keyed)| (*request, keyed)).collect();
+        all.sort_by_key(|(_, keyed)| keyed.place);
+        all
+    }
+}

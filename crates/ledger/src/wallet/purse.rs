@@ -1,0 +1,386 @@
+//! One member's account, as their device walks along it one number at a time.
+//!
+//! The device may be an old backup, or one of several with the key, and cannot tell. Three habits make
+//! that harmless:
+//!
+//! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
+//!   the ward answers with the certificate, and the device moves on by one.
+//! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
+//!   mark. So a backup that brings the request back also finds out what became of it.
+//! - After every start it settles one number with a mark made since, a *fence* if there is nothing to pay.
+//!   Nothing that it signed before and has forgotten can be certified after that.
+
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, RequestId, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Heard;
+use super::attempt::Attempt;
+use super::bustle::Bustle;
+use super::clerk::Clerk;
+use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
+use super::deliveries::Deliveries;
+use super::evidence::Evidence;
+use super::payments::{Keyed, Payments, Stage};
+use super::till::Till;
+use crate::message::Message;
+use crate::papers::{Certificate, Deed, Mark, Order, Reason, Record, Statement};
+use crate::rules::{Round, Seq};
+use crate::turn::{Turn, earliest};
+
+const ACCOUNTS: Table<MemberId, Account> = Table::new(0x21);
+
+const LINE_MAX: usize = 256;
+/// A fence waits this long in case a payment comes, which does as well.
+const FENCE_DELAY: Duration = Duration::from_secs(90);
+/// A nudge is not authenticated, so it is heeded only this often.
+const NUDGE_GAP: Duration = Duration::from_secs(240);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub next: Seq,
+    /// All that was paid at the numbers before `next`.
+    spent: i128,
+    /// Whether some other device, or forgotten life, signed the last order.
+    last_was_foreign: bool,
+    /// The certificate of the number before `next`, for witnesses that missed it.
+    pub last: Option<Certificate>,
+    /// What this device signed at `next` for the first round.
+    pub signed: Option<Order>,
+    /// The last round that it has opened or signed in at `next`.
+    pub round: Round,
+}
+
+pub struct Purse {
+    pub member: MemberId,
+    pub(super) ward: WardId,
+    pub(super) secret: Secret,
+    is_guest: bool,
+    pub(super) account: Account,
+    pub payments: Payments,
+    pub(super) attempt: Option<Attempt>,
+    pub clerk: Clerk,
+    deliveries: Deliveries,
+    pub till: Till,
+    pub(super) evidence: Evidence,
+    /// A blank device asks its ward where to resume, rather than walk from the first number.
+    is_blank: bool,
+    /// When to put up a fence, unless the device is sure of its place.
+    fence_at: Option<Time>,
+    fence_mark: u32,
+    /// The place of the first payment keyed in since the start.
+    first_fresh: usize,
+    nudged_at: Option<Time>,
+}
+
+impl Purse {
+    pub fn load(
+        turn: &mut Turn,
+        member: MemberId,
+        secret: Secret,
+        is_guest: bool,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Self, Damaged> {
+        let ward = turn.charter.member(member).ward;
+        let saved = ACCOUNTS.load::<Vec<_>>(disk)?.into_iter().find(|(of, _)| *of == member);
+        let payments = Payments::load(member, disk)?;
+        let is_restart = start == Start::Restart || is_guest;
+        let is_blank = is_restart && saved.is_none() && payments.first_in_line().is_none();
+        Ok(Self {
+            member,
+            ward,
+            is_guest,
+            account: saved.map(|(_, account)| account).unwrap_or_default(),
+            first_fresh: payments.count(),
+            payments,
+            attempt: None,
+            clerk: Clerk::new(member, ward),
+            deliveries: Deliveries::load(turn, member, &secret, disk)?,
+            till: Till::load(turn, member, is_guest, disk, is_restart)?,
+            evidence: Evidence::default(),
+            secret,
+            is_blank,
+            fence_at: (is_restart && !is_guest).then(|| turn.after_about(FENCE_DELAY)),
+            fence_mark: turn.dice.random(),
+            nudged_at: None,
+        })
+    }
+
+    pub fn balance(&self) -> i128 {
+        self.till.at_least() - self.account.spent
+    }
+
+    /// What may be spent without any takings.
+    fn credit_left(&self, turn: &Turn) -> i128 {
+        i128::from(turn.charter.member(self.member).credit_limit) - self.account.spent
+    }
+
+    fn is_surely_too_much(&self, turn: &Turn, amount: i128) -> bool {
+        self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
+    }
+
+    pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
+        if self.payments.line().len() >= LINE_MAX {
+            return Err(PayError::TooManyPending);
+        }
+        if self.is_guest {
+            self.till.forget_ceilings();
+        }
+        let is_too_much = self.is_surely_too_much(turn, purchase.amount.into());
+        self.payments.key_in(turn, request, purchase, self.is_guest || self.fence_at.is_some());
+        // This refusal is saved with the request itself, so no backup can hold one without the other.
+        if is_too_much {
+            self.payments.move_to(turn, request, Stage::Done(Outcome::Refused));
+        }
+        Ok(())
+    }
+
+    pub fn release(&mut self, turn: &mut Turn, request: RequestId) {
+        if self.payments.ask_release(turn, request) && self.wish() != self.account.signed {
+            self.attempt = Some(Attempt::unlocking(turn.now));
+        }
+    }
+
+    /// Does whatever is due.
+    pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        if self.is_blank {
+            if !self.is_guest || self.payments.first_in_line().is_some() {
+                self.till.hurry(turn, self.ward);
+            }
+        } else if self.account.signed.is_none() {
+            self.sign_next(turn);
+        }
+        self.tend_attempt(turn, bustle);
+        self.clerk.handle_timeout(turn, bustle);
+        self.follow_departure(turn);
+        self.deliveries.handle_timeout(turn, bustle);
+        self.till.handle_timeout(turn, &self.secret);
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        let is_free =
+            !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
+        let attempt = self.attempt.as_ref().map(Attempt::due);
+        earliest([
+            self.fence_at.filter(|_| is_free),
+            attempt,
+            self.clerk.due(),
+            self.deliveries.due(),
+            self.till.due(),
+        ])
+    }
+
+    pub fn is_settled(&self) -> bool {
+        let is_idle = self.payments.first_in_line().is_none() && self.account.signed.is_none();
+        is_idle && self.fence_at.is_none() && self.deliveries.is_empty() && self.till.is_certain()
+    }
+
+    fn sign_next(&mut self, turn: &mut Turn) {
+        let (deed, mark) = if let Some((request, keyed)) = self.payments.first_in_line() {
+            let (keyed, seq) = (keyed.clone(), self.account.next);
+            let Some(deed) = self.decide(turn, &keyed) else { return };
+            let is_payment = matches!(deed, Deed::Pay { .. });
+            if is_payment {
+                turn.effects.notices.push(Notice::Signed { request, seq });
+            }
+            (deed, (!is_payment || keyed.must_mark || self.account.last_was_foreign).then_some(keyed.mark))
+        } else if self.fence_at.is_some_and(|at| at <= turn.now) {
+            self.fence_mark = turn.dice.random();
+            (Deed::Void(Reason::Fence), Some(self.fence_mark))
+        } else {
+            return;
+        };
+        let all_receipted = !self.is_guest && self.deliveries.is_empty();
+        let mark = mark.map(|random| Mark { random, is_guest: self.is_guest });
+        self.account.signed =
+            Some(Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted });
+        self.save(turn);
+    }
+
+    /// What to sign for a request, or `None` until the wards have said more about the member's takings.
+    fn decide(&mut self, turn: &mut Turn, keyed: &Keyed) -> Option<Deed> {
+        let Purchase { payee, amount, .. } = keyed.purchase;
+        let from_takings = i128::from(amount) - self.credit_left(turn);
+        if keyed.wants_release {
+            Some(Deed::Void(Reason::Released))
+        } else if self.is_surely_too_much(turn, amount.into()) {
+            Some(Deed::Void(Reason::Refused))
+        } else if from_takings > self.till.at_least() {
+            self.till.hurry_uncertain(turn);
+            None
+        } else {
+            self.evidence
+                .prove(turn, &mut self.till, self.ward, from_takings)
+                .then_some(Deed::Pay { payee, amount })
+        }
+    }
+
+    /// Shows the ward what it needs to see before it can vote for the signed order.
+    pub(super) fn prove_funds(&mut self, turn: &mut Turn) {
+        let from_takings = self.account.signed.map_or(0, |order| order.amount()) - self.credit_left(turn);
+        self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
+    }
+
+    /// What the member would like the open number to be settled by.
+    pub(super) fn wish(&self) -> Option<Order> {
+        let signed = self.account.signed?;
+        let released = self
+            .payments
+            .first_in_line()
+            .filter(|(_, keyed)| keyed.wants_release && signed.payment().is_some());
+        Some(released.map_or(signed, |(_, keyed)| {
+            let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
+            Order { deed: Deed::Void(Reason::Released), mark, ..signed }
+        }))
+    }
+
+    /// Says whether the message was for this member.
+    pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        match message {
+            Message::Receipt { tag } => {
+                let Some(request) = self.deliveries.hear_receipt(turn, *tag) else { return false };
+                if let Some(request) = request {
+                    self.payments.move_to(turn, request, Stage::Done(Outcome::Completed));
+                }
+            }
+            Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
+            Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
+            Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
+                self.hear_statement(turn, statement);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {
+        if self.till.hear_statement(turn, statement) && self.is_blank && statement.ward == self.ward {
+            let (next, spent) = (statement.figures.resume_at, statement.figures.spent);
+            self.account = Account { next, spent, last_was_foreign: true, ..Account::default() };
+            self.is_blank = false;
+            self.save(turn);
+        }
+    }
+
+    fn hear_nudge(&mut self, turn: &mut Turn, witness: Address, seq: Seq) {
+        if self.is_guest || self.nudged_at.is_some_and(|at| turn.now.since(at) < NUDGE_GAP) {
+            return;
+        }
+        self.nudged_at = Some(turn.now);
+        if seq >= self.account.next {
+            self.fence_at = Some(turn.now);
+        } else if matches!(witness, Address::Relay(_)) {
+            self.show_last(turn, witness);
+        }
+    }
+
+    pub(super) fn show_last(&self, turn: &mut Turn, to: Address) {
+        if let Some(certificate) = self.account.last.clone() {
+            turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate) });
+        }
+    }
+
+    /// Says whether the certificate concerned this member.
+    pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
+        let is_paid = self.till.hear_certificate(turn, heard, bustle);
+        let certificate = heard.certificate;
+        let open = certificate
+            .order_of(self.member)
+            .filter(|(_, order)| order.seq == self.account.next && !self.is_blank);
+        match open {
+            Some((place, order)) if certificate.certifies(place) => {
+                if heard.is_genuine(turn) {
+                    self.settle(turn, *order, certificate, bustle);
+                }
+            }
+            Some((place, _)) => self.hear_refusal(turn, heard, place),
+            None => return is_paid,
+        }
+        true
+    }
+
+    /// The request that a certified order stands for, if it is one that this device knows.
+    fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
+        let is_same_sum = |keyed: &Keyed| {
+            order.payment().is_none_or(|sum| sum == (keyed.purchase.payee, keyed.purchase.amount))
+        };
+        match order.mark {
+            Some(mark) => {
+                self.payments.line().find(|(_, keyed)| keyed.mark == mark.random && is_same_sum(keyed))
+            }
+            // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
+            None => self.payments.first_in_line().filter(|(_, keyed)| {
+                order.payment().is_some()
+                    && is_same_sum(keyed)
+                    && !keyed.must_mark
+                    && !self.account.last_was_foreign
+            }),
+        }
+    }
+
+    fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, bustle: &Bustle) {
+        let known =
+            self.request_for(&order).map(|(request, keyed)| (request, keyed.place >= self.first_fresh));
+        let is_own_fence = order.deed == Deed::Void(Reason::Fence) && self.account.signed == Some(order);
+        let is_fresh = known
+            .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
+        let last_was_foreign = known.is_none() && !is_own_fence;
+        if last_was_foreign && !self.is_guest {
+            self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
+        } else if is_fresh && order.mark.is_some() {
+            self.fence_at = None;
+        }
+
+        let request = known.map(|(request, _)| request);
+        // Whoever signed it may be gone, so the member's own handset sees every payment to its payee.
+        if order.payment().is_some() && (request.is_some() || !self.is_guest) {
+            self.deliveries.add(turn, &self.secret, order, certificate.clone(), request, bustle);
+        }
+        let stage = match order.deed {
+            Deed::Pay { .. } => Stage::Certified,
+            Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
+            Deed::Void(Reason::Released | Reason::Fence) => Stage::Done(Outcome::Released),
+        };
+        if let Some(request) = request {
+            self.payments.move_to(turn, request, stage);
+        }
+        let (next, spent, last) =
+            (order.seq + 1, self.account.spent + order.amount(), Some(certificate.clone()));
+        self.account = Account { next, spent, last_was_foreign, last, signed: None, round: 0 };
+        self.attempt = None;
+        self.save(turn);
+    }
+
+    /// Whether the device is most likely still behind, and only signs to be told the next certificate.
+    pub(super) fn is_walking(&self) -> bool {
+        self.account.last_was_foreign
+    }
+
+    pub(super) fn save(&self, turn: &mut Turn) {
+        ACCOUNTS.put(turn.writes(), &self.member, &self.account);
+    }
+
+    pub fn list_payments(&self) -> Vec<Payment> {
+        let first = self.payments.first_in_line().map(|(request, _)| request);
+        let describe = |(request, keyed): (RequestId, &Keyed)| {
+            let (outcome, waiting) = match keyed.stage {
+                Stage::Done(outcome) => (Some(outcome), None),
+                Stage::Certified => (None, Some(Waiting::Receipt)),
+                Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
+                Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {
+                    (None, Some(Waiting::Unlocking))
+                }
+                Stage::InLine if self.attempt.is_some() => (None, Some(Waiting::Witnesses)),
+                Stage::InLine => (None, Some(Waiting::Funds)),
+            };
+            Payment { request, purchase: keyed.purchase.clone(), keyed_at: keyed.keyed_at, outcome, waiting }
+        };
+        self.payments.oldest_first().into_iter().map(describe).collect()
+    }
+}

@@ -1,0 +1,311 @@
+//! What one member has been paid.
+//!
+//! The till holds the certificates that reached this device. After a restart it cannot know whether it
+//! has forgotten some, so it asks every ward for a statement. Until one comes that is exact, it has only
+//! bounds: it spends by the lower and refuses by the upper.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Heard;
+use super::bustle::Bustle;
+use super::client::{Notice, Taking};
+use super::deliveries::receipt;
+use crate::message::{Message, Nonce};
+use crate::papers::{Order, Stamp, Statement, Wire};
+use crate::rules::Seq;
+use crate::turn::{Backoff, Turn, earliest};
+
+const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
+const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
+
+/// A clerk calls each certificate several times, and one receipt answers them all.
+const RECEIPT_GAP: Duration = Duration::from_secs(10);
+const FIRST_ASK: Duration = Duration::from_secs(120);
+const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
+const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
+/// A member who was paid this lately is taken to have more customers coming.
+const TRADING_MEMORY: Duration = Duration::from_secs(1200);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub taking: Taking,
+    stamp: Stamp,
+}
+
+/// What the till knows of one ward's payments to the member.
+#[derive(Default)]
+pub struct Drawer {
+    pub held: BTreeMap<(MemberId, Seq), Held>,
+    pub statement: Option<Statement>,
+    /// The most that can have been forgotten. `None` until a statement has come since the start.
+    ceiling: Option<i128>,
+    question: Option<Question>,
+    /// Statements that have come in a row without ending the doubt.
+    inexact: u32,
+    answered_at: Time,
+}
+
+struct Question {
+    challenge: u32,
+    /// What was held when it was first asked.
+    held: Option<i128>,
+    /// The earliest stamp of any certificate that has come since.
+    disturbed: Option<Stamp>,
+    due: Time,
+    tries: u32,
+    is_urgent: bool,
+}
+
+impl Drawer {
+    fn sum(&self, counts: impl Fn(&Held) -> bool) -> i128 {
+        self.held.values().filter(|held| counts(held)).map(|held| i128::from(held.taking.amount)).sum()
+    }
+
+    /// What a statement adds to the certificates held. Those stamped after it are surely not counted in it.
+    fn forgotten(&self, statement: Option<&Statement>) -> i128 {
+        statement.map_or(0, |it| (it.figures.least - self.sum(|held| held.stamp <= it.figures.until)).max(0))
+    }
+
+    pub fn at_least(&self) -> i128 {
+        self.sum(|_| true) + self.forgotten(self.statement.as_ref())
+    }
+
+    fn at_most(&self) -> Option<i128> {
+        self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling)
+    }
+
+    fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
+        self.question.get_or_insert_with(|| Question {
+            challenge: turn.dice.random(),
+            held: None,
+            disturbed: None,
+            due: turn.after_about(wait),
+            tries: 0,
+            is_urgent: false,
+        })
+    }
+}
+
+pub struct Till {
+    member: MemberId,
+    is_guest: bool,
+    /// One for each ward.
+    pub drawers: Vec<Drawer>,
+    /// When each receipt is to be sent, or was.
+    receipts: BTreeMap<(Order, Address), (Time, bool)>,
+    paid_at: Option<Time>,
+}
+
+impl Till {
+    pub fn load(
+        turn: &mut Turn,
+        member: MemberId,
+        is_guest: bool,
+        disk: &Disk,
+        is_restart: bool,
+    ) -> Result<Self, Damaged> {
+        let ceiling = (!is_restart).then_some(0);
+        let mut drawers: Vec<_> =
+            turn.charter.wards.iter().map(|_| Drawer { ceiling, ..Drawer::default() }).collect();
+        for ((_, payer, seq), held) in
+            TAKINGS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == member)
+        {
+            let ward = turn.charter.members.get(payer.index()).ok_or(TAKINGS.damaged())?.ward;
+            drawers[ward.index()].held.insert((payer, seq), held);
+        }
+        for ((_, ward), statement) in
+            STATEMENTS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
+        {
+            drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
+        }
+        if is_restart && !is_guest {
+            drawers.iter_mut().for_each(|drawer| _ = drawer.doubt(turn, FIRST_ASK));
+        }
+        Ok(Self { member, is_guest, drawers, receipts: BTreeMap::new(), paid_at: None })
+    }
+
+    pub fn takings(&self) -> impl Iterator<Item = &Taking> {
+        self.drawers.iter().flat_map(|drawer| drawer.held.values()).map(|held| &held.taking)
+    }
+
+    pub fn at_least(&self) -> i128 {
+        self.drawers.iter().map(Drawer::at_least).sum()
+    }
+
+    pub fn at_most(&self) -> Option<i128> {
+        self.drawers.iter().map(Drawer::at_most).sum()
+    }
+
+    pub fn is_certain(&self) -> bool {
+        self.is_guest || self.drawers.iter().all(|drawer| drawer.question.is_none())
+    }
+
+    pub fn is_trading(&self, now: Time) -> bool {
+        self.paid_at.is_some_and(|at| now.since(at) < TRADING_MEMORY)
+    }
+
+    /// Certificates go to the member's own handset, so a guest's upper bound is good for one request only.
+    pub fn forget_ceilings(&mut self) {
+        self.drawers.iter_mut().for_each(|drawer| (drawer.ceiling, drawer.question) = (None, None));
+    }
+
+    /// A payment is waiting for this ward's statement.
+    pub fn hurry(&mut self, turn: &mut Turn, ward: WardId) {
+        let drawer = &mut self.drawers[ward.index()];
+        let rested_at =
+            drawer.inexact.checked_sub(1).map(|tries| drawer.answered_at + ASK_AGAIN_URGENTLY.after(tries));
+        let question = drawer.doubt(turn, Duration::ZERO);
+        if !question.is_urgent {
+            (question.is_urgent, question.tries, question.due) = (true, 0, rested_at.unwrap_or(turn.now));
+        }
+    }
+
+    pub fn hurry_uncertain(&mut self, turn: &mut Turn) {
+        for ward in (0..self.drawers.len()).map(WardId::at) {
+            let drawer = &self.drawers[ward.index()];
+            if drawer.at_most().is_none_or(|at_most| at_most > drawer.at_least()) {
+                self.hurry(turn, ward);
+            }
+        }
+    }
+
+    /// Stores whatever the certificate pays this member. Says whether it pays them anything.
+    pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
+        let (certificate, member) = (heard.certificate, self.member);
+        let mut is_paid = false;
+        for (place, order) in certificate.batch.orders.iter().enumerate() {
+            let Some((_, amount)) = order.payment().filter(|(payee, _)| *payee == member && !self.is_guest)
+            else {
+                continue;
+            };
+            if !certificate.certifies(place) {
+                continue;
+            }
+            let drawer = &mut self.drawers[certificate.batch.ward.index()];
+            let bytes = certificate.to_bytes(turn.charter);
+            let known = drawer.held.get(&(order.payer, order.seq));
+            if known.is_none_or(|held| held.taking.certificate != bytes) && !heard.is_genuine(turn) {
+                return false;
+            }
+            if known.is_none() {
+                let seats = turn.charter.witnesses(order.payer);
+                let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
+                let (payer, seq, received_at) = (order.payer, order.seq, turn.now);
+                let taking =
+                    Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
+                self.store(turn, certificate.batch.ward, Held { taking, stamp: certificate.batch.stamp });
+            }
+            self.owe_receipt(turn, *order, heard.from, bustle);
+            is_paid = true;
+        }
+        is_paid
+    }
+
+    fn store(&mut self, turn: &mut Turn, ward: WardId, held: Held) {
+        let drawer = &mut self.drawers[ward.index()];
+        let statement = drawer.statement.as_ref();
+        // The statement may have counted this one already, or may not. Only a new one can tell.
+        if statement.is_some_and(|it| held.stamp <= it.figures.until) && drawer.forgotten(statement) > 0 {
+            drawer.doubt(turn, FIRST_ASK);
+        }
+        if let Some(question) = drawer.question.as_mut().filter(|question| question.held.is_some()) {
+            question.disturbed = Some(question.disturbed.map_or(held.stamp, |stamp| stamp.min(held.stamp)));
+        }
+        let Taking { payer, seq, .. } = held.taking;
+        TAKINGS.put(turn.writes(), &(self.member, payer, seq), &held);
+        turn.effects.notices.push(Notice::Received(held.taking.clone()));
+        drawer.held.insert((payer, seq), held);
+        self.paid_at = Some(turn.now);
+    }
+
+    fn owe_receipt(&mut self, turn: &mut Turn, order: Order, from: Address, bustle: &Bustle) {
+        let home = Address::Handset(turn.charter.member(order.payer).handset);
+        let to = match from {
+            Address::Guest { .. } if order.is_from_guest() => from,
+            // Nobody can tell where a guest is until it shows the certificate itself.
+            _ if order.is_from_guest() && from != home => return,
+            _ => home,
+        };
+        let now = turn.now;
+        self.receipts.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < RECEIPT_GAP);
+        let due = now + bustle.receipt_spread(now).mul_f32(turn.dice.random());
+        self.receipts.entry((order, to)).or_insert((due, false));
+    }
+
+    /// Says whether the statement answers a question of this till's.
+    pub fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) -> bool {
+        let drawer = &mut self.drawers[statement.ward.index()];
+        let is_answer = |question: &mut Question| {
+            question.challenge == statement.challenge
+                && statement.has_quorum()
+                && statement.is_genuine(turn.charter, turn.verifier)
+        };
+        let Some(Question { held: Some(held), disturbed, .. }) = drawer.question.take_if(is_answer) else {
+            return false;
+        };
+        if drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref()) {
+            STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
+            drawer.statement = Some(statement.clone());
+        }
+        let figures = statement.figures;
+        let ceiling = (figures.most - held).max(0).min(drawer.ceiling.unwrap_or(i128::MAX));
+        let is_exact = ceiling == 0
+            || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until);
+        (drawer.ceiling, drawer.answered_at) = (Some(ceiling), turn.now);
+        drawer.inexact = if is_exact && figures.least >= held { 0 } else { drawer.inexact + 1 };
+        if !is_exact && !self.is_guest {
+            let wait = ASK_AGAIN.after(drawer.inexact - 1);
+            drawer.doubt(turn, wait);
+        }
+        true
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
+        let now = turn.now;
+        for ((order, to), sending) in
+            self.receipts.iter_mut().filter(|(_, (at, is_sent))| !is_sent && *at <= now)
+        {
+            turn.send(
+                *to,
+                Urgency::Payment,
+                &Message::Receipt { tag: receipt(order, secret, order.payer, turn.charter) },
+            );
+            *sending = (now, true);
+        }
+        for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
+            let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
+                continue;
+            };
+            question.held.get_or_insert_with(|| drawer.sum(|_| true));
+            let Question { challenge, is_urgent, tries, .. } = question;
+            // The nearest seat may be the trouble, so later tries go to one picked by chance.
+            let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
+            let to = if tries + drawer.inexact == 0 { Address::Ward(ward) } else { Address::Relay(any_seat) };
+            let (urgency, again) =
+                if is_urgent { (Urgency::Payment, ASK_AGAIN_URGENTLY) } else { (Urgency::Errand, ASK_AGAIN) };
+            turn.send(
+                to,
+                urgency,
+                &Message::AskStatement { ward, member: self.member, challenge: Nonce(challenge), is_urgent },
+            );
+            drawer.question =
+                Some(Question { due: turn.after_about(again.after(tries)), tries: tries + 1, ..question });
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        let receipts = self.receipts.values().filter(|(_, is_sent)| !is_sent).map(|(at, _)| *at).min();
+        earliest([
+            receipts,
+            self.drawers.iter().filter_map(|drawer| Some(drawer.question.as_ref()?.due)).min(),
+        ])
+    }
+}

@@ -1,0 +1,196 @@
+//! A witness's log of records, and the accounts that follow from it.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::ops::Bound;
+
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::{Charter, MemberId, WardId};
+
+use crate::message::Position;
+use crate::papers::{Order, Record, RecordKey, Stamp};
+use crate::rules::{Seq, Standing};
+
+pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
+
+/// How many of a member's latest takings can be found again for a peer that is short of them.
+const TAKINGS_REMEMBERED: usize = 3;
+
+/// One of the ward's own accounts, as far as its numbers are settled without a gap.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Account {
+    pub next: Seq,
+    pub spent: i128,
+    /// The last number whose order said that all before it were receipted.
+    pub resume_at: Seq,
+    /// Whether the member's own handset has yet to sign after a guest.
+    pub guest_was_last: bool,
+}
+
+/// What one ward's members have paid one member.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Takings {
+    pub certified: i128,
+    /// The most that a statement vouches for. It counts the same payments, so the two are never added.
+    stated: i128,
+    pub until: Stamp,
+}
+
+pub struct Books {
+    ward: WardId,
+    log: BTreeMap<RecordKey, Record>,
+    /// A payment is known by its payer and number, however many certificates hold it.
+    settled: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
+    accounts: BTreeMap<MemberId, Account>,
+    takings: BTreeMap<(MemberId, WardId), Takings>,
+    latest_takings: BTreeMap<MemberId, Vec<RecordKey>>,
+}
+
+impl Books {
+    pub fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+        let mut books = Self {
+            ward,
+            log: BTreeMap::new(),
+            settled: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            takings: BTreeMap::new(),
+            latest_takings: BTreeMap::new(),
+        };
+        let rows: BTreeMap<_, _> = LOG.load(disk)?;
+        for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
+            books.apply(key, record, charter);
+        }
+        Ok(books)
+    }
+
+    /// Whether the record says anything about this ward's members.
+    pub fn is_concerned(&self, record: &Record, charter: &Charter) -> bool {
+        let is_ours = |member| charter.member(member).ward == self.ward;
+        match record {
+            Record::Certificate(certificate) => certificate.certified().any(|(_, order)| {
+                is_ours(order.payer) || order.payment().is_some_and(|(payee, _)| is_ours(payee))
+            }),
+            Record::Statement(statement) => is_ours(statement.member),
+        }
+    }
+
+    /// Keeps a record that has been verified.
+    pub fn enter(&mut self, key: RecordKey, record: Record, charter: &Charter, writes: &mut Writes) {
+        LOG.put(writes, &(self.ward, key), &record);
+        self.apply(key, record, charter);
+    }
+
+    fn apply(&mut self, key: RecordKey, record: Record, charter: &Charter) {
+        match &record {
+            Record::Certificate(certificate) => {
+                for (_, order) in certificate.certified() {
+                    self.settle(*order, certificate.batch.ward, key);
+                }
+            }
+            Record::Statement(statement) if charter.member(statement.member).ward == self.ward => {
+                let takings = self.takings.entry((statement.member, statement.ward)).or_default();
+                takings.stated = takings.stated.max(statement.figures.least);
+                self.remember_taking(statement.member, key);
+            }
+            Record::Statement(_) => {}
+        }
+        self.log.insert(key, record);
+    }
+
+    fn settle(&mut self, order: Order, payers_ward: WardId, key: RecordKey) {
+        self.note_stamp(&order, payers_ward, key.stamp);
+        if self.settled.contains_key(&(order.payer, order.seq)) {
+            return;
+        }
+        self.settled.insert((order.payer, order.seq), (order, key));
+        if let Some((payee, amount)) = order.payment() {
+            self.takings.entry((payee, payers_ward)).or_default().certified += i128::from(amount);
+            self.remember_taking(payee, key);
+        }
+        if payers_ward == self.ward {
+            let account = self.accounts.entry(order.payer).or_default();
+            while let Some((order, _)) = self.settled.get(&(order.payer, account.next)) {
+                account.resume_at = if order.all_receipted { order.seq } else { account.resume_at };
+                account.guest_was_last = order.is_from_guest();
+                account.spent += order.amount();
+                account.next += 1;
+            }
+        }
+    }
+
+    /// One order can be certified in two batches. A statement must cover the stamps of both.
+    pub fn note_stamp(&mut self, order: &Order, payers_ward: WardId, stamp: Stamp) {
+        if let Some((payee, _)) = order.payment() {
+            let takings = self.takings.entry((payee, payers_ward)).or_default();
+            takings.until = takings.until.max(stamp);
+        }
+    }
+
+    fn remember_taking(&mut self, member: MemberId, key: RecordKey) {
+        let latest = self.latest_takings.entry(member).or_default();
+        latest.retain(|known| *known != key);
+        latest.insert(0, key);
+        latest.truncate(TAKINGS_REMEMBERED);
+    }
+
+    pub fn account(&self, member: MemberId) -> Account {
+        self.accounts.get(&member).copied().unwrap_or_default()
+    }
+
+    pub fn standing(&self, member: MemberId, charter: &Charter) -> Standing {
+        let from_each_ward = self.takings.range((member, WardId(0))..=(member, WardId(u16::MAX)));
+        let takings: i128 = from_each_ward.map(|(_, takings)| takings.certified.max(takings.stated)).sum();
+        let account = self.account(member);
+        Standing {
+            next: account.next,
+            room: i128::from(charter.member(member).credit_limit) + takings - account.spent,
+        }
+    }
+
+    /// What this ward's members have paid `member`.
+    pub fn paid_to(&self, member: MemberId) -> Takings {
+        self.takings.get(&(member, self.ward)).copied().unwrap_or_default()
+    }
+
+    /// What `member` had paid before a number, if a blank handset may start from there.
+    pub fn spent_before_resuming(&self, member: MemberId, seq: Seq) -> Option<i128> {
+        let account = self.account(member);
+        let mut since =
+            self.settled.range((member, seq)..(member, account.next.max(seq))).map(|(_, (order, _))| order);
+        let may_resume = seq == 0 || since.clone().next().is_some_and(|order| order.all_receipted);
+        may_resume.then(|| account.spent - since.by_ref().map(Order::amount).sum::<i128>())
+    }
+
+    pub fn record(&self, key: &RecordKey) -> Option<&Record> {
+        self.log.get(key)
+    }
+
+    /// The records that settle this payer's numbers from `seq` on.
+    pub fn settling(&self, payer: MemberId, seq: Seq) -> impl Iterator<Item = RecordKey> {
+        self.settled.range((payer, seq)..=(payer, Seq::MAX)).map(|(_, (_, key))| *key)
+    }
+
+    pub fn latest_takings(&self, member: MemberId) -> impl Iterator<Item = RecordKey> {
+        self.latest_takings.get(&member).into_iter().flatten().copied()
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = MemberId> {
+        self.accounts.keys().copied()
+    }
+
+    /// The keys of one stretch of the log, in order.
+    pub fn stretch(&self, from: Position, until: Option<Position>) -> impl Iterator<Item = &RecordKey> {
+        let end = until.map_or(Bound::Unbounded, |until| Bound::Excluded(first_key_at(until)));
+        self.log.range((Bound::Included(first_key_at(from)), end)).map(|(key, _)| key)
+    }
+}
+
+pub fn position(key: &RecordKey) -> Position {
+    u64::from(key.stamp.0) << 16 | u64::from(u16::from_be_bytes([key.hash[0], key.hash[1]]))
+}
+
+fn first_key_at(position: Position) -> RecordKey {
+    let mut hash = [0; 16];
+    hash[..2].copy_from_slice(&(position as u16).to_be_bytes());
+    RecordKey { stamp: Stamp((position >> 16) as u32), hash }
+}

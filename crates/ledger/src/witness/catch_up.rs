@@ -1,0 +1,379 @@
+//! Comparing logs with peers.
+//!
+//! A relay cannot tell that its disk was put back, so after every start it is *waking*: it neither votes
+//! nor swears until it holds every record, and has weighed every open lock, of four peers. A certificate
+//! has four other signers among the six, so two of them are among those four. Waking witnesses answer
+//! each other, so a ward that lost power all at once comes back.
+//!
+//! Once awake it makes the same comparison with one peer now and then, to pick up what it did not overhear.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::{QUORUM, SEATS, Urgency};
+use rand::Rng;
+
+use super::books::{Books, position};
+use super::locks::Paper;
+use super::{RECORDS_PER_ANSWER, Witness};
+use crate::message::{Holding, Message, Nonce, Position};
+use crate::papers::{RecordKey, Reference, Seat, Seats, Wire};
+use crate::turn::{Backoff, Turn};
+
+const PEERS_NEEDED: usize = QUORUM - 1;
+/// A stretch with more records than this is cut into parts rather than listed.
+const LIST_MAX: usize = 12;
+const OPEN_PAPERS_MAX: usize = 300;
+const ANSWER_WAIT: Backoff = Backoff::secs(10, 300);
+/// Records follow an answer, and the next question should not ask for them again.
+const RECORDS_WAIT: Duration = Duration::from_secs(4);
+/// After so many questions it is a whole log that is being fetched, and that must not crowd out texts.
+const BRISK_QUESTIONS: u32 = 60;
+const PATIENT_ANSWER_WAIT: Duration = Duration::from_secs(120);
+/// A peer that keeps finding differences and sends nothing new is passed over for another.
+const FRUITLESS_MAX: u32 = 16;
+const ROUTINE_GAP: Duration = Duration::from_secs(3600);
+const SUSPICION_GAP: Duration = Duration::from_secs(120);
+/// How long a peer is taken to be waking after it said so.
+const WAKING_MEMORY: Duration = Duration::from_secs(60);
+
+type Stretch = (Position, Option<Position>);
+
+/// A comparison with one peer.
+struct Comparison {
+    /// What may still differ, the last first.
+    stretches: Vec<Stretch>,
+    question: Option<(Nonce, Holding)>,
+}
+
+pub struct CatchUp {
+    waking: Option<Waking>,
+    comparisons: BTreeMap<Seat, Comparison>,
+    /// The peer whose answer is awaited.
+    asked: Option<Seat>,
+    /// Peers that have not answered since the last time that all were tried.
+    silent: Seats,
+    silences: u32,
+    questions: u32,
+    /// Answers since the log last grew.
+    fruitless: u32,
+    due: Time,
+    last_began: Time,
+    peers_waking_until: [Time; SEATS],
+}
+
+#[derive(Default)]
+struct Waking {
+    done: Seats,
+    /// Genuine papers behind the peers' locks, and who holds each.
+    papers: BTreeMap<Reference, (Paper, Seats)>,
+}
+
+impl CatchUp {
+    pub fn new(turn: &mut Turn, start: Start) -> Self {
+        let waking = (start == Start::Restart).then(Waking::default);
+        Self {
+            due: if waking.is_some() { turn.now } else { turn.after_about(ROUTINE_GAP) },
+            waking,
+            comparisons: BTreeMap::new(),
+            asked: None,
+            silent: Seats::default(),
+            silences: 0,
+            questions: 0,
+            fruitless: 0,
+            last_began: turn.now,
+            peers_waking_until: [Time::ZERO; SEATS],
+        }
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.waking.is_none()
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    pub fn note_record(&mut self) {
+        self.fruitless = 0;
+    }
+
+    /// Brings the next routine comparison forward.
+    pub fn suspect_gap(&mut self, turn: &Turn) {
+        if self.is_awake() && self.comparisons.is_empty() {
+            self.due = self.due.min(turn.now.max(self.last_began + SUSPICION_GAP));
+        }
+    }
+
+    pub fn note_waking(&mut self, now: Time, peer: Option<Seat>, is_waking: bool) {
+        if let Some(peer) = peer {
+            self.peers_waking_until[peer] = if is_waking { now + WAKING_MEMORY } else { Time::ZERO };
+        }
+    }
+
+    pub fn is_waking(&self, now: Time, peer: Seat) -> bool {
+        now < self.peers_waking_until[peer]
+    }
+}
+
+impl Witness {
+    /// Asks the next question: of the same peer if it answered the last, or else of another.
+    pub(super) fn tend_catch_up(&mut self, turn: &mut Turn) {
+        let state = &mut self.catch_up;
+        if turn.now < state.due {
+            return;
+        }
+        if let Some(peer) = state.asked.take() {
+            state.silent = state.silent.with(peer);
+            if state.is_awake() {
+                state.comparisons.clear();
+            }
+        }
+        let done = state.waking.as_ref().map_or(Seats::default(), |waking| waking.done).with(self.seat);
+        if done.others().iter().all(|seat| state.silent.contains(seat)) {
+            (state.silent, state.silences) = (Seats::default(), state.silences + 1);
+            if state.is_awake() {
+                state.due = turn.after_about(ROUTINE_GAP);
+                return;
+            }
+        }
+        let except: Seats = done.iter().chain(state.silent.iter()).collect();
+        let under_way = state.comparisons.keys().copied().find(|&peer| !except.contains(peer));
+        let peer = if state.is_awake() {
+            let peers: Vec<_> = except.others().iter().collect();
+            under_way.or(Some(peers[turn.dice.random_range(0..peers.len())]))
+        } else {
+            under_way.or_else(|| self.cheapest_peer(turn, except))
+        };
+        if let Some(peer) = peer {
+            self.ask(turn, peer);
+        }
+    }
+
+    fn ask(&mut self, turn: &mut Turn, peer: Seat) {
+        let address = self.address_of(peer);
+        let state = &mut self.catch_up;
+        let (is_waking, is_first) = (!state.is_awake(), !state.comparisons.contains_key(&peer));
+        if is_first {
+            state.last_began = turn.now;
+        }
+        let comparison =
+            state.comparisons.entry(peer).or_insert(Comparison { stretches: Vec::new(), question: None });
+        let stretch = comparison.stretches.last().copied().unwrap_or((0, None));
+        let nonce = Nonce(turn.dice.random());
+        // Most routine comparisons find nothing, and one digest is enough to learn that.
+        let holding = holding(&self.books, stretch, nonce, is_first && !is_waking);
+        comparison.question = Some((nonce, holding.clone()));
+        state.asked = Some(peer);
+        state.questions += 1;
+        let (urgency, wait) = match state.questions {
+            ..=BRISK_QUESTIONS => (Urgency::Text, ANSWER_WAIT.after(state.silences)),
+            _ => (Urgency::Errand, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT)),
+        };
+        state.due = turn.after_about(if is_waking { wait } else { wait.max(PATIENT_ANSWER_WAIT) });
+        turn.send(address, urgency, &Message::Compare { ward: self.ward, nonce, is_waking, holding });
+    }
+
+    pub(super) fn answer_compare(
+        &mut self,
+        turn: &mut Turn,
+        peer: Seat,
+        nonce: Nonce,
+        is_waking: bool,
+        holding: &Holding,
+    ) {
+        self.catch_up.note_waking(turn.now, Some(peer), is_waking);
+        if is_waking && !self.is_awake() && self.catch_up.silent.contains(peer) {
+            // That peer is back, so there is no need to sit out a long wait.
+            self.catch_up.silences = 0;
+            self.catch_up.due = self.catch_up.due.min(turn.now + ANSWER_WAIT.first);
+        }
+        let mut lacking = Vec::new();
+        let differing: Vec<bool> = if self.is_lying {
+            Vec::new()
+        } else if holding.is_list {
+            let is_lacking = |key: &&RecordKey| !holding.digests.contains(&digest([*key], nonce));
+            lacking.extend(
+                self.books.stretch(holding.from, holding.until).filter(is_lacking).take(RECORDS_PER_ANSWER),
+            );
+            [!lacking.is_empty()].into()
+        } else {
+            let differs = |((from, until), theirs): (Stretch, &Reference)| {
+                digest(self.books.stretch(from, until), nonce) != *theirs
+            };
+            parts(holding).zip(&holding.digests).map(differs).collect()
+        };
+        // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
+        let lists_open = is_waking && !self.is_lying && (holding.from, holding.until) == (0, None);
+        let open: Vec<_> =
+            self.locks.papers().keys().copied().take(if lists_open { OPEN_PAPERS_MAX } else { 0 }).collect();
+        let tag = self.answer_tag(turn, peer, self.seat, (nonce, holding), &differing, &open);
+        let to = self.address_of(peer);
+        self.send_records(turn, to, Urgency::Text, lacking);
+        turn.send(to, Urgency::Text, &Message::Compared { ward: self.ward, differing, open, tag });
+    }
+
+    fn answer_tag(
+        &self,
+        turn: &Turn,
+        peer: Seat,
+        answerer: Seat,
+        (nonce, holding): (Nonce, &Holding),
+        differing: &[bool],
+        open: &[Reference],
+    ) -> Nonce {
+        let key =
+            self.secret.shared_with(&turn.charter.relay(self.seats[peer]).key, "harrow 2027 log comparison");
+        let question = Message::Compare { ward: self.ward, nonce, is_waking: true, holding: holding.clone() };
+        let answer =
+            Message::Compared { ward: self.ward, differing: differing.into(), open: open.into(), tag: nonce };
+        Nonce::tag(
+            &key,
+            &[[answerer as u8].into(), question.to_bytes(turn.charter), answer.to_bytes(turn.charter)]
+                .concat(),
+        )
+    }
+
+    pub(super) fn hear_compared(
+        &mut self,
+        turn: &mut Turn,
+        peer: Seat,
+        differing: &[bool],
+        open: Vec<Reference>,
+        tag: Nonce,
+    ) {
+        let question =
+            self.catch_up.comparisons.get(&peer).and_then(|comparison| comparison.question.clone());
+        let Some((nonce, holding)) = question else { return };
+        if tag != self.answer_tag(turn, peer, peer, (nonce, &holding), differing, &open) {
+            return;
+        }
+        let lacks_papers = self.want_papers(turn, peer, open);
+        let state = &mut self.catch_up;
+        let Some(comparison) = state.comparisons.get_mut(&peer) else { return };
+        comparison.question = None;
+        comparison.stretches.pop();
+        if !lacks_papers {
+            comparison.stretches.extend(
+                parts(&holding).zip(differing).filter(|(_, differs)| **differs).map(|(part, _)| part),
+            );
+        }
+        let expects_records = lacks_papers || holding.is_list && differing.contains(&true);
+        let is_finished = comparison.stretches.is_empty() && !lacks_papers;
+        state.fruitless += 1;
+        state.silent = state.silent.iter().filter(|&seat| seat != peer).collect();
+        (state.asked, state.silences) = (None, 0);
+        if state.fruitless > FRUITLESS_MAX {
+            (state.silent, state.fruitless) = (state.silent.with(peer), 0);
+        }
+        state.due = turn.now + if expects_records { RECORDS_WAIT } else { Duration::ZERO };
+        if is_finished {
+            self.finish_comparison(turn, peer);
+        }
+        self.tend_catch_up(turn);
+    }
+
+    /// Notes which papers a peer holds locks on, and asks for those not yet seen. Says whether there are any.
+    fn want_papers(&mut self, turn: &mut Turn, peer: Seat, open: Vec<Reference>) -> bool {
+        let address = self.address_of(peer);
+        let Some(waking) = &mut self.catch_up.waking else { return false };
+        let mut wanted = 0;
+        for paper in open.into_iter().filter(|paper| !self.locks.papers().contains_key(paper)) {
+            if let Some(submission) = self.tours.submission(paper) {
+                waking
+                    .papers
+                    .entry(paper)
+                    .or_insert_with(|| (Paper::Submission(submission.clone()), Seats::default()));
+            }
+            if let Some((_, holders)) = waking.papers.get_mut(&paper) {
+                *holders = holders.with(peer);
+            } else if wanted < RECORDS_PER_ANSWER {
+                wanted += 1;
+                turn.send(address, Urgency::Text, &Message::WantPaper { ward: self.ward, paper });
+            }
+        }
+        wanted > 0
+    }
+
+    pub(super) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
+        let Some(waking) = &mut self.catch_up.waking else { return };
+        let is_genuine = match &paper {
+            Paper::Submission(submission) => submission.is_genuine(turn.charter, turn.verifier),
+            Paper::Opening(opening) => opening.is_genuine(turn.charter, turn.verifier),
+        };
+        if is_genuine && waking.papers.len() < OPEN_PAPERS_MAX * SEATS {
+            waking.papers.entry(paper.reference()).or_insert((paper, Seats::default()));
+        }
+    }
+
+    fn finish_comparison(&mut self, turn: &mut Turn, peer: Seat) {
+        let state = &mut self.catch_up;
+        state.comparisons.remove(&peer);
+        state.fruitless = 0;
+        if let Some(waking) = &mut state.waking {
+            waking.done = waking.done.with(peer);
+            if waking.done.count() < PEERS_NEEDED {
+                return;
+            }
+        }
+        state.comparisons.clear();
+        (state.silent, state.questions, state.due) = (Seats::default(), 0, turn.after_about(ROUTINE_GAP));
+        if let Some(waking) = state.waking.take() {
+            self.take_peers_locks(turn, waking);
+        }
+    }
+
+    /// This witness may have voted with its peers and forgotten. So it votes now, by the usual rules, for
+    /// what they voted for: round by round, and within a round for what most of them hold.
+    fn take_peers_locks(&mut self, turn: &mut Turn, waking: Waking) {
+        let mut papers: Vec<_> = waking.papers.into_values().collect();
+        papers.sort_by_key(|(paper, holders)| (paper.turn(), Reverse(holders.count())));
+        for (paper, _) in papers {
+            match paper {
+                Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
+                Paper::Submission(submission) => {
+                    self.locks.vote(&submission, &mut self.books, turn.charter, &mut turn.effects.writes);
+                }
+            }
+        }
+        self.locks.payers().collect::<Vec<_>>().into_iter().for_each(|payer| self.watch(turn, payer));
+    }
+}
+
+/// Salted afresh for each question, so that nobody can make two different stretches look alike.
+fn digest<'a>(keys: impl IntoIterator<Item = &'a RecordKey>, salt: Nonce) -> Reference {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&salt.0.to_be_bytes());
+    keys.into_iter().for_each(|key| _ = hasher.update(&key.hash));
+    Reference::of(hasher.finalize().as_bytes())
+}
+
+fn parts(holding: &Holding) -> impl Iterator<Item = Stretch> {
+    let starts = [holding.from].into_iter().chain(holding.cuts.iter().copied());
+    starts.zip(holding.cuts.iter().copied().map(Some).chain([holding.until]))
+}
+
+fn holding(books: &Books, (from, until): Stretch, salt: Nonce, in_one_part: bool) -> Holding {
+    let keys: Vec<_> = books.stretch(from, until).collect();
+    let count = keys.len();
+    let mut cuts = Vec::new();
+    if count > LIST_MAX && !in_one_part {
+        // What is missing is usually recent, so the last parts are the smallest.
+        let places = [count / 3, count * 2 / 3, count.saturating_sub(2 * LIST_MAX), count - LIST_MAX / 2];
+        cuts.extend(
+            places.map(|place| position(keys[place])).into_iter().filter(|&cut| cut > position(keys[0])),
+        );
+        cuts.sort_unstable();
+        cuts.dedup();
+    }
+    let mut holding =
+        Holding { from, until, is_list: cuts.is_empty() && !in_one_part, cuts, digests: Vec::new() };
+    holding.digests = if holding.is_list {
+        keys.into_iter().map(|key| digest([key], salt)).collect()
+    } else {
+        parts(&holding).map(|(from, until)| digest(books.stretch(from, until), salt)).collect()
+    };
+    holding
+}

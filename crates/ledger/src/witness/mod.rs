@@ -1,0 +1,279 @@
+//! A relay's work in one seat of one ward.
+
+mod allowance;
+pub(crate) mod books;
+mod catch_up;
+mod inquiry;
+pub(crate) mod locks;
+mod nudges;
+mod statements;
+mod tour;
+
+use alloc::collections::BTreeSet;
+
+use harrow_base::disk::{Damaged, Disk};
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
+use rand::Rng;
+
+use self::allowance::Allowances;
+use self::books::Books;
+use self::catch_up::CatchUp;
+use self::locks::{Locks, Paper};
+use self::nudges::Nudges;
+use self::tour::Tours;
+use crate::message::{Message, is_device};
+use crate::papers::{Record, RecordKey, Seat, Seats};
+use crate::rules::Seq;
+use crate::turn::{Turn, earliest};
+
+/// The most records that one request brings back.
+const RECORDS_PER_ANSWER: usize = 3;
+/// Added to the cost of reaching a peer that is catching up, or seems down, so that it is tried last.
+const LAST_RESORT: Duration = Duration::from_secs(3600);
+
+pub struct Witness {
+    ward: WardId,
+    seat: Seat,
+    seats: [RelayId; SEATS],
+    secret: Secret,
+    books: Books,
+    locks: Locks,
+    tours: Tours,
+    catch_up: CatchUp,
+    nudges: Nudges,
+    allowances: Allowances,
+    is_lying: bool,
+}
+
+impl Witness {
+    pub fn new(
+        turn: &mut Turn,
+        ward: WardId,
+        seat: Seat,
+        secret: Secret,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Self, Damaged> {
+        let mut books = Books::load(ward, disk, turn.charter)?;
+        let locks = Locks::load(ward, disk, &mut books)?;
+        let mut witness = Self {
+            ward,
+            seat,
+            seats: turn.charter.ward(ward).seats,
+            secret,
+            books,
+            locks,
+            tours: Tours::default(),
+            catch_up: CatchUp::new(turn, start),
+            nudges: Nudges::default(),
+            allowances: Allowances::default(),
+            is_lying: false,
+        };
+        let payers: BTreeSet<_> = witness.books.accounts().chain(witness.locks.payers()).collect();
+        payers.into_iter().for_each(|payer| witness.watch(turn, payer));
+        Ok(witness)
+    }
+
+    /// For fault tests: from now on, sign any order and swear to whatever would help a cheat.
+    pub fn start_lying(&mut self) {
+        self.is_lying = true;
+    }
+
+    /// Whether the witness has caught up with its peers since it started, and so may vote and swear.
+    pub fn is_awake(&self) -> bool {
+        self.catch_up.is_awake()
+    }
+
+    /// Whether it is awake, and waits for nobody to finish anything.
+    pub fn is_settled(&self) -> bool {
+        self.is_awake() && self.nudges.is_empty()
+    }
+
+    /// A message that was sent to this relay. It may be for another of the relay's wards.
+    pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) {
+        if !self.is_for_this_ward(turn, message) {
+            return;
+        }
+        if is_device(from) {
+            if self.allowances.draw(turn.now, from) {
+                self.handle_member(turn, from, message.clone());
+            }
+        } else if let Some(peer) = self.seat_of(from) {
+            self.handle_peer(turn, peer, message.clone());
+        }
+    }
+
+    fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
+        match message {
+            Message::Submit { submission } => self.begin_tour(turn, submission, from),
+            Message::Inquiry { opening, .. } => self.inquire(turn, opening, from, Seats::default(), None),
+            Message::AskStatement { member, challenge, is_urgent, .. } => {
+                self.begin_statement(turn, member, challenge.0, from, is_urgent);
+            }
+            Message::Show { record } if self.learn(turn, record.clone()) => {
+                turn.send(Address::Nearby, Urgency::Payment, &Message::Show { record });
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
+        match message {
+            Message::Call { submission, clerk } => self.hear_batch(turn, submission, clerk),
+            Message::Tour { batch, visited, tally, .. } => self.host_tour(turn, peer, batch, visited, tally),
+            Message::Seal { batch, tally, .. } => self.hear_seal(turn, Some(peer), batch, tally),
+            Message::Show { record } => _ = self.learn(turn, record),
+            Message::Inquiry { opening, asker: Some(asker), visited, reports } => {
+                self.inquire(turn, opening, asker, visited, reports);
+            }
+            Message::Draft { statement, asker, visited, redrafts, is_urgent } => {
+                self.review_statement(
+                    turn,
+                    statement,
+                    statements::Errand { asker, visited, redrafts, is_urgent },
+                );
+            }
+            Message::WantPaper { paper, .. } => self.send_paper(turn, peer, paper),
+            Message::WantSeal { batch, .. } => self.send_seal(turn, peer, batch),
+            Message::WantAccount { payer, next } => self.send_account(turn, peer, payer, next),
+            Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
+            Message::Opened { opening } => self.hear_paper(turn, Paper::Opening(opening)),
+            Message::Compare { nonce, is_waking, holding, .. } => {
+                self.answer_compare(turn, peer, nonce, is_waking, &holding)
+            }
+            Message::Compared { differing, open, tag, .. } => {
+                self.hear_compared(turn, peer, &differing, open, tag)
+            }
+            _ => {}
+        }
+    }
+
+    /// A message that was heard on its way to someone else. It is learnt from, and not answered.
+    pub fn handle_overheard(&mut self, turn: &mut Turn, from: Address, message: &Message) {
+        if !self.is_for_this_ward(turn, message) {
+            return;
+        }
+        let peer = self.seat_of(from);
+        match message.clone() {
+            Message::Submit { submission } if is_device(from) => self.hear_batch(turn, submission, from),
+            Message::Call { submission, clerk } => self.hear_batch(turn, submission, clerk),
+            Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
+            // Evidence on its way to another ward is not for this log, though it may concern a member here.
+            Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
+            Message::Compare { is_waking, .. } => self.catch_up.note_waking(turn.now, peer, is_waking),
+            _ => {}
+        }
+    }
+
+    /// A message of this witness's own that could not be sent on its way to `to`. A tour goes on without that seat.
+    pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
+        let Some(peer) = self.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
+        match message.clone() {
+            Message::Tour { batch, visited, tally, .. } => {
+                self.pass_tour(turn, batch, visited.with(peer), tally)
+            }
+            Message::Inquiry { opening, asker: Some(asker), visited, reports } => {
+                self.pass_inquiry(turn, opening, asker, visited.with(peer), reports);
+            }
+            Message::Draft { statement, asker, visited, redrafts, is_urgent } => {
+                let errand = statements::Errand { asker, visited: visited.with(peer), redrafts, is_urgent };
+                self.pass_statement(turn, statement, errand);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        self.tend_tours(turn);
+        self.tend_catch_up(turn);
+        self.send_nudges(turn);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        earliest([self.tours.due(), Some(self.catch_up.due()), self.nudges.due()])
+    }
+
+    fn is_for_this_ward(&self, turn: &Turn, message: &Message) -> bool {
+        let ward = match message {
+            Message::Submit { submission } | Message::Call { submission, .. } => submission.batch.ward,
+            Message::Tour { ward, .. }
+            | Message::Seal { ward, .. }
+            | Message::AskStatement { ward, .. }
+            | Message::WantPaper { ward, .. }
+            | Message::WantSeal { ward, .. }
+            | Message::Compare { ward, .. }
+            | Message::Compared { ward, .. } => *ward,
+            Message::Draft { statement, .. } => statement.ward,
+            Message::Inquiry { opening, .. } | Message::Opened { opening } => {
+                turn.charter.member(opening.payer).ward
+            }
+            Message::WantAccount { payer, .. } => turn.charter.member(*payer).ward,
+            Message::Show { record } => return self.books.is_concerned(record, turn.charter),
+            _ => return false,
+        };
+        ward == self.ward
+    }
+
+    /// Enters a record in the books if it is new and proves something, and says whether it did.
+    fn learn(&mut self, turn: &mut Turn, record: Record) -> bool {
+        let key = record.key(turn.charter);
+        if self.books.record(&key).is_some() || !record.is_proof(turn.charter, turn.verifier) {
+            return false;
+        }
+        let batch = match &record {
+            Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
+                Some(certificate.batch.clone())
+            }
+            _ => None,
+        };
+        self.books.enter(key, record, turn.charter, &mut turn.effects.writes);
+        self.catch_up.note_record();
+        if let Some(batch) = batch {
+            self.locks.release(&self.books, turn.writes());
+            self.tours.note_sealed(turn.now, batch.reference(), key);
+            batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+        }
+        self.resume_tours(turn);
+        true
+    }
+
+    fn send_account(&mut self, turn: &mut Turn, peer: Seat, payer: MemberId, next: Seq) {
+        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(RECORDS_PER_ANSWER).collect();
+        if keys.is_empty() {
+            keys.extend(self.books.latest_takings(payer));
+        }
+        self.send_records(turn, self.address_of(peer), Urgency::Payment, keys);
+    }
+
+    fn send_records(
+        &self,
+        turn: &mut Turn,
+        to: Address,
+        urgency: Urgency,
+        keys: impl IntoIterator<Item = RecordKey>,
+    ) {
+        for record in keys.into_iter().filter_map(|key| self.books.record(&key)) {
+            turn.send(to, urgency, &Message::Show { record: record.clone() });
+        }
+    }
+
+    fn seat_of(&self, address: Address) -> Option<Seat> {
+        (0..SEATS).find(|&seat| seat != self.seat && self.address_of(seat) == address)
+    }
+
+    fn address_of(&self, seat: Seat) -> Address {
+        Address::Relay(self.seats[seat])
+    }
+
+    /// The peer that is cheapest to reach, leaving some out. A little chance keeps one bad peer from
+    /// standing in the way of every try.
+    fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
+        except.with(self.seat).others().iter().min_by_key(|&seat| {
+            let cost = turn.carrier.cost_to(self.seats[seat]).unwrap_or(2 * LAST_RESORT);
+            let penalty = if self.catch_up.is_waking(turn.now, seat) { LAST_RESORT } else { Duration::ZERO };
+            cost.saturating_add(penalty).as_micros() * turn.dice.random_range(100..130)
+        })
+    }
+}

@@ -1,0 +1,68 @@
+//! Only the key holder can close a number, and only the member's own handset shows their balance. So a
+//! witness tells that handset when a number stays open, or when a guest has used one.
+//!
+//! The handset answers by settling a number of its own, which ends the nudging.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, SEATS, Urgency};
+
+use super::Witness;
+use crate::message::Message;
+use crate::rules::Seq;
+use crate::turn::{Backoff, Turn};
+
+/// The seats take turns, this far apart, so that one nudge is usually all that is sent.
+const SEAT_GAP: Duration = Duration::from_secs(300);
+const AGAIN: Backoff = Backoff::secs(300 * SEATS as u64, 6 * 3600);
+
+struct Watch {
+    seq: Seq,
+    due: Time,
+    sent: u32,
+}
+
+#[derive(Default)]
+pub struct Nudges(BTreeMap<MemberId, Watch>);
+
+impl Nudges {
+    pub fn due(&self) -> Option<Time> {
+        self.0.values().map(|watch| watch.due).min()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Witness {
+    /// Starts or stops watching an account, after anything has happened to it.
+    pub(super) fn watch(&mut self, turn: &Turn, payer: MemberId) {
+        let account = self.books.account(payer);
+        let seq = if self.locks.is_open(payer) {
+            account.next
+        } else if account.guest_was_last {
+            account.next - 1
+        } else {
+            self.nudges.0.remove(&payer);
+            return;
+        };
+        if self.nudges.0.get(&payer).is_none_or(|watch| watch.seq != seq) {
+            let place = 1 + (self.seat + payer.index()) % SEATS;
+            self.nudges.0.insert(payer, Watch { seq, due: turn.now + SEAT_GAP * place as u32, sent: 0 });
+        }
+    }
+
+    pub(super) fn send_nudges(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        for (&payer, watch) in self.nudges.0.iter_mut().filter(|(_, watch)| watch.due <= now) {
+            let handset = Address::Handset(turn.charter.member(payer).handset);
+            turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
+            watch.due = now + AGAIN.after(watch.sent);
+            watch.sent += 1;
+            // The number may only seem open, because this witness missed its certificate.
+            self.catch_up.suspect_gap(turn);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! A statement's tour of the ward. A witness that cannot sign the figures widens them until it can, and
+//! the signing starts again.
+
+use harrow_charter::{Address, MemberId, QUORUM, Urgency};
+
+use super::Witness;
+use crate::message::Message;
+use crate::papers::{Figures, Record, Seats, Statement};
+use crate::turn::Turn;
+
+/// After this many fresh starts the asker is left to ask again.
+const REDRAFTS_MAX: u32 = 3;
+/// What a lying witness adds to a member's takings.
+const INFLATION: i128 = 1_000_000;
+
+/// What travels with a draft.
+pub(super) struct Errand {
+    pub asker: Address,
+    pub visited: Seats,
+    pub redrafts: u32,
+    pub is_urgent: bool,
+}
+
+impl Witness {
+    pub(super) fn begin_statement(
+        &mut self,
+        turn: &mut Turn,
+        member: MemberId,
+        challenge: u32,
+        asker: Address,
+        is_urgent: bool,
+    ) {
+        let mut figures = self.figures(member);
+        if self.is_lying {
+            (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
+        }
+        let errand = Errand { asker, visited: Seats::default(), redrafts: 0, is_urgent };
+        self.review_statement(turn, Statement::unsigned(self.ward, member, challenge, figures), errand);
+    }
+
+    fn figures(&self, member: MemberId) -> Figures {
+        let (takings, resume_at) = (self.books.paid_to(member), self.books.account(member).resume_at);
+        Figures {
+            least: takings.certified,
+            most: takings.certified + self.locks.voted_to(member),
+            until: takings.until,
+            resume_at,
+            spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
+        }
+    }
+
+    /// The least change to `drafted` that this witness can put its name to.
+    fn widened(&self, member: MemberId, drafted: Figures) -> Figures {
+        let own = self.figures(member);
+        let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent);
+        let Figures { resume_at, spent, .. } = if agrees { drafted } else { own };
+        Figures {
+            least: drafted.least.min(own.least),
+            most: drafted.most.max(own.most),
+            until: drafted.until.max(own.until),
+            resume_at,
+            spent,
+        }
+    }
+
+    pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
+        let Statement { member, challenge, figures: drafted, .. } = statement;
+        if self.is_awake() || self.is_lying {
+            // Figures that nobody has signed, or whose signature is false, deserve no weight.
+            let is_signed = statement.is_genuine(turn.charter, turn.verifier);
+            let figures = match (self.is_lying, is_signed) {
+                (true, _) => drafted,
+                (false, true) => self.widened(member, drafted),
+                (false, false) => self.figures(member),
+            };
+            if figures != drafted || !is_signed {
+                if statement.signers.count() > 0 {
+                    self.catch_up.suspect_gap(turn);
+                    errand.redrafts = errand.redrafts.saturating_add(1);
+                    errand.visited =
+                        errand.visited.iter().filter(|&seat| !statement.signers.contains(seat)).collect();
+                }
+                statement = Statement::unsigned(self.ward, member, challenge, figures);
+            }
+            statement.sign(self.seat, &self.secret, turn.charter);
+        }
+        errand.visited = errand.visited.with(self.seat);
+        self.pass_statement(turn, statement, errand);
+    }
+
+    pub(super) fn pass_statement(&mut self, turn: &mut Turn, statement: Statement, errand: Errand) {
+        let Errand { asker, visited, redrafts, is_urgent } = errand;
+        let urgency = if is_urgent { Urgency::Payment } else { Urgency::Errand };
+        let may_finish =
+            redrafts <= REDRAFTS_MAX && statement.signers.count() + visited.others().count() >= QUORUM;
+        if statement.has_quorum() {
+            turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });
+        } else if let Some(next) = may_finish.then(|| self.cheapest_peer(turn, visited)).flatten() {
+            turn.send(
+                self.address_of(next),
+                urgency,
+                &Message::Draft { statement, asker, visited, redrafts, is_urgent },
+            );
+        }
+    }
+}
