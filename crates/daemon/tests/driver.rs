@@ -1,0 +1,174 @@
+//! The driver around a toy machine that signs whatever it is asked to, on a disk that can fail.
+
+use std::path::Path;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::{fs, thread};
+
+use harrow_base::disk::{Disk, Table, Writes};
+use harrow_base::radio::{Answer, Command, Frame, Heard, SpreadingFactor, Tuning};
+use harrow_base::{RequestId, Start, Time};
+use harrow_daemon::driver::{Driver, Handle};
+use harrow_daemon::settings::Settings;
+use harrow_daemon::{Clock, Folder, Keys, Snapshot};
+use harrow_node::{Node, Notice, Output};
+use harrow_radio::{Event, Plan, Radio};
+
+const CLOCK: Clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
+const PROMISES: Table<u32, ()> = Table::new(0x50);
+
+struct Toy {
+    start: Start,
+    promises: Vec<(u32, ())>,
+    outputs: Vec<Output>,
+}
+
+impl Toy {
+    fn promise(&mut self, seq: u32) {
+        let (mut writes, tuning) = (Writes::default(), Tuning { channel: 0, sf: SpreadingFactor::Sf7 });
+        PROMISES.put(&mut writes, &seq, &());
+        self.outputs = vec![
+            Output::Radio(Command::Send(Frame { tuning, bytes: vec![1], purposes: Vec::new() })),
+            Output::Show(Notice::Signed { request: RequestId(0), seq }),
+            Output::Save(writes),
+        ];
+    }
+}
+
+impl Node for Toy {
+    fn handle_frame(&mut self, _: Time, _: Heard) -> bool {
+        false
+    }
+    fn handle_answer(&mut self, _: Time, _: Answer) {}
+    fn handle_timeout(&mut self, _: Time) {}
+    fn poll_output(&mut self, _: Time) -> Option<Output> {
+        self.outputs.pop()
+    }
+    fn poll_timeout(&self) -> Option<Time> {
+        None
+    }
+    fn is_settled(&self) -> bool {
+        true
+    }
+}
+
+/// Reports the disk as a power cut would leave it at the moment that a frame goes out.
+struct Spy(Folder, Sender<Snapshot>);
+
+impl Radio for Spy {
+    type Signal = ();
+
+    fn handle_signal(&mut self, _: Time, (): ()) {}
+    fn handle_command(&mut self, _: Time, _: Command) {
+        self.1.send(Snapshot::take(&self.0.database()).unwrap()).unwrap();
+    }
+    fn handle_timeout(&mut self, _: Time) {}
+    fn poll_event(&mut self) -> Option<Event> {
+        None
+    }
+    fn poll_timeout(&self) -> Option<Time> {
+        None
+    }
+    fn is_answering(&self) -> bool {
+        true
+    }
+}
+
+struct Running {
+    handle: Handle<Toy>,
+    sent: Receiver<Snapshot>,
+    thread: thread::JoinHandle<()>,
+}
+
+impl Running {
+    fn start(folder: &Folder) -> Self {
+        let (folder, (spy, sent), (give, take)) = (folder.clone(), channel(), channel());
+        let thread = thread::spawn(move || {
+            let boot = |disk: &Disk, start, _| {
+                Ok(Toy { start, promises: PROMISES.load(disk)?, outputs: Vec::new() })
+            };
+            let (driver, handle) =
+                Driver::new(folder.clone(), CLOCK, boot, |_| Ok(Spy(folder, spy))).unwrap();
+            give.send(handle).unwrap();
+            driver.run().unwrap();
+        });
+        Self { handle: take.recv().unwrap(), sent, thread }
+    }
+
+    async fn promise(&self, seq: u32) {
+        self.handle.ask(move |turn| turn.node.promise(seq)).await.unwrap();
+    }
+
+    /// How it started, and how many promises it found on its disk.
+    async fn stop(self) -> (Start, usize) {
+        let found = self.handle.ask(|turn| (turn.node.start, turn.node.promises.len())).await.unwrap();
+        drop(self.handle);
+        self.thread.join().unwrap();
+        found
+    }
+}
+
+fn new_folder(path: &Path) -> Folder {
+    let (charter, plan) = ("charter.bin".into(), Plan::eu868());
+    let settings = Settings { charter, api_port: 0, clock: CLOCK, plan, relay: None, handset: None };
+    let folder = Folder::at(path);
+    folder.create(&settings, &Keys::default(), Start::Founding).unwrap();
+    folder
+}
+
+#[tokio::test]
+async fn a_promise_and_its_notice_are_on_the_disk_before_the_frame_leaves() {
+    let scratch = tempfile::tempdir().unwrap();
+    let node = Running::start(&new_folder(scratch.path()));
+    node.promise(7).await;
+
+    let store = node.sent.try_recv().unwrap().open().unwrap();
+    assert_eq!(PROMISES.load(&store.disk().unwrap()), Ok(vec![(7, ())]));
+    let feed: Vec<_> =
+        store.notices_after(0, 10).unwrap().into_iter().map(|dated| (dated.number, dated.notice)).collect();
+    assert_eq!(feed, [(1, Notice::Signed { request: RequestId(0), seq: 7 })]);
+}
+
+#[tokio::test]
+async fn only_the_very_first_start_is_a_founding_even_after_a_wipe() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = new_folder(scratch.path());
+    let node = Running::start(&folder);
+    node.promise(1).await;
+    assert_eq!(node.stop().await, (Start::Founding, 0));
+    assert_eq!(Running::start(&folder).stop().await, (Start::Restart, 1));
+
+    fs::remove_file(folder.database()).unwrap();
+    assert_eq!(Running::start(&folder).stop().await, (Start::Restart, 0));
+}
+
+#[tokio::test]
+async fn a_damaged_database_is_set_aside_and_the_node_starts_empty() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes[..8].fill(0x55),
+        |bytes| bytes.truncate(bytes.len() / 3),
+        |bytes| bytes[4096..].fill(0xff),
+        |bytes| {
+            let row = [0x50, 0xf8, 0xac, 0xd1, 0x91, 0x01];
+            (0..bytes.len() - row.len())
+                .for_each(|at| bytes[at + 1] ^= u8::from(bytes[at..].starts_with(&row)));
+        },
+    ];
+    for (number, damage) in damages.into_iter().enumerate() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = new_folder(scratch.path());
+        let node = Running::start(&folder);
+        node.promise(0x1234_5678).await;
+        node.stop().await;
+        let mut bytes = fs::read(folder.database()).unwrap();
+        damage(&mut bytes);
+        fs::write(folder.database(), bytes).unwrap();
+
+        assert_eq!(Running::start(&folder).stop().await, (Start::Restart, 0), "damage {number}");
+        let names = fs::read_dir(scratch.path()).unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(
+            names.filter(|name| name.to_string_lossy().contains("damaged")).count(),
+            1,
+            "damage {number}"
+        );
+    }
+}
