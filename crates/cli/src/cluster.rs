@@ -5,9 +5,10 @@ use anyhow::{Context, Result, bail};
 use harrow_base::Time;
 use harrow_cluster::{Cluster, Layout, process};
 use harrow_daemon::Clock;
-use harrow_scenario::{Figures, Scenario};
+use harrow_scenario::Scenario;
 
-use crate::sim::{print_promises, progress_bar};
+use crate::sim::progress_bar;
+use crate::summary::{Summary, title};
 
 /// What machines that cannot look at each other's ports agree on.
 const SPREAD_PORT: u16 = 17_000;
@@ -117,8 +118,7 @@ async fn show_progress(clock: Clock, end: Time) {
 
 fn report(scenario: &Scenario, diaries: &[PathBuf], out: &Path) -> Result<()> {
     let (record, health) = harrow_cluster::merge(scenario, diaries)?;
-    record.write(scenario, out)?;
-    println!("the record is in {}\n\n{}\n{health}", out.display(), Figures::of(scenario, &record));
-    print_promises(scenario, &record);
+    let summary = Summary::write(&title(out), scenario, &record, out)?;
+    println!("the record and report.html are in {}\n\n{summary}\n{health}", out.display());
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod air;
 mod audit;
+mod bench;
 mod cluster;
 mod demo;
 mod draw;
@@ -10,7 +11,10 @@ mod member;
 mod money;
 mod node;
 mod plan;
+mod scale;
 mod sim;
+mod summary;
+mod swarm;
 mod wards;
 
 use std::process::ExitCode;
@@ -34,6 +38,9 @@ enum Command {
     Join(join::Args),
     Plan(plan::Args),
     Sim(sim::Args),
+    Swarm(swarm::Args),
+    Bench(bench::Args),
+    Scale(scale::Args),
     Draw(draw::Args),
     Wards(wards::Args),
 }
@@ -50,6 +57,9 @@ fn main() -> ExitCode {
         Command::Join(args) => join::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Swarm(args) => swarm::run(args),
+        Command::Bench(args) => bench::run(args),
+        Command::Scale(args) => scale::run(args),
         Command::Draw(args) => draw::run(args),
         Command::Wards(args) => wards::run(args),
     };

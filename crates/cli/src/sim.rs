@@ -1,11 +1,12 @@
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use harrow_scenario::{Figures, Record, Scenario, promises};
+use harrow_scenario::{Record, Scenario};
 use harrow_sim::mischief::Mischief;
 use harrow_sim::{Run, Simulation, Trace};
 use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::summary::{Summary, title};
 
 /// How many of a long list of names or troubles are printed.
 const LISTED_MAX: usize = 12;
@@ -66,12 +67,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bar.set_message(format!("{} h {:02} min played", seconds / 3600, seconds / 60 % 60));
     }
     let run = simulation.finish();
-    run.record.write(&scenario, &args.out)?;
+    let summary = Summary::write(&title(&args.scenario), &scenario, &run.record, &args.out)?;
     bar.finish_and_clear();
 
     let hours = run.ended.as_secs_f64() / 3600.0;
-    println!("played {hours:.1} h in {:.1?}; the record is in {}\n", began.elapsed(), args.out.display());
-    println!("{}", Figures::of(&scenario, &run.record));
+    println!(
+        "played {hours:.1} h in {:.1?}; the record and report.html are in {}\n",
+        began.elapsed(),
+        args.out.display()
+    );
+    println!("{summary}");
     print_health(&scenario, &run);
     Ok(())
 }
@@ -96,23 +101,5 @@ fn print_health(scenario: &Scenario, run: &Run) {
     }
     for trouble in run.troubles.iter().take(LISTED_MAX) {
         println!("TROUBLE: {trouble}");
-    }
-    print_promises(scenario, &run.record);
-}
-
-pub fn print_promises(scenario: &Scenario, record: &Record) {
-    let mut breaches = BTreeMap::<_, Vec<_>>::new();
-    for breach in promises::check(scenario, record) {
-        breaches.entry(breach.promise).or_default().push(breach.case);
-    }
-    if breaches.is_empty() {
-        println!("every promise was kept");
-    }
-    for (promise, cases) in breaches {
-        println!(
-            "BROKEN {} times: {promise} ({})",
-            cases.len(),
-            cases[..cases.len().min(LISTED_MAX)].join(", ")
-        );
     }
 }

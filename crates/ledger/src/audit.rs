@@ -12,7 +12,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, RelayId};
 
-use crate::papers::{Order, Record};
+use crate::papers::{Certificate, Order, Record};
 use crate::rules::{Round, Seq};
 use crate::witness::books::LOG;
 use crate::witness::locks::LOCKS;
@@ -80,4 +80,10 @@ pub fn audit<'a>(
 /// The votes that a relay has cast at numbers which it has not seen settled.
 pub fn open_votes(disk: &Disk) -> Result<Vec<(Round, Order)>, Damaged> {
     Ok(LOCKS.load::<Vec<_>>(disk)?.into_iter().flat_map(|(_, open)| open.lock.votes).collect())
+}
+
+/// The certificates that a relay holds, unchecked.
+pub fn certificates(disk: &Disk) -> Result<Vec<Certificate>, Damaged> {
+    let certificate = |(_, record)| if let Record::Certificate(it) = record { Some(it) } else { None };
+    Ok(LOG.load::<Vec<_>>(disk)?.into_iter().filter_map(certificate).collect())
 }

@@ -77,6 +77,11 @@ impl<'a> Fates<'a> {
         erasures.any(|&(since, at)| (since..=at).contains(&written) && at <= by)
     }
 
+    /// The texts whose wait counts: all but those that vanished with a disk.
+    pub fn owed_texts(&self) -> impl Iterator<Item = &Fate<'a, Text>> {
+        self.texts.iter().filter(|text| text.arrived.is_some() || text.erased.is_none())
+    }
+
     /// The payments whose wait counts: those paid, and those that could have been and have no excuse.
     pub fn owed(&self, scenario: &Scenario) -> Vec<&Fate<'a, Purchase>> {
         let mut takings = BTreeMap::<_, Vec<_>>::new();

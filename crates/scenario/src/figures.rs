@@ -12,6 +12,7 @@ use crate::{NodeId, Record, Scenario};
 
 /// The rush is the stretch of this length in which most payments are keyed in.
 const RUSH: Duration = Duration::from_secs(300);
+const HOUR: Duration = Duration::from_secs(3600);
 const BUSIEST_RELAYS_SHOWN: usize = 5;
 
 /// Waits in seconds, shortest first. What never arrived waits for ever.
@@ -69,6 +70,9 @@ pub struct Figures {
     pub rush_begins: Time,
     pub busiest_payee: Waits,
     pub payer_told: Waits,
+    /// Of the payments that count.
+    pub most_offered_in_an_hour: usize,
+    pub most_completed_in_an_hour: usize,
     pub texts: Waits,
     /// Texts written between the first payment and the last.
     pub texts_while_trading: Waits,
@@ -84,13 +88,15 @@ impl Figures {
         let waits = |keep: &dyn Fn(&Fate<Purchase>) -> bool| {
             owed.iter().filter(|payment| keep(payment)).map(|payment| payment.wait()).collect()
         };
-        let rush_begins = rush_begins(&owed.iter().map(|payment| payment.asked).collect::<Vec<_>>());
+        let offered: Vec<_> = owed.iter().map(|payment| payment.asked).collect();
+        let mut completed: Vec<_> = owed.iter().filter_map(|payment| payment.arrived).collect();
+        completed.sort();
+        let (rush_begins, _) = fullest(&offered, RUSH);
         let mut sales = BTreeMap::<_, usize>::new();
         owed.iter().for_each(|payment| *sales.entry(payment.what.payee).or_default() += 1);
         let busiest_payee = sales.into_iter().max_by_key(|&(_, sales)| sales).map(|(payee, _)| payee);
         let told = owed.iter().filter_map(|payment| Some(payment.told?.0.since(payment.asked).as_secs_f64()));
 
-        let texts = || fates.texts.iter().filter(|text| text.arrived.is_some() || text.erased.is_none());
         let trading = fates.payments.first().zip(fates.payments.last());
         let in_trading = |at| trading.is_some_and(|(first, last)| (first.asked..=last.asked).contains(&at));
         let mut relays = airtimes(scenario, record);
@@ -101,11 +107,29 @@ impl Figures {
             rush_begins,
             busiest_payee: waits(&|payment| Some(payment.what.payee) == busiest_payee),
             payer_told: told.collect(),
-            texts: texts().map(Fate::wait).collect(),
-            texts_while_trading: texts().filter(|text| in_trading(text.asked)).map(Fate::wait).collect(),
+            most_offered_in_an_hour: fullest(&offered, HOUR).1,
+            most_completed_in_an_hour: fullest(&completed, HOUR).1,
+            texts: fates.owed_texts().map(Fate::wait).collect(),
+            texts_while_trading: fates
+                .owed_texts()
+                .filter(|text| in_trading(text.asked))
+                .map(Fate::wait)
+                .collect(),
             relays,
             handsets,
         }
+    }
+
+    /// Each kind of wait, under its name.
+    pub fn waits(&self) -> [(&'static str, &Waits); 6] {
+        [
+            ("payments", &self.payments),
+            ("  in the rush", &self.rush),
+            ("  at the busiest stall", &self.busiest_payee),
+            ("  payer told", &self.payer_told),
+            ("texts", &self.texts),
+            ("  while trading", &self.texts_while_trading),
+        ]
     }
 
     /// The relays, the one that sent most first.
@@ -116,9 +140,12 @@ impl Figures {
     }
 }
 
-fn rush_begins(times: &[Time]) -> Time {
-    let keyed_in = |first: usize| times.partition_point(|&at| at <= times[first] + RUSH) - first;
-    (0..times.len()).rev().max_by_key(|&first| keyed_in(first)).map_or(Time::ZERO, |first| times[first])
+/// When the first stretch of this length that holds most of these times begins, and how many it holds.
+fn fullest(times: &[Time], length: Duration) -> (Time, usize) {
+    let stretch = |(before, &begins): (usize, &Time)| {
+        (begins, times.partition_point(|&at| at <= begins + length) - before)
+    };
+    times.iter().enumerate().rev().map(stretch).max_by_key(|&(_, count)| count).unwrap_or_default()
 }
 
 fn airtimes(scenario: &Scenario, record: &Record) -> Vec<Airtime> {
@@ -161,14 +188,7 @@ impl fmt::Display for Figures {
             "{:<22}{:>8}{:>11}{:>11}{:>11}{:>11}{:>8}",
             "waits", "count", "p50", "p90", "p99", "max", "never"
         )?;
-        for (name, waits) in [
-            ("payments", &self.payments),
-            ("  in the rush", &self.rush),
-            ("  at the busiest stall", &self.busiest_payee),
-            ("  payer told", &self.payer_told),
-            ("texts", &self.texts),
-            ("  while trading", &self.texts_while_trading),
-        ] {
+        for (name, waits) in self.waits() {
             let [p50, p90, p99, max] = [50, 90, 99, 100].map(|percent| Seconds(waits.percentile(percent)));
             writeln!(
                 f,

@@ -14,6 +14,7 @@ mod join;
 mod names;
 pub mod promises;
 mod record;
+mod scale;
 mod scenario;
 
 pub use draft::Draft;

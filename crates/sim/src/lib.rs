@@ -5,6 +5,7 @@ pub mod mischief;
 mod run;
 mod simulation;
 mod station;
+pub mod swarm;
 mod trace;
 mod verifier;
 mod watcher;

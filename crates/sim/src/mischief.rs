@@ -19,8 +19,8 @@ pub struct Mischief {
 pub enum Prank {
     /// The node will stop dead in the middle of its outputs. A frame that it had handed over still goes out.
     Trip(Trip),
-    /// Ends a `Trip`, and starts the node again if it fell.
-    Mend,
+    /// The power goes and comes back, which ends a `Trip` whether or not the node fell.
+    Reboot,
     /// A row in each table of the disk is garbled.
     Damage,
     /// From the node's next start, its clock is ahead by this many seconds more than usual.

@@ -33,10 +33,7 @@ impl Troubles {
         self.0.entry(what).or_insert_with(|| (0, format!("{who} at {:.3} s", now.as_secs_f64()))).0 += 1;
     }
 
-    pub fn into_lines(self) -> Vec<String> {
-        self.0
-            .into_iter()
-            .map(|(what, (count, first))| format!("{what} ({count} times, first {first})"))
-            .collect()
+    pub fn lines(&self) -> Vec<String> {
+        self.0.iter().map(|(what, (count, first))| format!("{what} ({count} times, first {first})")).collect()
     }
 }

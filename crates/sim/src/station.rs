@@ -52,7 +52,6 @@ pub struct Station {
     /// How many times in a row it has asked to be woken at once.
     pub spins: u32,
     pub trip: Option<Trip>,
-    pub has_tripped: bool,
     pub meter: Meter,
 }
 

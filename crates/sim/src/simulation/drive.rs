@@ -125,7 +125,7 @@ impl<W: Watcher> Simulation<'_, W> {
         if let Some(trip) = station.trip {
             station.trip = trip.past(&output);
             if station.trip.is_none() {
-                (station.machine, station.has_tripped) = (None, true);
+                station.machine = None;
                 self.watcher.watch(self.now, Some(id), Happening::Tripped);
                 return None;
             }

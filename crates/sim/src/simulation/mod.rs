@@ -5,6 +5,7 @@ mod play;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::mem;
 use std::sync::Arc;
 
 use harrow_air::{Kind, Medium, Reception};
@@ -90,6 +91,10 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         self.now
     }
 
+    pub fn watcher(&self) -> &W {
+        &self.watcher
+    }
+
     /// Plays a little more of the scenario, and says whether there is any left.
     pub fn advance(&mut self) -> bool {
         let until = (self.now + STRIDE).min(self.scenario.end);
@@ -107,17 +112,28 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         until < self.scenario.end && !self.is_over()
     }
 
-    /// Plays whatever is left, and ends with an audit and a look at every handset's balances.
+    /// Plays whatever is left.
     pub fn finish(mut self) -> Run {
         while self.advance() {}
-        self.audit();
+        let record = mem::take(&mut self.record);
+        self.close(record)
+    }
+
+    /// The run as it would be if it ended now. The nodes do not notice.
+    pub fn take_stock(&mut self) -> Run {
+        self.close(self.record.clone())
+    }
+
+    /// Ends a record with an audit and a look at every handset's balances.
+    fn close(&mut self, mut record: Record) -> Run {
+        record.history.push((self.now, self.audit()));
         let scenario = self.scenario;
         for member in (0..scenario.charter.members.len()).map(MemberId::at) {
             if let Some(Machine::Handset(handset)) =
                 &self.stations[scenario.handset_of(member).index()].machine
                 && let Some(balance) = handset.balance(member)
             {
-                self.record.history.push((self.now, Seen::Balance(member, balance)));
+                record.history.push((self.now, Seen::Balance(member, balance)));
             }
         }
         let handsets = scenario.node_ids().filter(|&id| !scenario.is_relay(id));
@@ -125,9 +141,9 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         Run {
             busiest_handset: workloads.max_by_key(|&(_, workload)| workload),
             unsettled: scenario.node_ids().filter(|id| !self.stations[id.index()].is_settled()).collect(),
-            record: self.record,
+            record,
             ended: self.now,
-            troubles: self.troubles.into_lines(),
+            troubles: self.troubles.lines(),
         }
     }
 

@@ -42,7 +42,10 @@ impl<W: Watcher> Simulation<'_, W> {
             }
             Action::Cut(ref sites) => self.medium.cut(sites),
             Action::Fade(db) => self.medium.fade(db),
-            Action::Audit => self.audit(),
+            Action::Audit => {
+                let audit = self.audit();
+                self.record.history.push((self.now, audit));
+            }
         }
     }
 
@@ -53,11 +56,10 @@ impl<W: Watcher> Simulation<'_, W> {
         let station = &mut self.stations[id.index()];
         match prank {
             Prank::Trip(trip) => station.trip = Some(trip),
-            Prank::Mend if station.has_tripped => {
+            Prank::Reboot => {
                 self.switch_off(id);
                 self.switch_on(id, Start::Restart);
             }
-            Prank::Mend => station.trip = None,
             Prank::Damage => station.damage_disk(),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
         }
@@ -87,11 +89,11 @@ impl<W: Watcher> Simulation<'_, W> {
 
     fn switch_off(&mut self, id: NodeId) {
         let station = &mut self.stations[id.index()];
-        (station.machine, station.is_paused, station.has_tripped) = (None, false, false);
+        (station.machine, station.is_paused, station.trip) = (None, false, None);
         self.medium.switch_off(RadioId(id.0));
     }
 
-    pub(super) fn audit(&mut self) {
+    pub(super) fn audit(&mut self) -> Seen {
         let charter = &self.scenario.charter;
         let disks = (0..charter.relays.len()).map(|relay| (RelayId::at(relay), &self.stations[relay].disk));
         let audit = harrow_node::audit(charter, &*self.verifier, disks);
@@ -100,6 +102,6 @@ impl<W: Watcher> Simulation<'_, W> {
         for finding in audit.findings {
             self.troubles.add(self.now, "the audit", finding);
         }
-        self.record.history.push((self.now, Seen::Audit(audit.balances)));
+        Seen::Audit(audit.balances)
     }
 }

@@ -1,0 +1,4 @@
+mod bench;
+mod outside_figures;
+mod reception;
+mod sending;

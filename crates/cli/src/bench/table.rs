@@ -1,0 +1,48 @@
+//! The benchmark's results, in Markdown.
+
+use std::fmt::{self, Write};
+
+use harrow_scenario::figures::Seconds;
+
+use super::Outcome;
+use super::targets::{KINDS, Target, kind_of};
+
+pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
+    let mut page = String::from("| scenario | wait | target | worst run | met |\n|---|---|--:|--:|---|\n");
+    for kind in &KINDS {
+        let runs: Vec<_> = outcomes
+            .iter()
+            .filter(|run| kind_of(&run.name).name == kind.name && run.load.is_none())
+            .collect();
+        let name = if kind.name.is_empty() { "others" } else { kind.name };
+        for &Target { name: wait, waits, percent, seconds } in kind.targets {
+            let waits = runs.iter().map(|run| waits(&run.summary.figures));
+            let Some(worst) = waits.clone().map(|waits| waits.percentile(percent)).reduce(f64::max) else {
+                continue;
+            };
+            let is_met = worst <= seconds && waits.clone().all(|waits| waits.never() == 0);
+            let target = if seconds.is_finite() { format!("{seconds} s") } else { "all arrive".into() };
+            let (count, met) = (runs.len(), if is_met { "yes" } else { "**no**" });
+            writeln!(
+                page,
+                "| {name} ({count}) | {wait}, p{percent} | {target} | {} | {met} |",
+                Seconds(worst)
+            )?;
+        }
+    }
+    page += "\n| run | payments p50 | p99 | unpaid | texts p50 | p99 | offered an hour | completed an hour | faults found | took |\n";
+    page += "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n";
+    for Outcome { name, summary, troubles, took, .. } in outcomes {
+        let figures = &summary.figures;
+        let [p50, p99] = [50, 99].map(|percent| Seconds(figures.payments.percentile(percent)));
+        let [text_p50, text_p99] = [50, 99].map(|percent| Seconds(figures.texts.percentile(percent)));
+        let (unpaid, faults) = (figures.payments.never(), summary.breaches.len() + troubles);
+        let (offered, completed, took) =
+            (figures.most_offered_in_an_hour, figures.most_completed_in_an_hour, took.as_secs());
+        writeln!(
+            page,
+            "| {name} | {p50} | {p99} | {unpaid} | {text_p50} | {text_p99} | {offered} | {completed} | {faults} | {took} s |"
+        )?;
+    }
+    Ok(page)
+}

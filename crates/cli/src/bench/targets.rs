@@ -1,0 +1,71 @@
+//! What each kind of scenario is measured by, and what it aims for.
+
+use harrow_scenario::Figures;
+use harrow_scenario::figures::Waits;
+
+/// A percentile of one kind of wait, and the most seconds that it should be.
+pub struct Target {
+    pub name: &'static str,
+    pub waits: fn(&Figures) -> &Waits,
+    pub percent: usize,
+    /// Where it is infinite, the aim is only that all arrive.
+    pub seconds: f64,
+}
+
+pub struct Kind {
+    /// A scenario is of the first kind whose name begins its folder's.
+    pub name: &'static str,
+    pub targets: &'static [Target],
+}
+
+const fn payments(percent: usize, seconds: f64) -> Target {
+    Target { name: "payments", waits: |figures| &figures.payments, percent, seconds }
+}
+
+const fn texts(percent: usize, seconds: f64) -> Target {
+    Target { name: "texts", waits: |figures| &figures.texts, percent, seconds }
+}
+
+const fn texts_while_trading(percent: usize, seconds: f64) -> Target {
+    Target { name: "texts while trading", waits: |figures| &figures.texts_while_trading, percent, seconds }
+}
+
+const ANY: f64 = f64::INFINITY;
+const ALL_ARRIVE: &[Target] = &[payments(50, ANY), payments(99, ANY), texts(50, ANY), texts(99, ANY)];
+
+pub const MARKET_DAY: &str = "market-day";
+pub const OUTAGE: &str = "outage";
+
+pub const KINDS: [Kind; 7] = [
+    Kind { name: "market-day-storm", targets: &[payments(50, 60.0), payments(99, 1200.0), texts(100, ANY)] },
+    Kind { name: "market-day-one-channel", targets: ALL_ARRIVE },
+    Kind {
+        name: MARKET_DAY,
+        targets: &[
+            payments(50, 45.0),
+            payments(99, 120.0),
+            Target { name: "in the rush", waits: |figures| &figures.rush, percent: 99, seconds: 150.0 },
+            Target {
+                name: "at the busiest stall",
+                waits: |figures| &figures.busiest_payee,
+                percent: 99,
+                seconds: 150.0,
+            },
+            Target { name: "payer told", waits: |figures| &figures.payer_told, percent: 99, seconds: 180.0 },
+            texts_while_trading(50, 60.0),
+            texts_while_trading(90, 900.0),
+            texts_while_trading(99, 3600.0),
+        ],
+    },
+    Kind { name: OUTAGE, targets: &[payments(99, 240.0), texts(100, ANY)] },
+    Kind {
+        name: "ordinary-day",
+        targets: &[payments(50, 10.0), payments(99, 30.0), texts(50, 10.0), texts(99, 300.0)],
+    },
+    Kind { name: "hamlet-rush", targets: ALL_ARRIVE },
+    Kind { name: "", targets: ALL_ARRIVE },
+];
+
+pub fn kind_of(name: &str) -> &'static Kind {
+    KINDS.iter().find(|kind| name.starts_with(kind.name)).expect("the last kind takes any name")
+}

@@ -1,0 +1,52 @@
+//! What every run leaves and prints, whichever way it was played.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fmt, fs};
+
+use anyhow::Context;
+use harrow_scenario::promises::{self, Breach};
+use harrow_scenario::{Figures, Record, Scenario};
+
+/// How many cases of one broken promise are named.
+const CASES_LISTED_MAX: usize = 8;
+
+pub struct Summary {
+    pub figures: Figures,
+    pub breaches: Vec<Breach>,
+}
+
+impl Summary {
+    /// Writes the record and its `report.html`.
+    pub fn write(title: &str, scenario: &Scenario, record: &Record, out: &Path) -> anyhow::Result<Self> {
+        record.write(scenario, out)?;
+        let (figures, breaches) = (Figures::of(scenario, record), promises::check(scenario, record));
+        let (path, page) =
+            (out.join("report.html"), harrow_report::of_run(title, scenario, record, &figures, &breaches));
+        fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { figures, breaches })
+    }
+}
+
+/// What to call the scenario in this folder.
+pub fn title(folder: &Path) -> String {
+    folder.file_name().unwrap_or(folder.as_os_str()).to_string_lossy().into()
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}", self.figures)?;
+        let mut cases = BTreeMap::<_, Vec<_>>::new();
+        for breach in &self.breaches {
+            cases.entry(breach.promise).or_default().push(breach.case.as_str());
+        }
+        if cases.is_empty() {
+            write!(f, "\nevery promise was kept")?;
+        }
+        for (promise, cases) in cases {
+            let listed = cases[..cases.len().min(CASES_LISTED_MAX)].join(", ");
+            write!(f, "\nBROKEN {} times: {promise} ({listed})", cases.len())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{bail, ensure};
+use harrow_sim::swarm::{Trial, replay_command};
+use rayon::prelude::*;
+
+use crate::sim::{TraceArgs, progress_bar};
+
+/// How many seeds are named for each kind of failure.
+const SEEDS_LISTED_MAX: usize = 10;
+
+/// Test the promises on many small valleys, each with its own storm of faults
+#[derive(clap::Args)]
+pub struct Args {
+    /// One seed, or the first and the last, as in 1..10000
+    #[arg(long, value_name = "A..B", default_value = "1..200", value_parser = seeds)]
+    seeds: RangeInclusive<u64>,
+    /// How many seeds to play at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    jobs: Option<usize>,
+    /// With one seed: write its scenario and its record to this folder
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    trace: TraceArgs,
+}
+
+fn seeds(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    match (first.parse(), last.parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err("give one seed, or the first and the last, as in 1..200"),
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if args.seeds.start() == args.seeds.end() {
+        return replay(&args);
+    }
+    ensure!(args.out.is_none() && !args.trace.is_on(), "--out and --trace go with one seed: give only one");
+    let (began, count) = (Instant::now(), (args.seeds.end() - args.seeds.start()).saturating_add(1));
+    let bar = progress_bar(count);
+    let play = |seed| {
+        let failure = Trial::draw(seed).play(()).failures.into_iter().next();
+        bar.inc(1);
+        failure
+            .inspect(|failure| bar.suspend(|| println!("seed {seed}: {failure}")))
+            .map(|failure| (seed, failure))
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build()?;
+    let mut failed: Vec<_> = pool.install(|| args.seeds.par_bridge().filter_map(play).collect());
+    bar.finish_and_clear();
+
+    failed.sort();
+    println!("{} of {count} seeds passed, in {:.0?}", count - failed.len() as u64, began.elapsed());
+    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+    for (seed, failure) in &failed {
+        kinds.entry(failure.split(" (").next().unwrap_or(failure)).or_default().push(seed);
+    }
+    for (kind, seeds) in kinds {
+        println!("{:>6}  {kind}: seeds {:?}", seeds.len(), &seeds[..seeds.len().min(SEEDS_LISTED_MAX)]);
+    }
+    match failed.first() {
+        Some(&(seed, _)) => bail!("replay the first failure with `{}`", replay_command(seed)),
+        None => Ok(()),
+    }
+}
+
+fn replay(args: &Args) -> anyhow::Result<()> {
+    let trial = Trial::draw(*args.seeds.start());
+    let verdict = trial.play(args.trace.of(&trial.scenario)?);
+    if let Some(folder) = &args.out {
+        trial.draft.write(folder)?;
+        verdict.run.map(|run| run.record.write(&trial.scenario, folder)).transpose()?;
+    }
+    verdict.failures.iter().for_each(|failure| println!("{failure}"));
+    ensure!(verdict.failures.is_empty(), "seed {} failed", args.seeds.start());
+    println!("seed {} passed", args.seeds.start());
+    Ok(())
+}

@@ -1,0 +1,76 @@
+//! Reading, checking, drawing and scaling scenarios.
+
+use std::fs;
+
+use harrow_charter::MemberId;
+use harrow_scenario::draft::Verb;
+use harrow_scenario::draw::Recipe;
+use harrow_scenario::{Action, Draft, Scenario};
+
+const STORMY: Recipe = Recipe { faults: 30, handsets: 4, members: 5, ..Recipe::HAMLET };
+
+/// Loads a small valley, one of whose files has been replaced.
+fn load_with(file: &str, text: &str) -> Result<Scenario, String> {
+    let folder = tempfile::tempdir().unwrap();
+    STORMY.draw(1).write(folder.path()).unwrap();
+    fs::write(folder.path().join(file), text).unwrap();
+    Scenario::load(folder.path(), None).map_err(|error| error.to_string())
+}
+
+#[test]
+fn every_drawn_storm_is_sound_and_reads_back_as_it_was_written() {
+    for seed in 0..20 {
+        let (draft, folder) = (STORMY.draw(seed), tempfile::tempdir().unwrap());
+        draft.write(folder.path()).unwrap();
+        assert_eq!(Draft::read(folder.path()).unwrap(), draft);
+        Scenario::found(&draft).unwrap();
+    }
+}
+
+#[test]
+fn a_mistake_is_reported_with_its_place_and_its_cure() {
+    let pay = |amount: &str| {
+        format!(r#"{{"t":1,"do":"pay","id":"p","payer":"m1","payee":"m2","amount":{amount}}}"#)
+    };
+    for (file, text, expected) in [
+        ("events.jsonl", &*pay("9007199254740992"), "events.jsonl, line 1: an amount must be below 2^53"),
+        ("events.jsonl", &pay("-1"), "events.jsonl, line 1: invalid value"),
+        ("events.jsonl", &[pay("1"), pay("2")].join("\n"), "line 2: the id `p` clashes"),
+        ("events.jsonl", &pay(r#"1,"handset":"h3""#), "lacks the payer's key"),
+        ("events.jsonl", "{\"t\":2,\"do\":\"heal\"}\n{\"t\":1,\"do\":\"heal\"}", "line 2: `t` goes back"),
+        ("events.jsonl", r#"{"t":1,"do":"off","node":"r99"}"#, "no relay or handset is named `r99`"),
+        ("events.jsonl", r#"{"t":1,"do":"off","node":"m1.w8"}"#, "count them from 1 to 7"),
+        ("events.jsonl", r#"{"t":1,"do":"wipe","node":"r1"}"#, "put an `off` before"),
+        ("events.jsonl", r#"{"t":1,"do":"lie","node":"h1"}"#, "only a relay"),
+        ("events.jsonl", r#"{"t":1,"do":"dance"}"#, "unknown variant `dance`"),
+        (
+            "members.csv",
+            "member,handset,credit_limit\nm0,h0,1\nm1,h0,lots",
+            "members.csv, line 3: mend `credit_limit`",
+        ),
+        ("handsets.csv", "handset,home\nh0,r0", "handsets.csv, line 2: no spot is named `r0`"),
+        ("links.csv", "from,to,snr_db,loss\nr0,r1,3,7", "links.csv, line 2: `loss` is a chance"),
+        ("scenario.toml", "seed = 1", "missing field `start_hour`"),
+    ] {
+        let error = load_with(file, text).expect_err(text);
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn a_relay_can_be_named_as_a_members_witness() {
+    let scenario = load_with("events.jsonl", r#"{"t":1,"do":"off","node":"m2.w3"}"#).unwrap();
+    assert_eq!(scenario.events[0].action, Action::Off(scenario.charter.witnesses(MemberId(2))[2].into()));
+}
+
+#[test]
+fn scaling_drops_or_adds_requests_and_leaves_a_sound_scenario() {
+    for (factor, expected) in [(0.25, 200..300), (2.5, 2400..2650)] {
+        let mut draft = Recipe { payments: 1000, texts: 1000, ..STORMY }.draw(1);
+        draft.scale(factor, factor);
+        let payments = draft.events.iter().filter(|line| matches!(line.verb, Verb::Pay { .. })).count();
+        let texts = draft.events.iter().filter(|line| matches!(line.verb, Verb::Text { .. })).count();
+        assert!(expected.contains(&payments) && expected.contains(&texts), "{payments} and {texts}");
+        Scenario::found(&draft).unwrap();
+    }
+}

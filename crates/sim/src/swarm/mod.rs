@@ -1,0 +1,134 @@
+//! The swarm test. Each seed draws a small valley, a storm of faults and some finer mischief, and plays them.
+//!
+//! When all is mended the valley is left in peace, and by then everything must have settled. Last, a coin
+//! goes round from member to member, to show that every account can still pay.
+
+mod pranks;
+mod scrutineer;
+
+use std::panic::{self, AssertUnwindSafe};
+
+use harrow_base::{Dice, Duration, Time};
+use harrow_scenario::draft::{Line, Verb};
+use harrow_scenario::draw::{Recipe, STALLHOLDER};
+use harrow_scenario::fates::Fates;
+use harrow_scenario::{Draft, Scenario, promises};
+use rand::{Rng, SeedableRng};
+
+use self::scrutineer::Scrutineer;
+use crate::mischief::Mischief;
+use crate::{Run, Simulation, Watcher};
+
+/// How long each member has the coin before passing it on.
+const COIN_HELD_S: f64 = 1200.0;
+/// How long the last of them may take.
+const COIN_GRACE_S: f64 = 3.0 * 3600.0;
+/// The stock-taking falls at least this long before the coin sets out.
+const MARGIN: Duration = Duration::from_secs(120);
+
+/// All that one seed stands for.
+pub struct Trial {
+    pub draft: Draft,
+    pub scenario: Scenario,
+    pub mischief: Mischief,
+    /// When the coin sets out.
+    coin_at: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Verdict {
+    /// Empty if the trial was passed.
+    pub failures: Vec<String>,
+    /// `None` if something panicked.
+    pub run: Option<Run>,
+}
+
+impl Trial {
+    pub fn draw(seed: u64) -> Self {
+        let mut dice = Dice::seed_from_u64(seed);
+        // The drawer and the simulation have streams of their own.
+        dice.set_stream(1);
+        let handsets = dice.random_range(3..=6);
+        let recipe = Recipe {
+            relays: dice.random_range(7..=9) + if dice.random_bool(0.2) { 9 } else { 0 },
+            handsets,
+            members: handsets + dice.random_range(0..=1),
+            channels: if dice.random_bool(0.2) { 1 } else { 8 },
+            minutes: dice.random_range(5..=40),
+            payments: dice.random_range(4..=14),
+            texts: dice.random_range(2..=12),
+            faults: dice.random_range(2..=14),
+        };
+        let mut draft = recipe.draw(seed);
+        let coin_at = Time::from_secs(draft.settings.end_s as u64);
+        send_coin_round(&mut draft);
+        let scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
+        let mischief = pranks::draw(&scenario, coin_at, &mut dice);
+        Self { draft, scenario, mischief, coin_at }
+    }
+
+    pub fn play(&self, watcher: impl Watcher) -> Verdict {
+        panic::catch_unwind(AssertUnwindSafe(|| self.play_out(watcher))).unwrap_or_else(|panic| {
+            let message =
+                (panic.downcast_ref::<String>().map(String::as_str)).or(panic.downcast_ref().copied());
+            Verdict { failures: vec![format!("panic: {}", message.unwrap_or("no message"))], run: None }
+        })
+    }
+
+    fn play_out(&self, watcher: impl Watcher) -> Verdict {
+        let scrutineer = Scrutineer::new(&self.scenario);
+        let mut simulation = Simulation::new(&self.scenario, self.mischief.clone(), (scrutineer, watcher));
+        while simulation.now() + MARGIN < self.coin_at {
+            simulation.advance();
+        }
+        // The coin would stir every account, and so hide whatever does not settle by itself.
+        let mut storm = self.scenario.clone();
+        storm.events.retain(|event| event.at < self.coin_at);
+        let mut run = simulation.take_stock();
+        let mut failures = judge(&storm, &run, &simulation.watcher().0);
+
+        if failures.is_empty() {
+            while simulation.advance() {}
+            run = simulation.take_stock();
+            failures = judge(&self.scenario, &run, &simulation.watcher().0);
+            let fates = Fates::of(&self.scenario, &run.record);
+            let stuck =
+                fates.payments.iter().find(|coin| coin.asked >= self.coin_at && coin.arrived.is_none());
+            let payer = stuck.map(|coin| &self.scenario.charter.member(coin.what.payer).name);
+            failures.extend(payer.map(|payer| format!("broken: every account can pay again ({payer})")));
+        }
+        Verdict { failures, run: Some(run) }
+    }
+}
+
+/// The command that plays one seed again.
+pub fn replay_command(seed: u64) -> String {
+    format!("cargo run --release -p harrow -- swarm --seeds {seed} --trace all")
+}
+
+/// It starts and ends with the stallholder, so that even a member with no credit has it to spend.
+fn send_coin_round(draft: &mut Draft) {
+    let members = draft.members.len();
+    for turn in 0..members {
+        let name = |turn: usize| draft.members[(STALLHOLDER + turn) % members].member.clone();
+        let verb = Verb::Pay {
+            id: format!("coin{turn}"),
+            payer: name(turn),
+            payee: name(turn + 1),
+            amount: 1,
+            handset: None,
+        };
+        draft.events.push(Line { t: draft.settings.end_s, verb });
+        draft.settings.end_s += COIN_HELD_S;
+    }
+    draft.settings.end_s += COIN_GRACE_S;
+}
+
+fn judge(scenario: &Scenario, run: &Run, scrutineer: &Scrutineer) -> Vec<String> {
+    let mut failures = scrutineer.findings(&run.record);
+    failures.extend(run.troubles.iter().cloned());
+    failures.extend(promises::check(scenario, &run.record).iter().map(ToString::to_string));
+    let unsettled = run.unsettled.iter().map(|&node| &scenario.node(node).name);
+    failures.extend(unsettled.map(|name| format!("broken: every node settles ({name})")));
+    failures
+}

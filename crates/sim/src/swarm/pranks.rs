@@ -1,0 +1,122 @@
+//! Draws the mischief that goes with a scenario's storm.
+
+use std::ops::Range;
+
+use harrow_base::{Dice, Duration, Time};
+use harrow_node::Request;
+use harrow_scenario::{Action, Event, NodeId, Part, Scenario};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::mischief::{Mischief, Prank, Trip};
+
+struct Prankster<'a> {
+    scenario: &'a Scenario,
+    storm: &'a [Event],
+    dice: &'a mut Dice,
+    pranks: Vec<(Time, NodeId, Prank)>,
+    taken: Vec<(NodeId, Range<Time>)>,
+}
+
+/// The mischief follows the events that come before `peace`.
+pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Mischief {
+    let storm = &scenario.events[..scenario.events.partition_point(|event| event.at < peace)];
+    let mut prankster = Prankster { scenario, storm, dice, pranks: Vec::new(), taken: Vec::new() };
+    for _ in 0..prankster.dice.random_range(0..=12) {
+        prankster.trip();
+    }
+    if prankster.dice.random_bool(0.3) {
+        prankster.skew();
+    }
+    prankster.damage();
+    let mut pranks = prankster.pranks;
+    pranks.sort_by_key(|&(at, ..)| at);
+    Mischief {
+        pranks,
+        echo_chance: *[0.0, 0.05, 0.3].choose(dice).expect("there are chances to choose from"),
+        echo_delay_max: Duration::from_secs(3600),
+        echoes_end: storm.last().map_or(Time::ZERO, |event| event.at + Duration::from_secs(600)),
+    }
+}
+
+impl Prankster<'_> {
+    /// One of those who have a hand in a request stops dead while dealing with it.
+    fn trip(&mut self) {
+        let Some((at, node)) = self.victim() else { return };
+        let trip = match self.dice.random_range(0..3) {
+            0 => Trip::BeforeOutput(self.dice.random_range(0..16)),
+            1 => Trip::BeforeSave(self.dice.random_range(0..4)),
+            _ => Trip::AfterSave(self.dice.random_range(0..4)),
+        };
+        let until = at + Duration::from_secs(self.dice.random_range(5..180));
+        if self.take(node, at..until) {
+            self.pranks.extend([(at, node, Prank::Trip(trip)), (until, node, Prank::Reboot)]);
+        }
+    }
+
+    /// A clock is far out for a while. That may cost time, and nothing else.
+    fn skew(&mut self) {
+        let Some((at, node)) = self.victim() else { return };
+        let until = at + Duration::from_secs(self.dice.random_range(60..900));
+        let seconds =
+            *[-3000, -300, -20, 20, 300, 3000].choose(self.dice).expect("there are skews to choose from");
+        if self.take(node, at..until) {
+            for (at, skew) in [(at, seconds), (until, 0)] {
+                self.pranks.extend([(at, node, Prank::Skew(skew)), (at, node, Prank::Reboot)]);
+            }
+        }
+    }
+
+    /// Only the relay that forgets anyway may have its disk damaged, or there would be two.
+    fn damage(&mut self) {
+        for event in self.storm {
+            if let Action::Restore(node) = event.action
+                && self.scenario.is_relay(node)
+                && self.dice.random_bool(0.3)
+            {
+                self.pranks.push((event.at + Duration::from_millis(1), node, Prank::Damage));
+            }
+        }
+    }
+
+    fn victim(&mut self) -> Option<(Time, NodeId)> {
+        let event = self.storm.choose(self.dice)?;
+        let (node, from, to) = match &event.action {
+            Action::Request(node, Request::Pay(_, purchase)) => (*node, purchase.payer, purchase.payee),
+            Action::Request(node, Request::Text(_, text)) => (*node, text.sender, text.recipient),
+            Action::On(node) | Action::Recover(node) => {
+                return Some((event.at + Duration::from_millis(1), *node));
+            }
+            _ => return None,
+        };
+        let node = match self.dice.random_range(0..4) {
+            0 => node,
+            1 => self.scenario.handset_of(to),
+            _ => (*self.scenario.charter.witnesses(from).choose(self.dice)?).into(),
+        };
+        Some((event.at, node))
+    }
+
+    /// Whether the node is up and otherwise left alone throughout, so that the scenario still tells the
+    /// truth about what was on its disk when.
+    fn take(&mut self, node: NodeId, span: Range<Time>) -> bool {
+        let mut is_up = !matches!(self.scenario.node(node).part, Part::Clone(_));
+        for event in
+            self.storm.iter().filter(|event| event.at <= span.end && event.action.node() == Some(node))
+        {
+            match event.action {
+                Action::Request(..) | Action::Move(..) | Action::Lie(_) => {}
+                _ if event.at >= span.start => return false,
+                Action::Backup(_) => {}
+                Action::On(_) | Action::Resume(_) | Action::Recover(_) | Action::Clone(_) => is_up = true,
+                _ => is_up = false,
+            }
+        }
+        let clashes = |(other, taken): &(NodeId, Range<Time>)| {
+            *other == node && taken.start <= span.end && span.start <= taken.end
+        };
+        let is_free = is_up && !self.taken.iter().any(clashes);
+        self.taken.extend(is_free.then_some((node, span)));
+        is_free
+    }
+}

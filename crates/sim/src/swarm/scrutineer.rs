@@ -1,0 +1,153 @@
+//! Reads every vote off the relays' disks as it is written, and so knows of each certificate that could be
+//! put together, whether or not anyone ever does.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk};
+use harrow_charter::{MemberId, QUORUM, RelayId};
+use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::papers::{Certificate, Order};
+use harrow_ledger::rules::{Round, Seq};
+use harrow_node::Notice;
+use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
+
+use crate::mischief::Prank;
+use crate::{Happening, Watcher};
+
+/// Who has voted for what, at one sequence number.
+type Votes = BTreeMap<(Round, Order), BTreeSet<RelayId>>;
+
+pub struct Scrutineer<'a> {
+    scenario: &'a Scenario,
+    votes: BTreeMap<(MemberId, Seq), Votes>,
+    liars: BTreeSet<NodeId>,
+    amnesiacs: BTreeSet<NodeId>,
+    findings: Vec<String>,
+}
+
+impl<'a> Scrutineer<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        Self {
+            scenario,
+            votes: BTreeMap::new(),
+            liars: BTreeSet::new(),
+            amnesiacs: BTreeSet::new(),
+            findings: Vec::new(),
+        }
+    }
+
+    /// What is wrong, given that the valley has had time to settle.
+    pub fn findings(&self, record: &Record) -> Vec<String> {
+        let received: BTreeSet<_> = (record.history.iter())
+            .filter_map(|(_, seen)| match seen {
+                Seen::Notice(Notice::Received(taking)) => {
+                    Some((taking.payer, taking.seq, taking.payee, taking.amount))
+                }
+                _ => None,
+            })
+            .collect();
+        let mut findings = self.findings.clone();
+        let mut certified = BTreeSet::new();
+        for (&(payer, seq), votes) in &self.votes {
+            // A liar would add its vote to anything, at any time.
+            let seats = self.scenario.charter.witnesses(payer);
+            let could_certify = |voters: &BTreeSet<RelayId>| {
+                seats
+                    .iter()
+                    .filter(|&&seat| voters.contains(&seat) || self.liars.contains(&seat.into()))
+                    .count()
+                    >= QUORUM
+            };
+            let rivals: BTreeSet<_> = votes
+                .iter()
+                .filter(|(_, voters)| could_certify(voters))
+                .map(|((_, order), _)| order)
+                .collect();
+            if rivals.len() > 1 {
+                findings.push(self.breach("only one order at a number can ever be certified", payer, seq));
+            }
+            let with_quorum = votes.iter().filter(|(_, voters)| voters.len() >= QUORUM);
+            let payments = with_quorum.filter_map(|((_, order), _)| order.payment());
+            certified.extend(payments.map(|(payee, amount)| (payer, seq, payee, amount)));
+        }
+        for &(payer, seq, ..) in certified.difference(&received) {
+            findings.push(self.breach(
+                "a payment that five witnesses voted for reaches its payee",
+                payer,
+                seq,
+            ));
+        }
+        for &(payer, seq, ..) in received.difference(&certified) {
+            findings.push(self.breach("five witnesses voted for what a payee holds", payer, seq));
+        }
+        findings
+    }
+
+    fn read(&mut self, relay: RelayId, written: &Disk) -> Result<(), Damaged> {
+        for (round, order) in open_votes(written)? {
+            self.count(relay, round, order);
+        }
+        // The last witness of a tour writes no lock: its vote is in the certificate that it writes instead.
+        for Certificate { batch, tally } in certificates(written)? {
+            for (place, &order) in batch.orders.iter().enumerate() {
+                let backers = tally.backers(place);
+                for seat in backers.iter().filter(|_| backers.count() >= QUORUM) {
+                    let voter = self.scenario.charter.ward(batch.ward).seats[seat];
+                    if self.count(voter, batch.round, order)
+                        && voter != relay
+                        && !self.liars.contains(&voter.into())
+                    {
+                        self.findings.push(self.breach(
+                            "a vote is on disk before it leaves",
+                            order.payer,
+                            order.seq,
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the vote was not known before.
+    fn count(&mut self, voter: RelayId, round: Round, order: Order) -> bool {
+        let votes = self.votes.entry((order.payer, order.seq)).or_default();
+        let is_new = votes.entry((round, order)).or_default().insert(voter);
+        let in_round =
+            votes.iter().filter(|((of, _), voters)| *of == round && voters.contains(&voter)).count();
+        if is_new
+            && in_round > 1
+            && !self.liars.contains(&voter.into())
+            && !self.amnesiacs.contains(&voter.into())
+        {
+            self.findings.push(self.breach("a sound witness votes once in a round", order.payer, order.seq));
+        }
+        is_new
+    }
+
+    fn breach(&self, promise: &str, payer: MemberId, seq: Seq) -> String {
+        format!("broken: {promise} ({} at {seq})", self.scenario.charter.member(payer).name)
+    }
+}
+
+impl Watcher for Scrutineer<'_> {
+    fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
+        let Some(node) = node else { return };
+        match (happening, self.scenario.node(node).part) {
+            (Happening::Played(Action::Lie(_)), _) => _ = self.liars.insert(node),
+            (
+                Happening::Played(Action::Wipe(_) | Action::Restore(_)) | Happening::Pranked(Prank::Damage),
+                _,
+            ) => {
+                self.amnesiacs.insert(node);
+            }
+            (Happening::Saved(writes), Part::Relay(relay)) => {
+                let mut written = Disk::new();
+                writes.clone().apply_to(&mut written);
+                self.read(relay, &written).expect("a relay writes rows that can be read");
+            }
+            _ => {}
+        }
+    }
+}
