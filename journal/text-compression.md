@@ -1,0 +1,44 @@
+# Compressing texts
+
+**Problem.** Texts are the largest load on the busiest relays, and a body is two thirds of a plain text's parcel and
+header. Bodies are too short for a compressor to learn from, so the model has to ship with the handset: about 300 KB of flash.
+
+**Measure.** Mean bytes for the 24,966 texts that the scenarios draw from (the NUS SMS corpus, mean 46.59 bytes). No model
+was trained on it, and no word list was taken from it. It did choose among the options below, and we had read some forty of
+its lines before writing the restyling rules, so take the last few tenths of a byte with salt. It is Singaporean
+English, and so is a fair test of a model that meets a dialect that it has never seen.
+
+| option | bytes | commit |
+|---|---|---|
+| no compression | 46.59 | 4740b78 |
+| deflate | 42.33 | Python's zlib |
+| deflate with 32 KB of our training lines as its dictionary | 29.44 | Python's zlib |
+| logistic model on the last one and two bytes | 20.57 | 87c40cd |
+| 13 hashed clues, direct weights only | 17.90 | 87c40cd |
+| 13 hashed clues, a hidden layer only | 17.76 | 87c40cd |
+| both | 17.65 | 87c40cd |
+| both, trained on the chat as it is, without restyling or the everyday grammar | 19.64 | 87c40cd |
+| both, with a hidden layer of 16 or 64 in place of 32 | 17.68, 17.67 | 87c40cd |
+| both, hiding the long clues for 20% of training | 17.74 | 87c40cd |
+| both, in 100 KB or in 1 MB | 18.58, 16.88 | 87c40cd |
+| both, with a gentler learning rate | 17.58 | 87c40cd |
+| direct weights only, rare clues filtered out | 17.35 | 82e2a07 |
+| both, rare clues filtered out | 17.09 | 82e2a07 |
+| **that, as shipped: whole numbers, real coder, final zeros dropped** | **16.92** | fa3a9e0 |
+
+The models' rows before the last are information content in floating point, from the trainer at that commit. The last is
+from `measure_compression`: 2.9 bits a byte, at 33 µs to compress and expand a text on one desktop core. Its expanding needs
+no working memory beyond the text.
+
+**What mattered.** The training data did, more than the model: restyling tidy chat the way thumbs type, with a fifth
+as much again of everyday arrangements, won 2 bytes. No change of shape won a third of one.
+
+**A wrong guess.** We took the gap between 290 KB and 1 MB for knowledge that did not fit. Most of it was noise: a clue
+that training never met still hashed to somebody's weights. Spending 30 KB on a filter of familiar clues got back most of
+the gap. Dropout, meant to cure the same thing, made it worse.
+
+**Our own coder.** Range coders such as `constriction`'s end on whole words. Ours is about 100 lines, and ends on the
+shortest fraction, which the seal then packs against the header to the bit. We did not build the other to compare.
+
+**Not done.** Other scripts get no compression, and cost at most one byte more than plain. A valley that writes
+another language should train its own model.
