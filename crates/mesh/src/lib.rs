@@ -1,16 +1,34 @@
 //! Frames, routes and airtime. The mesh carries parcels and knows nothing of what is in them.
+//!
+//! From the bottom up: `wire` is what goes on the air, `airtime` says when a radio may send, `route`
+//! says to whom, and `hop` keeps a piece until the next radio has it. `relay` and `handset` put these
+//! together. The rules are in `docs/mesh.md`. Nothing is kept on disk.
 #![no_std]
-#![allow(unused_variables)]
 
 extern crate alloc;
 
+pub mod airtime;
+mod atlas;
+mod channels;
+mod handset;
+mod hop;
+mod relay;
+mod route;
+pub mod wire;
+
+use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, WardId};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, WardId};
+
+use crate::handset::Handset;
+use crate::hop::Core;
+use crate::relay::Relay;
 
 /// Whose parcel it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,60 +62,121 @@ pub enum Event {
     Arrived { port: Port, from: Address, bytes: Vec<u8> },
     /// Relays only: a whole ledger parcel that was heard on its way to someone else.
     Overheard { from: Address, to: Address, bytes: Vec<u8> },
-    /// A parcel of this node's own that no next hop would take.
+    /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
+    /// given up in silence.
     Stranded { port: Port, parcel: Parcel },
 }
 
-pub struct Mesh;
+/// One node's share of the mesh.
+pub struct Mesh(Kind);
+
+enum Kind {
+    Relay(Box<Relay>),
+    Handset(Box<Handset>),
+}
 
 impl Mesh {
-    pub fn new(charter: Arc<Charter>, role: Role, start: Start, dice: Dice, now: Time) -> Self {
-        todo!()
+    pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, dice: Dice, now: Time) -> Self {
+        let core = Core::new(atlas, start, dice, now);
+        Self(match role {
+            Role::Relay { id, secret } => Kind::Relay(Box::new(Relay::new(core, id, secret, start, now))),
+            Role::Handset { id, secret, forwards: _ } => {
+                Kind::Handset(Box::new(Handset::of_household(core, id, secret, start, now)))
+            }
+            Role::Guest { member, secret } => {
+                Kind::Handset(Box::new(Handset::of_guest(core, member, secret, now)))
+            }
+        })
     }
 
     pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
-        todo!()
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.send(now, port, parcel),
+            Kind::Handset(handset) => handset.send(now, port, parcel),
+        }
     }
 
-    /// Handsets only: listen in a ward's room, or with `None` go back to the common channel.
+    /// Handsets only: listen in a ward's room, or with `None` go back to the common channel. Relays
+    /// cannot reach a handset while it is in a room.
     pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {
-        todo!()
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.enter_room(now, room);
+        }
     }
 
-    /// Whether frames were heard at all matters to a driver: `false` means that nothing changed.
+    /// Whether frames were heard at all matters to a driver: `false` means that there is nothing new
+    /// to poll for.
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        todo!()
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.handle_frame(now, heard),
+            Kind::Handset(handset) => handset.handle_frame(now, heard),
+        }
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        todo!()
+        self.core_mut().handle_answer(now);
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.handle_answer(now, answer);
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        todo!()
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.handle_timeout(now),
+            Kind::Handset(handset) => handset.handle_timeout(now),
+        }
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        self.core_mut().events.pop_front()
     }
 
     /// Called after the events have been dealt with, so that a reply can share a frame with an ack.
     pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
-        todo!()
+        if !self.core_mut().begin_turn(now) {
+            return None;
+        }
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.poll_radio(now),
+            Kind::Handset(handset) => handset.poll_radio(now),
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        todo!()
+        self.core().poll_timeout()
     }
 
     /// Relays only: the airtime that it takes to get a short parcel to `relay`, weighted by how scarce
     /// airtime is at each relay on the way and at `relay` itself. `None` if it seems to be down.
     pub fn cost_to(&self, now: Time, relay: RelayId) -> Option<Duration> {
-        todo!()
+        match &self.0 {
+            Kind::Relay(this) => this.cost_to(now, relay),
+            Kind::Handset(_) => None,
+        }
+    }
+
+    /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent
+    /// their hour, and up to 1.5 with a backlog.
+    pub fn scarcity(&self, now: Time) -> f32 {
+        self.core().neighbours.usual_scarcity(now).share()
     }
 
     /// The largest parcel that crosses the mesh in one frame.
     pub fn one_frame_bytes(&self) -> usize {
-        todo!()
+        self.core().atlas.one_frame_bytes
+    }
+
+    fn core(&self) -> &Core {
+        match &self.0 {
+            Kind::Relay(relay) => &relay.core,
+            Kind::Handset(handset) => &handset.core,
+        }
+    }
+
+    fn core_mut(&mut self) -> &mut Core {
+        match &mut self.0 {
+            Kind::Relay(relay) => &mut relay.core,
+            Kind::Handset(handset) => &mut handset.core,
+        }
     }
 }

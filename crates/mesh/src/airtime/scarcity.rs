@@ -1,0 +1,34 @@
+//! How short of airtime a relay is. It says so in every frame, and its neighbours route by it.
+
+/// Each level makes airtime this much dearer, so a spent relay costs as much as eighteen idle ones.
+const PRICE_STEP: f32 = 1.335;
+const LEVELS_TO_SPENT: f32 = 10.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Scarcity(u8);
+
+impl Scarcity {
+    pub const BITS: u32 = 4;
+
+    pub fn from_level(level: u8) -> Self {
+        Self(level.min((1 << Self::BITS) - 1))
+    }
+
+    /// From 0 for an idle relay through 1 for one that has nothing left.
+    pub fn from_share(share: f32) -> Self {
+        Self::from_level((share * LEVELS_TO_SPENT + 0.5) as u8)
+    }
+
+    pub fn level(self) -> u8 {
+        self.0
+    }
+
+    pub fn share(self) -> f32 {
+        f32::from(self.0) / LEVELS_TO_SPENT
+    }
+
+    /// What a millisecond of this relay's airtime is worth, in milliseconds of an idle relay's.
+    pub fn price(self) -> f32 {
+        (0..self.0).fold(1.0, |price, _| price * PRICE_STEP)
+    }
+}

@@ -1,0 +1,170 @@
+//! The survey, worked into the form that routing needs.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
+
+use crate::channels::Channels;
+use crate::route::cost;
+use crate::wire::{self, NetworkKey, Place};
+
+/// A link weaker than this is of no use at any spreading factor.
+const USEFUL_DB_MIN: f32 = -17.0;
+/// What a link that the survey did not find counts as, among those of a market's other spots.
+const UNHEARD_DB: f32 = -21.0;
+/// A spot listens at the lowest spreading factor at which some relay reaches it this often.
+const LISTENING_CHANCE_MIN: f32 = 0.6;
+
+/// What every node works out from the charter alone. Nodes in one process can share it.
+pub struct Atlas {
+    charter: Arc<Charter>,
+    /// Who hears each site, in the order of their numbers. A market's spots are too close for a
+    /// handset to tell apart, so the first stands for them all and the others have no links.
+    links: Vec<Vec<Link>>,
+    /// For each relay, the relays that it hears and what a hop from each costs, in milliseconds.
+    hops_into: Vec<Vec<(RelayId, f32)>>,
+    /// For each site, the one that stands for it.
+    stand_in: Vec<SiteId>,
+    /// For each spot, the relay that it hears best.
+    keepers: Vec<Option<RelayId>>,
+    listening: Vec<SpreadingFactor>,
+    pub(crate) markets: Vec<SiteId>,
+    pub(crate) channels: Channels,
+    pub(crate) key: NetworkKey,
+    pub(crate) one_frame_bytes: usize,
+}
+
+impl Atlas {
+    pub fn new(charter: Arc<Charter>) -> Self {
+        let sites = || (0..charter.survey.sites.len()).map(SiteId::at);
+        let markets = charter.survey.markets();
+        let groups: Vec<Vec<SiteId>> = sites()
+            .map(|site| markets.iter().find(|spots| spots.contains(&site)).cloned().unwrap_or([site].into()))
+            .collect();
+        let stand_in: Vec<_> = groups.iter().map(|group| group[0]).collect();
+        let links = sites().map(|site| merged_links(&charter, &groups, site)).collect();
+        let mut atlas = Self {
+            links,
+            hops_into: Vec::new(),
+            stand_in,
+            keepers: Vec::new(),
+            listening: Vec::new(),
+            markets: markets.iter().map(|spots| spots[0]).collect(),
+            channels: Channels::new(charter.band.channels),
+            key: NetworkKey::new(&charter.network_key),
+            one_frame_bytes: wire::one_frame_bytes(&charter),
+            charter: charter.clone(),
+        };
+        atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
+        atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
+        atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
+        atlas
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+
+    pub(crate) fn relays(&self) -> impl Iterator<Item = RelayId> + use<> {
+        (0..self.charter.relays.len()).map(RelayId::at)
+    }
+
+    pub(crate) fn relay_at(&self, site: SiteId) -> Option<RelayId> {
+        (site.index() < self.charter.relays.len()).then_some(RelayId(site.0))
+    }
+
+    pub(crate) fn links(&self, from: SiteId) -> &[Link] {
+        &self.links[from.index()]
+    }
+
+    /// The relays that hear a site, which come first among its links.
+    pub(crate) fn relay_links(&self, from: SiteId) -> &[Link] {
+        let links = self.links(from);
+        &links[..links.partition_point(|link| self.relay_at(link.to).is_some())]
+    }
+
+    pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {
+        let (links, to) = (self.links(from.into()), to.into());
+        links.binary_search_by_key(&to, |link| link.to).ok().map(|found| &links[found])
+    }
+
+    /// The chance that a lone frame gets across.
+    pub(crate) fn chance(&self, from: impl Into<SiteId>, to: impl Into<SiteId>, sf: SpreadingFactor) -> f32 {
+        self.link(from, to).map_or(0.0, |link| self.chance_over(link, sf, 0.0))
+    }
+
+    pub(crate) fn chance_over(&self, link: &Link, sf: SpreadingFactor, weaker_db: f32) -> f32 {
+        Link { snr_db: link.snr_db - weaker_db, ..*link }.delivery(sf, self.charter.band.fading_db)
+    }
+
+    pub(crate) fn hops_into(&self, relay: RelayId) -> &[(RelayId, f32)] {
+        &self.hops_into[relay.index()]
+    }
+
+    pub(crate) fn keeper(&self, spot: SiteId) -> Option<RelayId> {
+        self.keepers[spot.index()]
+    }
+
+    /// How a handset at this spot listens while its relays are well.
+    pub(crate) fn place(&self, spot: SiteId) -> Place {
+        let spot = self.stand_in[spot.index()];
+        Place { spot, sf: self.listening[spot.index()] }
+    }
+
+    pub(crate) fn home(&self, handset: HandsetId) -> Place {
+        self.place(self.charter.handset(handset).home)
+    }
+
+    /// Whether a market's chatter can drown a frame from `from` on its way to `to`.
+    pub(crate) fn market_drowns(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> bool {
+        const CAPTURE_DB: f32 = 6.0;
+        let to = to.into();
+        let wanted_db = self.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db);
+        let mut chatter = self.markets.iter().filter_map(|&market| self.link(market, to));
+        chatter.any(|link| link.snr_db + CAPTURE_DB > wanted_db)
+    }
+
+    fn find_hops_into(&self, relay: RelayId) -> Vec<(RelayId, f32)> {
+        self.relays().filter_map(|from| Some((from, cost::hop_ms(self, from, relay)?))).collect()
+    }
+
+    fn find_keeper(&self, spot: SiteId) -> Option<RelayId> {
+        let heard = self.relays().filter_map(|relay| Some((relay, self.link(relay, spot)?.snr_db)));
+        let best = heard.max_by(|a, b| a.1.total_cmp(&b.1))?;
+        self.relay_at(spot).is_none().then_some(best.0)
+    }
+
+    fn find_listening(&self, spot: SiteId) -> SpreadingFactor {
+        let Some(keeper) = self.keeper(spot) else { return SpreadingFactor::Sf7 };
+        let mut factors = SpreadingFactor::ALL.into_iter();
+        factors
+            .find(|&sf| self.chance(keeper, spot, sf) >= LISTENING_CHANCE_MIN)
+            .unwrap_or(SpreadingFactor::Sf10)
+    }
+}
+
+/// The links of one site, with each market as one end. Such a link is set halfway between the mean
+/// and the worst of its spots' links, since a handset may be at any of them.
+fn merged_links(charter: &Charter, groups: &[Vec<SiteId>], site: SiteId) -> Vec<Link> {
+    let senders = &groups[site.index()];
+    if senders[0] != site {
+        return Vec::new();
+    }
+    let heard_by = senders.iter().flat_map(|&sender| &charter.survey.site(sender).links);
+    let mut links: Vec<_> = heard_by.map(|link| Link { to: groups[link.to.index()][0], ..*link }).collect();
+    links.sort_by_key(|link| link.to);
+    links.dedup_by_key(|link| link.to);
+    for link in &mut links {
+        let pairs =
+            senders.iter().flat_map(|&from| groups[link.to.index()].iter().map(move |&to| (from, to)));
+        let levels: Vec<_> = pairs
+            .map(|(from, to)| charter.survey.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db))
+            .collect();
+        let mean = levels.iter().sum::<f32>() / levels.len() as f32;
+        link.snr_db = (mean + levels.into_iter().fold(mean, f32::min)) / 2.0;
+    }
+    links.retain(|link| link.snr_db >= USEFUL_DB_MIN);
+    links
+}

@@ -1,0 +1,125 @@
+//! What a handset does with a frame. In a market nearly all are for someone else.
+
+use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+
+use super::Handset;
+use super::speak::Owed;
+use crate::hop::{Held, patience};
+use crate::route::Neighbours;
+use crate::wire::{self, End, Header, Hint, Hop, Opened, Speaker, Who};
+
+/// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
+const ACK_MARGIN_DB: f32 = 6.0;
+/// The second ack to a relay follows within this.
+const SECOND_ACK: Duration = Duration::from_millis(60);
+const OWED_MAX: usize = 16;
+/// How old a sender's place is taken to be when its piece has come through the relays.
+const RELAYED_AGE: Duration = Duration::from_secs(60);
+
+impl Handset {
+    pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        self.access.heard(now, heard);
+        let atlas = &self.core.atlas;
+        let Ok((header, _)) = Header::parse(atlas, heard.bytes) else { return false };
+        if let Speaker::Handset { spot, hint, .. } | Speaker::Guest { spot, hint, .. } = header.speaker
+            && !self.locator.is_surprising(atlas, spot, heard.snr_db)
+        {
+            self.locator.reassure();
+            if hint != Hint::ALL && hint != Hint::of(self.pocket()) {
+                return false;
+            }
+        }
+        let Ok(frame) = wire::open(atlas, now, heard.bytes) else { return false };
+        if frame.speaker.who() == Who::Pocket(self.pocket()) {
+            return false;
+        }
+        let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
+        let is_news = self.take_pieces(now, heard, frame) | is_news;
+        if is_news {
+            self.core.wake_at(now);
+        }
+        is_news || !self.core.events.is_empty()
+    }
+
+    fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
+        let (speaker, before) = (frame.speaker, self.locator.place());
+        let mut is_news = !frame.body.hail
+            && self.locator.heard(&self.core.atlas, now, speaker.who(), speaker.site(), heard.snr_db);
+        if self.locator.place() != before {
+            // The relays that did not answer were not down but out of earshot.
+            self.core.neighbours = Neighbours::default();
+            for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
+                (flight.until, flight.chance) = (now, None);
+            }
+        }
+        if let Speaker::Relay { id, scarcity } = speaker {
+            is_news |= self.core.neighbours.heard(now, id, scarcity);
+        }
+        if is_news {
+            for held in self.core.custody.waiting.iter_mut().filter(|held| held.sendings > 0) {
+                held.put_off(held.due.min(now));
+            }
+        }
+        is_news
+    }
+
+    fn note_acks(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
+        let speaker = frame.speaker.who();
+        let is_acked = !self.core.custody.take_acked(speaker, &frame.body.acks).is_empty();
+        match (speaker, frame.body.speakers_end(frame.speaker)) {
+            (Who::Relay(relay), _) => {
+                if is_acked {
+                    self.core.neighbours.acked(now, relay);
+                }
+                let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
+                // A relay puts this handset's acks only into frames that it expects it to hear.
+                let is_expected = heard.tuning == self.locator.place().tuning();
+                is_acked | (is_expected && self.core.custody.passed_over(relay, began))
+            }
+            (_, End::Pocket(pocket, place)) if is_acked => self.contacts.learn(pocket, place, now) | true,
+            _ => false,
+        }
+    }
+
+    /// Whether an ack is now owed.
+    fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
+        let is_relayed = matches!(frame.speaker, Speaker::Relay { .. });
+        let (mut turn, mut own_turn) = (0, None);
+        for (hop, piece) in frame.body.pieces {
+            match (hop, piece.to) {
+                (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
+                    own_turn.get_or_insert(turn);
+                    if let End::Pocket(sender, place) = piece.from {
+                        self.contacts.learn(sender, place, if is_relayed { now - RELAYED_AGE } else { now });
+                    }
+                    let held = Held::new(now, piece);
+                    if self.core.is_new(now, &held) {
+                        self.core.arrive(now, held.piece);
+                    }
+                }
+                (Hop::Pocket, _) => turn += 1,
+                (Hop::All, End::Nearby) if !is_relayed => self.core.arrive(now, piece),
+                (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
+                _ => {}
+            }
+        }
+        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return false };
+        let (receipt, channel) = (frame.receipt, self.core.atlas.channels.ack(frame.receipt.0));
+        let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
+        let mut owed =
+            Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
+        if let Who::Pocket(speaker) = frame.speaker.who() {
+            owed.hint = Hint::of(speaker);
+        } else {
+            self.owed.push(owed);
+            let strong_enough = |sf: &SpreadingFactor| heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
+            owed.tuning.sf =
+                SpreadingFactor::ALL.into_iter().find(strong_enough).unwrap_or(SpreadingFactor::Sf9);
+            owed.tuning.channel = self.core.atlas.channels.ack(receipt.0 + 1);
+            owed.due += patience::pocket_ack_turn(heard.tuning.sf) + self.core.jitter(SECOND_ACK);
+        }
+        self.owed.push(owed);
+        true
+    }
+}

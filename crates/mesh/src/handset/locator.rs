@@ -1,0 +1,229 @@
+//! A handset works out where it is by holding what it hears against the survey.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
+use harrow_base::{Duration, Time};
+use harrow_charter::SiteId;
+
+use crate::Atlas;
+use crate::hop::Core;
+use crate::wire::{Place, Who};
+
+/// A frame this much stronger or weaker than the survey says is a reason to think again.
+const SURPRISE_DB: f32 = 8.0;
+/// The spread of a frame's strength around the survey's figure.
+const SPREAD_DB: f32 = 4.0;
+/// Handsets can be wrong about where they are, or lie, so it takes this many to outweigh silence.
+const HANDSETS_TO_BELIEVE: usize = 3;
+const CLUES_MAX: usize = 6;
+const CLUE_LIFE: Duration = Duration::from_secs(300);
+/// How much likelier home or a market is than any other spot, as a logarithm.
+const HAUNT_ODDS: f32 = 4.0;
+/// And staying where it is.
+const STAY_ODDS: f32 = 3.0;
+/// Three beacons have been missed.
+const SILENCE_MAX: Duration = Duration::from_secs(1500);
+const HAILS: [SpreadingFactor; 5] = [Sf7, Sf7, Sf8, Sf9, Sf10];
+const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
+/// Long enough to be sure of the new place.
+const TELL_DELAY: Duration = Duration::from_secs(8);
+/// A handset that stays away tells its home again, in case those relays have restarted.
+const TELL_AGAIN: Duration = Duration::from_secs(4 * 3600);
+/// One that listens above SF7 would never hear a market, so it looks in at SF7 now and then.
+const PEEK_EVERY_S: u64 = 24;
+const PEEK_S: u64 = 3;
+
+struct Clue {
+    who: Who,
+    site: SiteId,
+    snr_db: f32,
+    at: Time,
+}
+
+/// No relay answers, so the handset calls for any that can hear it.
+#[derive(Clone, Copy)]
+struct Search {
+    hails: usize,
+    next: Time,
+    /// The last hail's spreading factor, and how long its answer may take.
+    listening: Option<(SpreadingFactor, Time)>,
+}
+
+pub struct Locator {
+    place: Place,
+    home: Place,
+    /// Frames that do not fit `place`.
+    clues: VecDeque<Clue>,
+    relay_heard: Time,
+    misses: u8,
+    search: Option<Search>,
+    /// Where the network thinks it is, and when to put that right.
+    told: Place,
+    tell_at: Option<Time>,
+}
+
+impl Locator {
+    pub fn new(home: Place, now: Time) -> Self {
+        let clues = VecDeque::new();
+        Self {
+            place: home,
+            home,
+            clues,
+            relay_heard: now,
+            misses: 0,
+            search: None,
+            told: home,
+            tell_at: None,
+        }
+    }
+
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn listening_sf(&self, now: Time) -> SpreadingFactor {
+        match self.search.and_then(|search| search.listening) {
+            Some((sf, until)) if now < until => sf,
+            _ if now.as_secs() % PEEK_EVERY_S < PEEK_S => Sf7,
+            _ => self.place.sf,
+        }
+    }
+
+    pub fn is_surprising(&self, atlas: &Atlas, site: SiteId, snr_db: f32) -> bool {
+        site != self.place.spot
+            && atlas.link(site, self.place.spot).is_none_or(|link| (snr_db - link.snr_db).abs() > SURPRISE_DB)
+    }
+
+    /// A frame from another handset fits where this one thinks it is.
+    pub fn reassure(&mut self) {
+        self.clues.pop_front();
+    }
+
+    /// Takes in a sealed frame. Whether there is anything new to do.
+    pub fn heard(&mut self, atlas: &Atlas, now: Time, who: Who, site: SiteId, snr_db: f32) -> bool {
+        let (before, is_relay) = (self.place, matches!(who, Who::Relay(_)));
+        if self.is_surprising(atlas, site, snr_db) {
+            self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
+            self.clues.push_front(Clue { who, site, snr_db, at: now });
+            self.clues.truncate(CLUES_MAX);
+            if is_relay || self.clues.len() >= HANDSETS_TO_BELIEVE {
+                self.think_again(atlas, site);
+            }
+        } else if is_relay {
+            self.clues.clear();
+        }
+        let was_lost = is_relay && self.search.take().is_some();
+        if is_relay {
+            (self.relay_heard, self.misses) = (now, 0);
+            self.choose_sf(atlas, site, was_lost);
+        }
+        if self.place != before {
+            self.tell_soon(now);
+        }
+        was_lost || self.place != before
+    }
+
+    /// With the relay of its spot gone, a handset listens at whatever the one that answered needs.
+    fn choose_sf(&mut self, atlas: &Atlas, relay: SiteId, was_lost: bool) {
+        let usual = atlas.place(self.place.spot).sf;
+        if (was_lost || self.place.sf != usual) && !atlas.markets.contains(&self.place.spot) {
+            let enough =
+                |&sf: &SpreadingFactor| sf >= usual && atlas.chance(relay, self.place.spot, sf) >= 0.5;
+            let needed = SpreadingFactor::ALL.into_iter().find(enough).unwrap_or(Sf10);
+            self.place.sf = if was_lost { needed } else { needed.min(self.place.sf) };
+        }
+    }
+
+    fn think_again(&mut self, atlas: &Atlas, latest: SiteId) {
+        let odds = |spot: SiteId| {
+            let is_haunt = spot == self.home.spot || atlas.markets.contains(&spot);
+            let fit = self.clues.iter().map(|clue| {
+                let off_db = atlas.link(clue.site, spot).map_or(30.0, |link| clue.snr_db - link.snr_db);
+                -(off_db / SPREAD_DB * off_db / SPREAD_DB / 2.0).min(14.0)
+            });
+            // Among spots that fit alike, one that this relay keeps is sure to be reached.
+            let is_kept = atlas.keeper(spot).is_some_and(|keeper| latest == keeper.into());
+            let priors = [(is_haunt, HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, 0.5)];
+            fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
+        };
+        let spots =
+            atlas.links(latest).iter().map(|link| link.to).filter(|&site| atlas.relay_at(site).is_none());
+        let likeliest = spots.map(|spot| (spot, odds(spot))).max_by(|a, b| a.1.total_cmp(&b.1));
+        if let Some((spot, _)) = likeliest.filter(|&(_, best)| best > odds(self.place.spot)) {
+            self.place = atlas.place(spot);
+            self.clues.clear();
+        }
+    }
+
+    /// A relay did not ack.
+    pub fn missed(&mut self, now: Time) {
+        self.misses = self.misses.saturating_add(1);
+        if self.misses >= 3 {
+            self.lose_way(now);
+        }
+    }
+
+    pub fn lose_way(&mut self, now: Time) {
+        self.search.get_or_insert(Search { hails: 0, next: now, listening: None });
+    }
+
+    pub fn hail_due(&self, now: Time) -> Option<SpreadingFactor> {
+        self.search.filter(|search| search.next <= now).map(|search| HAILS[search.hails % HAILS.len()])
+    }
+
+    pub fn awaits_answer(&self, now: Time) -> bool {
+        self.search.and_then(|search| search.listening).is_some_and(|(_, until)| now < until)
+    }
+
+    pub fn hailed(&mut self, core: &mut Core, now: Time, sf: SpreadingFactor) {
+        let Some(search) = &mut self.search else { return };
+        let until = now + Duration::from_millis(1200) + sf.time_on_air(16) * 2;
+        search.hails += 1;
+        let rounds = (search.hails / HAILS.len()).min(6);
+        let pause = if search.hails % HAILS.len() == 0 {
+            HAIL_PAUSE_FIRST * (1 << rounds) / 2
+        } else {
+            Duration::ZERO
+        };
+        (search.listening, search.next) = (Some((sf, until)), until + pause + core.jitter(pause));
+    }
+
+    pub fn tell_soon(&mut self, now: Time) {
+        self.tell_at = Some(now + TELL_DELAY);
+    }
+
+    pub fn handle_timeout(&mut self, core: &mut Core, now: Time) {
+        if self.search.is_none() && now.since(self.relay_heard) >= SILENCE_MAX {
+            // Its neighbours noticed at the same time, and one answer serves them all.
+            self.lose_way(now + core.jitter(Duration::from_secs(600)));
+        }
+    }
+
+    /// The places whose relays must be told where this handset is.
+    pub fn poll_places_to_tell(&mut self, now: Time) -> Vec<Place> {
+        if self.tell_at.take_if(|at| *at <= now).is_none() {
+            return Vec::new();
+        }
+        let left = core::mem::replace(&mut self.told, self.place);
+        self.tell_at = (self.place != self.home).then_some(now + TELL_AGAIN);
+        match (left.spot == self.place.spot || left.spot == self.home.spot, self.place.spot == self.home.spot)
+        {
+            (true, _) => [self.home].into(),
+            // The relays at home hear it for themselves.
+            (false, true) => [left].into(),
+            (false, false) => [self.home, left].into(),
+        }
+    }
+
+    pub fn next_change(&self, now: Time) -> Option<Time> {
+        let peek = (self.place.sf != Sf7).then(|| {
+            let phase = now.as_secs() % PEEK_EVERY_S;
+            Time::from_secs(now.as_secs() - phase + if phase < PEEK_S { PEEK_S } else { PEEK_EVERY_S })
+        });
+        let search = self.search.map_or(self.relay_heard + SILENCE_MAX, |search| search.next);
+        let answer = self.search.and_then(|search| search.listening).map(|(_, until)| until);
+        [peek, Some(search), answer, self.tell_at].into_iter().flatten().filter(|&at| at > now).min()
+    }
+}

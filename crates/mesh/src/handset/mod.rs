@@ -1,0 +1,145 @@
+//! A handset: it hears one channel at a time, senses the carrier, has airtime to spare, and is not
+//! told where it is.
+
+mod hear;
+mod locator;
+mod speak;
+mod way;
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::{Answer, Tuning};
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+use rand::Rng;
+
+use self::locator::Locator;
+use self::speak::{Access, Owed};
+use crate::Port;
+use crate::hop::{Core, Held, Proofs};
+use crate::route::Whereabouts;
+use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
+
+/// How many other handsets' places are remembered.
+const CONTACTS_MAX: usize = 48;
+
+#[derive(Clone, Copy)]
+enum Name {
+    Household(HandsetId),
+    Guest(MemberId, u16),
+}
+
+pub struct Handset {
+    pub core: Core,
+    name: Name,
+    locator: Locator,
+    contacts: Whereabouts,
+    proofs: Proofs<RelayId>,
+    room: Option<WardId>,
+    /// What the radio was last told to listen to.
+    listening: Option<Tuning>,
+    /// Where the prompt ack of the last frame will come.
+    ack_tuning: Option<Tuning>,
+    owed: Vec<Owed>,
+    access: Access,
+}
+
+impl Handset {
+    pub fn of_household(mut core: Core, id: HandsetId, secret: Secret, start: Start, now: Time) -> Self {
+        let mut locator = Locator::new(core.atlas.home(id), now);
+        if start == Start::Restart {
+            // Relays may be keeping pieces for it, and it may have been moved while it was off.
+            locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
+        }
+        Self::new(core, Name::Household(id), secret, locator)
+    }
+
+    pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
+        let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
+        locator.lose_way(now);
+        let name = Name::Guest(member, core.dice.random());
+        Self::new(core, name, secret, locator)
+    }
+
+    fn new(core: Core, name: Name, secret: Secret, locator: Locator) -> Self {
+        Self {
+            core,
+            name,
+            locator,
+            contacts: Whereabouts::new(CONTACTS_MAX),
+            proofs: Proofs::new(secret),
+            room: None,
+            listening: None,
+            ack_tuning: None,
+            owed: Vec::new(),
+            access: Access::default(),
+        }
+    }
+
+    pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
+        let Some(mut to) = End::of(&self.core.atlas, parcel.to) else { return };
+        if let End::Ward(ward) = to
+            && parcel.bytes.len() > self.core.atlas.one_frame_bytes
+        {
+            to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
+        }
+        if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
+            self.access.hurry();
+        }
+        let due = now + self.first_wait(now, to, parcel.urgency);
+        for held in self.core.cut(now, port, self.end(), to, &parcel) {
+            self.core.hold(now, Held { due, ..held });
+        }
+    }
+
+    pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {
+        if self.room != room {
+            self.room = room;
+            self.core.wake_at(now);
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
+        self.access.handle_answer(&mut self.core, now, answer);
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        for flight in self.core.custody.take_unacked(now) {
+            self.retry(now, flight);
+        }
+        self.core.give_up_stale(now);
+        self.locator.handle_timeout(&mut self.core, now);
+        for place in self.locator.poll_places_to_tell(now) {
+            self.tell_move(now, place);
+        }
+    }
+
+    fn tell_move(&mut self, now: Time, place: Place) {
+        if let Name::Household(_) = self.name {
+            let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), Vec::new());
+            word.as_of = Some(Moment::of(now));
+            self.core.custody.waiting.retain(|held| held.piece.to != word.to);
+            self.core.hold(now, Held::new(now, word));
+        }
+    }
+
+    fn pocket(&self) -> Pocket {
+        match self.name {
+            Name::Household(id) => Pocket::Handset(id),
+            Name::Guest(_, number) => Pocket::Guest(number),
+        }
+    }
+
+    fn end(&self) -> End {
+        End::Pocket(self.pocket(), self.locator.place())
+    }
+
+    fn speaker(&self, hint: Hint) -> Speaker {
+        let spot = self.locator.place().spot;
+        match self.name {
+            Name::Household(id) => Speaker::Handset { id, spot, hint },
+            Name::Guest(member, number) => Speaker::Guest { member, number, spot, hint },
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! When a handset sends, and what it listens to meanwhile.
+
+use harrow_base::radio::{Answer, Command, Heard, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::Handset;
+use crate::channels::COMMON;
+use crate::hop::{Core, Draft, Held, patience};
+use crate::route::Route;
+use crate::wire::{Body, End, Header, Hint, Hop, Receipt};
+
+/// How long a piece with no way waits, unless a relay is heard first.
+const NO_WAY_PAUSE: Duration = Duration::from_secs(10);
+/// The most that a header, a label, proofs and a tag add.
+const FRAME_OVERHEAD_BYTES: usize = 26;
+/// How many handsets one frame may be for. The sender is deaf to the common channel while they ack.
+const POCKETS_MAX: usize = 6;
+
+/// An ack that is sent in its turn, without sensing.
+#[derive(Clone, Copy)]
+pub struct Owed {
+    pub receipt: Receipt,
+    pub due: Time,
+    pub tuning: Tuning,
+    pub hint: Hint,
+}
+
+/// Carrier sense with backoff. After any frame, relays may start first, then handsets with a payment
+/// for all to hear, then the rest.
+#[derive(Default)]
+pub struct Access {
+    last_end: Time,
+    /// The share of the last seconds that the channel was busy, as of `last_end`.
+    load: f32,
+    /// Busy answers in a row.
+    busy: u8,
+    not_before: Time,
+    /// What is being sensed for, and whether it goes first.
+    sensing: Option<(Tuning, bool)>,
+    clear: Option<(Tuning, Time)>,
+}
+
+impl Access {
+    const MEMORY_S: f32 = 8.0;
+    /// A relay that starts in the gap can be sensed after this.
+    const FIRST_GAP: Duration = Duration::from_millis(16);
+    const GAP: Duration = Duration::from_millis(50);
+    const FIRST_BACKOFF: Duration = Duration::from_millis(60);
+    const BACKOFF: Duration = Duration::from_millis(120);
+    const DOUBLINGS_MAX: u8 = 6;
+    /// A clear channel is no longer known to be clear after this.
+    const CLEAR_LIFE: Duration = Duration::from_millis(100);
+
+    pub fn heard(&mut self, now: Time, heard: Heard) {
+        self.load =
+            self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
+        self.last_end = now;
+    }
+
+    pub fn load(&self, now: Time) -> f32 {
+        self.load / (1.0 + now.since(self.last_end).as_secs_f32() / Self::MEMORY_S)
+    }
+
+    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
+        match (answer, self.sensing.take()) {
+            (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
+            (Answer::Busy, Some((tuning, goes_first))) => {
+                let span = match goes_first {
+                    true => Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4),
+                    false => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
+                };
+                self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                self.busy = self.busy.saturating_add(1);
+            }
+            _ => self.last_end = now,
+        }
+    }
+
+    /// Something that goes first need not sit out the backoff of something that did not.
+    pub fn hurry(&mut self) {
+        (self.not_before, self.busy) = (Time::ZERO, 0);
+    }
+}
+
+impl Handset {
+    pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
+        self.handle_timeout(now);
+        let tuning = self.wanted_tuning(now);
+        if self.listening.replace(tuning) != Some(tuning) {
+            self.core.wake_at(now);
+            return Some(Command::Listen(tuning));
+        }
+        let command = self.send_ack(now).or_else(|| self.speak(now));
+        let timers = self.owed.iter().map(|owed| owed.due).filter(|&due| due > now);
+        if let Some(next) =
+            timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
+        {
+            self.core.wake_at(next);
+        }
+        command
+    }
+
+    fn wanted_tuning(&self, now: Time) -> Tuning {
+        match (self.ack_tuning, self.room) {
+            (Some(tuning), _) if self.core.custody.awaits_prompt_ack() => tuning,
+            (_, Some(ward)) if !self.locator.awaits_answer(now) => {
+                Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
+            }
+            _ => Tuning { channel: COMMON, sf: self.locator.listening_sf(now) },
+        }
+    }
+
+    fn empty_draft(&self, tuning: Tuning, hint: Hint) -> Draft {
+        Draft::new(tuning, self.speaker(hint), Body { listening: self.locator.place().sf, ..Body::default() })
+    }
+
+    fn send_ack(&mut self, now: Time) -> Option<Command> {
+        while let Some(index) = self.owed.iter().position(|owed| owed.due <= now) {
+            let owed = self.owed.remove(index);
+            let mut draft = self.empty_draft(owed.tuning, owed.hint);
+            if draft.add_ack(&self.core.atlas, owed.receipt, self.core.shares.allowance(now, false).headroom)
+            {
+                return Some(draft.send(&mut self.core, now).0);
+            }
+        }
+        None
+    }
+
+    fn speak(&mut self, now: Time) -> Option<Command> {
+        let clear = self.access.clear.take().filter(|&(_, at)| now.since(at) <= Access::CLEAR_LIFE);
+        let clear = clear.map(|(tuning, _)| tuning);
+        if !self.owed.is_empty() || self.core.custody.awaits_prompt_ack() || self.locator.awaits_answer(now) {
+            return None;
+        }
+        if let Some(sf) = self.locator.hail_due(now) {
+            let mut draft = self.empty_draft(Tuning { channel: COMMON, sf }, Hint::NONE);
+            draft.body.hail = true;
+            if self.can_pay(now, Urgency::Text, draft.airtime(&self.core.atlas)).is_some() {
+                if clear != Some(draft.tuning) {
+                    return self.sense(now, draft.tuning, false);
+                }
+                self.locator.hailed(&mut self.core, now, sf);
+                return Some(draft.send(&mut self.core, now).0);
+            }
+        }
+        let (index, route, allowed) = self.first_due(now)?;
+        let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
+        let (to, goes_first) = (piece.to, *urgency == Urgency::Payment && route.hop != Hop::Pocket);
+        let channel = match (route.hop, to, clear) {
+            (Hop::Relay { .. }, _, Some(tuning)) if self.core.atlas.channels.is_uplink(tuning.channel) => {
+                tuning.channel
+            }
+            (Hop::Relay { .. }, ..) => self.core.atlas.channels.uplink(&mut self.core.dice),
+            (_, End::Room(ward), _) => self.core.atlas.channels.room(ward),
+            _ => COMMON,
+        };
+        let tuning = Tuning { channel, sf: route.sf };
+        if clear != Some(tuning) {
+            return self.sense(now, tuning, goes_first);
+        }
+        self.send_pieces(now, tuning, index, route, allowed)
+    }
+
+    fn sense(&mut self, now: Time, tuning: Tuning, goes_first: bool) -> Option<Command> {
+        let gap = if goes_first { Access::FIRST_GAP } else { Access::GAP };
+        if now < self.access.last_end + gap {
+            // All who were put off by the gap must not come back at its end together.
+            let after = self.access.last_end + gap + self.core.jitter(gap * 2);
+            self.access.not_before = self.access.not_before.max(after);
+        }
+        if now < self.access.not_before {
+            self.core.wake_at(self.access.not_before);
+            return None;
+        }
+        self.access.sensing = Some((tuning, goes_first));
+        self.core.await_answer();
+        Some(Command::Sense(tuning))
+    }
+
+    /// What may be spent, if that is enough. If not, the handset wakes when it may be.
+    fn can_pay(&mut self, now: Time, urgency: Urgency, airtime: Duration) -> Option<Duration> {
+        // A handset has so much to spare that its errands need not wait.
+        let allowed = self.core.shares.allowance(now, false).of(urgency.min(Urgency::Text));
+        if allowed < airtime {
+            let wait = self.core.shares.time_to_earn(airtime - allowed);
+            self.core.wake_at(now + wait.clamp(patience::SLACK, NO_WAY_PAUSE));
+        }
+        (allowed >= airtime).then_some(allowed)
+    }
+
+    /// The next hop of the waiting piece at `index`. With none, the piece is put off.
+    fn route_at(&mut self, now: Time, index: usize) -> Option<Route> {
+        let mut held = self.core.custody.waiting[index].clone();
+        let fresh =
+            held.route.filter(|&(_, at)| now.since(at) < NO_WAY_PAUSE && held.piece.from == self.end());
+        held.route = fresh.or_else(|| Some((self.route(now, &mut held)?, now)));
+        if held.route.is_none() {
+            held.put_off(now + NO_WAY_PAUSE);
+            self.locator.lose_way(now);
+            self.core.wake_at(now);
+        }
+        self.core.custody.waiting[index] = held;
+        self.core.custody.waiting[index].route.map(|(route, _)| route)
+    }
+
+    fn first_due(&mut self, now: Time) -> Option<(usize, Route, Duration)> {
+        let waiting = &self.core.custody.waiting;
+        let mut due: alloc::vec::Vec<_> =
+            (0..waiting.len()).filter(|&index| waiting[index].due <= now).collect();
+        due.sort_by_key(|&index| (waiting[index].urgency, waiting[index].piece.to.pocket().is_some()));
+        let (index, route) = due.into_iter().find_map(|index| Some((index, self.route_at(now, index)?)))?;
+        let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
+        let allowed =
+            self.can_pay(now, *urgency, route.sf.time_on_air(piece.bytes.len() + FRAME_OVERHEAD_BYTES))?;
+        Some((index, route, allowed))
+    }
+
+    /// Sends the piece at `first`, with any others that go the same way.
+    fn send_pieces(
+        &mut self,
+        now: Time,
+        tuning: Tuning,
+        first: usize,
+        route: Route,
+        allowed: Duration,
+    ) -> Option<Command> {
+        let Held { piece, .. } = &self.core.custody.waiting[first];
+        let (to, urgency) = (piece.to, piece.urgency);
+        let mut draft = self.empty_draft(tuning, Hint::ALL);
+        let relays = if let Hop::Relay { near, far } = route.hop { [Some(near), far] } else { [None; 2] };
+        draft.body.proofs = relays.iter().flatten().map(|_| 0).collect();
+        if !draft.add_piece(&mut self.core, first, route, allowed) {
+            let held = self.core.custody.waiting.remove(first);
+            self.core.give_up(now, held);
+            return None;
+        }
+        let mut index = 0;
+        while let Some(held) = self.core.custody.waiting.get(index)
+            && route.hop != Hop::All
+            && draft.body.pieces.len() < POCKETS_MAX
+        {
+            let is_ready = held.ready <= now && held.piece.urgency >= urgency && index < 4 * POCKETS_MAX;
+            let is_same_way = |other: Route| (other.hop, other.sf) == (route.hop, route.sf);
+            let goes_along = is_ready && self.route_at(now, index).is_some_and(is_same_way);
+            if !(goes_along && draft.add_piece(&mut self.core, index, route, allowed)) {
+                index += 1;
+            }
+        }
+
+        let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
+        draft.speaker = self.speaker(match (route.hop, to.pocket()) {
+            (Hop::Relay { .. }, _) => Hint::NONE,
+            (_, Some(pocket)) if is_for_one => Hint::of(pocket),
+            _ => Hint::ALL,
+        });
+        let ticks = Header::new(draft.speaker, now).ticks(now);
+        for (proof, &relay) in draft.body.proofs.iter_mut().zip(relays.iter().flatten()) {
+            *proof = self.proofs.make(
+                relay,
+                &self.core.atlas.charter().relay(relay).key,
+                ticks,
+                &draft.body.pieces,
+            );
+        }
+        let (command, receipt) = draft.send(&mut self.core, now);
+        let channel =
+            if route.hop == Hop::Pocket { self.core.atlas.channels.ack(receipt.0) } else { tuning.channel };
+        self.ack_tuning = Some(Tuning { channel, sf: route.ack_sf });
+        Some(command)
+    }
+}

@@ -1,0 +1,116 @@
+//! Which way a handset's piece goes: straight to the other handset while that may be in earshot, and
+//! otherwise to a relay.
+
+use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::Handset;
+use crate::hop::{Flight, Held};
+use crate::route::{Route, Sender};
+use crate::wire::{End, Hop, Place, Who};
+
+/// What a handset's airtime is worth beside an idle relay's. It is not free, since it fills a channel.
+const PRICE: f32 = 0.05;
+/// People come and go at a market, so older word of a contact's place is not relied on.
+const CONTACT_LIFE: Duration = Duration::from_secs(1800);
+/// A direct try costs no relay anything, so it is worth making at long odds.
+const DIRECT_CHANCE_MIN: f32 = 0.12;
+/// How long a stallholder whose own airtime is spent lets receipts gather.
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
+/// One certificate sets many stallholders sending at once.
+const CROWD_SPREAD: Duration = Duration::from_millis(1500);
+const PAYMENT_SENDINGS_MAX: u8 = 16;
+
+impl Handset {
+    pub(super) fn sender(&self, now: Time) -> Sender<'_> {
+        let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
+        let price = PRICE * self.core.shares.scarcity(now, Duration::ZERO).price();
+        Sender { atlas, neighbours, now, site: place.spot, price, listening: Some(place.sf) }
+    }
+
+    pub(super) fn first_wait(&mut self, now: Time, to: End, urgency: Urgency) -> Duration {
+        if to.pocket().is_none() {
+            return Duration::ZERO;
+        }
+        let spent = (2.0 * self.core.shares.scarcity(now, Duration::ZERO).share() - 0.8).clamp(0.0, 1.0);
+        let load = self.access.load(now);
+        let patience = if urgency == Urgency::Payment { 1.0 } else { 3.0 };
+        COMPANY_WAIT_MAX.mul_f32(spent)
+            + self.core.jitter(CROWD_SPREAD.mul_f32(patience * (8.0 * load * load).min(8.0)))
+    }
+
+    /// The market that this handset can be heard in, if any.
+    fn market(&self) -> Option<Place> {
+        let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
+        atlas
+            .markets
+            .iter()
+            .find(|&&market| atlas.chance(here, market, Sf7) > 0.5)
+            .map(|&market| atlas.place(market))
+    }
+
+    /// Where to try a handset directly, and how many times.
+    fn direct_way(&self, now: Time, held: &mut Held) -> Option<(Place, u8)> {
+        let End::Pocket(pocket, mut place) = held.piece.to else { return None };
+        let heard = self.contacts.find(now, pocket).filter(|&(_, at)| now.since(at) < CONTACT_LIFE);
+        if let Some((known, _)) = heard {
+            place = known;
+            held.piece.to = End::Pocket(pocket, place);
+        }
+        let chance = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf);
+        let is_payment = held.piece.urgency == Urgency::Payment;
+        match self.market() {
+            // A payer is nearly always in the market, but may be in a room or lost in the rush.
+            Some(market) if is_payment && (heard.is_none() || chance > 0.5) => Some((market, 8)),
+            _ if chance >= DIRECT_CHANCE_MIN => Some((place, if chance > 0.85 { 4 } else { 5 })),
+            Some(market) => Some((market, if heard.is_some() { 1 } else { 3 })),
+            None => None,
+        }
+    }
+
+    pub(super) fn route(&self, now: Time, held: &mut Held) -> Option<Route> {
+        held.piece.from = self.end();
+        match held.piece.to {
+            End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
+            End::Room(_) => return Some(Route::direct(Hop::All, Sf7)),
+            _ => {}
+        }
+        match self.direct_way(now, held) {
+            Some((place, tries)) if held.pocket_misses < tries => {
+                return Some(Route::direct(Hop::Pocket, place.sf));
+            }
+            // A rush must not push a market's receipts onto the relays ahead of its payments.
+            Some(_) if self.market().is_some() => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
+            _ => {}
+        }
+        self.sender(now).route(&mut held.piece, 0)
+    }
+
+    pub(super) fn retry(&mut self, now: Time, flight: Flight) {
+        if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
+            self.core.neighbours.missed(now, relay, chance);
+            self.locator.missed(now);
+        }
+        let load = self.access.load(now);
+        let chance = self.core.jitter(Duration::from_secs(1)).as_secs_f32();
+        for mut held in flight.pieces {
+            let is_payment = held.piece.urgency == Urgency::Payment;
+            let pause_s = if let Who::Pocket(_) = flight.taker {
+                let doubling = f32::from(1u8 << held.pocket_misses.min(6));
+                held.pocket_misses += 1;
+                (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
+            } else if is_payment {
+                0.2
+            } else {
+                f32::from(1u16 << held.sendings.saturating_sub(held.pocket_misses + 2).min(8))
+            };
+            held.put_off(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
+            if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX {
+                self.core.give_up(now, held);
+            } else {
+                self.core.hold(now, held);
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The pieces that a node answers for: those that wait, and those that were sent but not yet acked.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::radio::Purpose;
+use harrow_charter::{RelayId, Urgency};
+
+use super::patience;
+use crate::route::Route;
+use crate::wire::{Piece, Receipt, Who};
+
+/// Some four hours of a relay's airtime.
+const WAITING_MAX: usize = 2048;
+
+#[derive(Clone, Debug)]
+pub struct Held {
+    pub piece: Piece,
+    pub gist: u64,
+    pub purpose: Purpose,
+    pub own: bool,
+    /// The share that it draws on here, which for a flooder's is less than it asks for.
+    pub urgency: Urgency,
+    pub since: Time,
+    /// It is given up at this time.
+    pub stale: Time,
+    /// It does not leave before this.
+    pub ready: Time,
+    /// From then on it is worth a frame of its own.
+    pub due: Time,
+    pub sendings: u8,
+    /// How often the handset that it is for has not answered.
+    pub pocket_misses: u8,
+    /// The next hop, and when that was chosen.
+    pub route: Option<(Route, Time)>,
+    /// The frame that it last left in, and who was to take it. A late ack still counts.
+    pub last: Option<(Receipt, Who)>,
+}
+
+impl Held {
+    pub fn new(now: Time, piece: Piece) -> Self {
+        Self {
+            gist: piece.gist(),
+            purpose: piece.purpose(),
+            own: false,
+            urgency: piece.urgency,
+            since: now,
+            stale: now + patience::life(piece.urgency),
+            ready: now,
+            due: now,
+            sendings: 0,
+            pocket_misses: 0,
+            route: None,
+            last: None,
+            piece,
+        }
+    }
+
+    pub fn put_off(&mut self, until: Time) {
+        (self.ready, self.due, self.route) = (until, until, None);
+    }
+}
+
+/// The pieces of one frame that went the same way.
+#[derive(Debug)]
+pub struct Flight {
+    pub receipt: Receipt,
+    pub taker: Who,
+    /// Its ack is as good as the taker's.
+    pub far: Option<RelayId>,
+    /// The chance of an ack if the taker is working. `None` if it was never expected to hear.
+    pub chance: Option<f32>,
+    /// A frame that the taker starts after this would have the ack in it.
+    pub settled: Time,
+    pub until: Time,
+    /// The ack comes at once or not at all, so the radio stays quiet for it.
+    pub is_prompt: bool,
+    pub pieces: Vec<Held>,
+}
+
+#[derive(Default)]
+pub struct Custody {
+    /// Most urgent first, and oldest first within an urgency.
+    pub waiting: Vec<Held>,
+    /// Bounded by the frames that fit in the longest wait for an ack.
+    pub flights: Vec<Flight>,
+}
+
+impl Custody {
+    /// The piece that there is no longer room for.
+    pub fn hold(&mut self, held: Held) -> Option<Held> {
+        let place =
+            self.waiting.partition_point(|other| (other.urgency, other.since) <= (held.urgency, held.since));
+        self.waiting.insert(place, held);
+        if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Held> {
+        self.waiting.iter().chain(self.flights.iter().flat_map(|flight| &flight.pieces))
+    }
+
+    pub fn holds(&self, gist: u64) -> bool {
+        self.all().any(|held| held.gist == gist)
+    }
+
+    /// Lets go of what `speaker` has acked, and returns those flights.
+    pub fn take_acked(&mut self, speaker: Who, acks: &[Receipt]) -> Vec<Flight> {
+        if acks.is_empty() {
+            return Vec::new();
+        }
+        self.waiting.retain(|held| {
+            !held.last.is_some_and(|(receipt, who)| who == speaker && acks.contains(&receipt))
+        });
+        let is_acked = |flight: &mut Flight| {
+            (flight.taker == speaker || flight.far.map(Who::Relay) == Some(speaker))
+                && acks.contains(&flight.receipt)
+        };
+        self.flights.extract_if(.., is_acked).collect()
+    }
+
+    /// A relay began a frame at `began` without the ack in it, so there is no use in waiting for that.
+    /// Whether any flight was waiting.
+    pub fn passed_over(&mut self, relay: RelayId, began: Time) -> bool {
+        let mut any = false;
+        for flight in &mut self.flights {
+            if flight.taker == Who::Relay(relay) && flight.settled <= began {
+                flight.until = began;
+                any = true;
+            }
+        }
+        any
+    }
+
+    pub fn take_unacked(&mut self, now: Time) -> Vec<Flight> {
+        self.flights.extract_if(.., |flight| flight.until <= now).collect()
+    }
+
+    pub fn take_stale(&mut self, now: Time) -> Vec<Held> {
+        self.waiting.extract_if(.., |held| held.stale <= now).collect()
+    }
+
+    pub fn awaits_prompt_ack(&self) -> bool {
+        self.flights.iter().any(|flight| flight.is_prompt)
+    }
+
+    /// When a flight runs out, or a piece falls due, after `now`.
+    pub fn next_change(&self, now: Time) -> Option<Time> {
+        let dues = self.waiting.iter().map(|held| held.due).filter(|&due| due > now);
+        self.flights.iter().map(|flight| flight.until).chain(dues).min()
+    }
+}

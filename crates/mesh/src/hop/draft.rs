@@ -1,0 +1,122 @@
+//! A frame that is being filled.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::{Command, Frame, Purpose, TURNAROUND, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::{Core, Flight, Held, patience};
+use crate::Atlas;
+use crate::route::Route;
+use crate::wire::{self, Body, Header, Hop, Receipt, Speaker, TAG_BYTES, Who};
+
+/// About what a piece's label takes.
+const LABEL_BYTES: usize = 6;
+/// A relay needs this long after a frame has ended to put its ack into the next one.
+const REACTION: Duration = Duration::from_millis(60);
+
+pub struct Draft {
+    pub tuning: Tuning,
+    pub speaker: Speaker,
+    pub body: Body,
+    /// In the order of the body's pieces.
+    taken: Vec<(Route, Held)>,
+}
+
+impl Draft {
+    pub fn new(tuning: Tuning, speaker: Speaker, body: Body) -> Self {
+        Self { tuning, speaker, body, taken: Vec::new() }
+    }
+
+    pub fn bytes(&self, atlas: &Atlas) -> usize {
+        Header::new(self.speaker, Time::ZERO).emit(atlas).len()
+            + self.body.len(atlas, self.speaker)
+            + TAG_BYTES
+    }
+
+    pub fn airtime(&self, atlas: &Atlas) -> Duration {
+        self.tuning.sf.time_on_air(self.bytes(atlas))
+    }
+
+    pub fn fits(&self, atlas: &Atlas, allowed: Duration) -> bool {
+        let bytes = self.bytes(atlas);
+        bytes <= atlas.charter().band.max_frame_bytes && self.tuning.sf.time_on_air(bytes) <= allowed
+    }
+
+    pub fn add_ack(&mut self, atlas: &Atlas, receipt: Receipt, allowed: Duration) -> bool {
+        self.body.acks.push(receipt);
+        self.fits(atlas, allowed) || self.body.acks.pop().is_none()
+    }
+
+    /// Takes the waiting piece at `index` if it fits.
+    pub fn add_piece(&mut self, core: &mut Core, index: usize, route: Route, allowed: Duration) -> bool {
+        self.body.pieces.push((route.hop, core.custody.waiting[index].piece.clone()));
+        let fits = self.fits(&core.atlas, allowed);
+        if fits {
+            self.taken.push((route, core.custody.waiting.remove(index)));
+        } else {
+            self.body.pieces.pop();
+        }
+        fits
+    }
+
+    /// Seals the frame, pays for it and starts waiting for its acks.
+    pub fn send(self, core: &mut Core, now: Time) -> (Command, Receipt) {
+        let (bytes, receipt) = wire::seal(&core.atlas, now, self.speaker, &self.body);
+        let airtime = self.tuning.sf.time_on_air(bytes.len());
+        let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
+        let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);
+        let slow_share = slow.map(|(_, held)| weight(held)).sum::<usize>() as f32 / bytes.len() as f32;
+        core.shares.spend(now, airtime, airtime.mul_f32(slow_share.min(1.0)));
+
+        let purpose = |held: &Held| if held.sendings > 0 { Purpose::Retries } else { held.purpose };
+        let mut purposes: Vec<_> =
+            self.taken.iter().map(|(_, held)| (purpose(held), weight(held) as u16)).collect();
+        if !self.body.acks.is_empty() {
+            purposes.push((Purpose::Acks, 2 * self.body.acks.len() as u16));
+        } else if purposes.is_empty() {
+            purposes.push((Purpose::Upkeep, 1));
+        }
+        let tuning = self.tuning;
+        core.custody.flights.extend(self.into_flights(now + TURNAROUND + airtime, receipt));
+        core.await_answer();
+        (Command::Send(Frame { tuning, bytes, purposes }), receipt)
+    }
+
+    fn into_flights(self, ended: Time, receipt: Receipt) -> Vec<Flight> {
+        let mut flights: Vec<Flight> = Vec::new();
+        let mut pocket_turns = 0;
+        for (route, mut held) in self.taken {
+            let (taker, far) = match (route.hop, held.piece.to.pocket()) {
+                (Hop::Relay { near, far }, _) => (Who::Relay(near), far),
+                (Hop::Pocket, Some(pocket)) => (Who::Pocket(pocket), None),
+                _ => continue,
+            };
+            let urgency = held.piece.urgency;
+            let (wait, is_prompt) = if route.hop == Hop::Pocket {
+                pocket_turns += 1;
+                (patience::pocket_ack_turn(route.ack_sf) * pocket_turns + patience::SLACK, true)
+            } else {
+                (patience::ack_wait(urgency, route.ack_sf, far.is_some()), urgency == Urgency::Payment)
+            };
+            held.sendings = held.sendings.saturating_add(1);
+            held.last = Some((receipt, taker));
+            match flights.iter_mut().find(|flight| (flight.taker, flight.far) == (taker, far)) {
+                // The most urgent piece came first, and the taker goes by that one too.
+                Some(flight) => flight.pieces.push(held),
+                None => flights.push(Flight {
+                    receipt,
+                    taker,
+                    far,
+                    chance: Some(route.chance),
+                    settled: ended + REACTION,
+                    until: ended + wait,
+                    is_prompt,
+                    pieces: [held].into(),
+                }),
+            }
+        }
+        flights
+    }
+}

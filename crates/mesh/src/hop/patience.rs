@@ -1,0 +1,59 @@
+//! How long the two ends of a hop wait for each other. Both must use the same figures.
+
+use harrow_base::Duration;
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::Urgency;
+
+use crate::route::cost::ACK_FRAME_BYTES;
+
+/// What a handset needs to turn to the channel of its ack, with a little to spare.
+pub const RETUNE: Duration = Duration::from_millis(6);
+/// For a busy processor or a slow disk at the other end.
+pub const SLACK: Duration = Duration::from_millis(200);
+/// The longest frame in which a payment's ack may ride: a full one at SF7.
+pub const PROMPT_FRAME: Duration = Duration::from_millis(330);
+/// A handset's frame with one ack in it.
+const POCKET_ACK_BYTES: usize = 13;
+
+/// How long a relay waits for a frame that an ack can ride on.
+pub fn ack_delay(urgency: Urgency) -> Duration {
+    match urgency {
+        Urgency::Payment => Duration::from_millis(150),
+        Urgency::Text => Duration::from_secs(30),
+        Urgency::Errand => Duration::from_secs(90),
+    }
+}
+
+/// How long after its frame has ended a sender waits for a relay's ack.
+pub fn ack_wait(urgency: Urgency, ack_sf: SpreadingFactor, has_far: bool) -> Duration {
+    let wait = ack_delay(urgency) + PROMPT_FRAME + ack_sf.time_on_air(ACK_FRAME_BYTES) + SLACK;
+    match urgency {
+        Urgency::Payment if has_far => wait + far_wait(urgency),
+        Urgency::Payment => wait,
+        _ => wait + Duration::from_secs(4),
+    }
+}
+
+/// How long the near relay waits for the far one's ack before it forwards the piece itself.
+pub fn far_wait(urgency: Urgency) -> Duration {
+    ack_wait(urgency, SpreadingFactor::Sf7, false)
+}
+
+/// The handsets that one frame is for ack in turn, and each has this long.
+pub fn pocket_ack_turn(sf: SpreadingFactor) -> Duration {
+    sf.time_on_air(POCKET_ACK_BYTES) + Duration::from_millis(8)
+}
+
+/// How long one node keeps a piece that it cannot pass on.
+pub fn life(urgency: Urgency) -> Duration {
+    match urgency {
+        Urgency::Payment => Duration::from_secs(120),
+        Urgency::Text => Duration::from_secs(6 * 3600),
+        Urgency::Errand => Duration::from_secs(12 * 3600),
+    }
+}
+
+/// How long a node knows a piece again.
+pub fn memory(urgency: Urgency) -> Duration {
+    if urgency == Urgency::Payment { life(urgency) } else { Duration::from_secs(1200) }
+}

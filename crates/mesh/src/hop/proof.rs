@@ -1,0 +1,39 @@
+//! Every member has the network key, so a relay needs more than the seal to know whose share of its
+//! airtime a handset's frame draws on.
+
+use alloc::collections::BTreeMap;
+
+use harrow_charter::keys::{PublicKey, Secret};
+
+use crate::wire::{Hop, Piece};
+
+/// Agreeing a key takes a handset a tenth of a second, so they are kept.
+const KEYS_MAX: usize = 2048;
+
+/// `Peer` names the other end: a relay for a handset, a member for a relay.
+pub struct Proofs<Peer> {
+    secret: Secret,
+    keys: BTreeMap<Peer, [u8; 32]>,
+}
+
+impl<Peer: Ord> Proofs<Peer> {
+    pub fn new(secret: Secret) -> Self {
+        Self { secret, keys: BTreeMap::new() }
+    }
+
+    /// A code that only these two can make, for these pieces at this tick.
+    pub fn make(&mut self, peer: Peer, key: &PublicKey, ticks: u64, pieces: &[(Hop, Piece)]) -> u16 {
+        if self.keys.len() >= KEYS_MAX && !self.keys.contains_key(&peer) {
+            self.keys.pop_first();
+        }
+        let shared =
+            self.keys.entry(peer).or_insert_with(|| self.secret.shared_with(key, "harrow 2027 uplink"));
+        let mut hasher = blake3::Hasher::new_keyed(shared);
+        hasher.update(&ticks.to_le_bytes());
+        for (_, piece) in pieces {
+            hasher.update(&piece.name(piece.gist()).to_le_bytes());
+        }
+        let code = hasher.finalize();
+        u16::from_le_bytes([code.as_bytes()[0], code.as_bytes()[1]])
+    }
+}

@@ -1,0 +1,63 @@
+//! Each member has a share of a relay's airtime. Beyond it their pieces count as errands, and only a
+//! few of those are taken.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Charter, MemberId};
+
+use crate::hop::Proofs;
+use crate::wire::{Opened, Speaker};
+
+/// A share is a byte in this time: a twentieth of what a relay can send.
+const BYTE_TIME: Duration = Duration::from_millis(3000);
+/// What can be saved up: a clerk's run of batches, or three of the longest texts.
+const BYTES_SAVED_MAX: u32 = 4000;
+/// How much more is taken as errands.
+const BYTES_OVER_MAX: u32 = 4000;
+/// What a piece costs beside its bytes.
+const PIECE_BYTES: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Within,
+    Over,
+    /// The frame is not taken.
+    Refused,
+}
+
+pub struct Fairness {
+    proofs: Proofs<MemberId>,
+    /// When each member will have their whole share again. One entry a member at most.
+    whole_at: BTreeMap<MemberId, Time>,
+}
+
+impl Fairness {
+    pub fn new(secret: Secret) -> Self {
+        Self { proofs: Proofs::new(secret), whole_at: BTreeMap::new() }
+    }
+
+    /// Charges a frame to the member who sent it. `proof` is the place of this relay's among its proofs.
+    pub fn charge(&mut self, charter: &Charter, now: Time, frame: &Opened, proof: usize) -> Standing {
+        let member = match frame.speaker {
+            Speaker::Relay { .. } => return Standing::Within,
+            Speaker::Handset { id, .. } => charter.handset(id).members.first().copied(),
+            Speaker::Guest { member, .. } => Some(member),
+        };
+        let Some(member) = member else { return Standing::Refused };
+        let pieces = &frame.body.pieces;
+        let expected = self.proofs.make(member, &charter.member(member).key, frame.ticks, pieces);
+        if frame.body.proofs.get(proof) != Some(&expected) {
+            return Standing::Refused;
+        }
+        let bytes: usize = pieces.iter().map(|(_, piece)| piece.bytes.len() + PIECE_BYTES).sum();
+        let whole_at = self.whole_at.entry(member).or_insert(now);
+        let after = (*whole_at).max(now) + BYTE_TIME * bytes as u32;
+        if after > now + BYTE_TIME * (BYTES_SAVED_MAX + BYTES_OVER_MAX) {
+            return Standing::Refused;
+        }
+        *whole_at = after;
+        if after > now + BYTE_TIME * BYTES_SAVED_MAX { Standing::Over } else { Standing::Within }
+    }
+}

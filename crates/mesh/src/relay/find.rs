@@ -1,0 +1,104 @@
+//! Finding a handset. A piece says where its handset is thought to be, and a relay with later word
+//! turns it round. Each turn carries a later date than the last, so a piece cannot circle.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::Relay;
+use crate::hop::Held;
+use crate::wire::{End, Moment, Piece, Place, Pocket};
+
+/// How old the place in a piece is taken to be, if it has no date. For a payment it is all but fresh.
+const PAYMENT_AGE: Duration = Duration::from_secs(20);
+const TEXT_AGE: Duration = Duration::from_secs(600);
+/// The pause after each time that a handset does not answer. It may be in a room, or switched off.
+const PAUSES_S: [u64; 9] = [0, 2, 6, 20, 90, 300, 900, 1800, 3600];
+const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
+/// After this many misses a piece is tried somewhere else.
+const MISSES_TO_MOVE_ON: u8 = 5;
+
+impl Relay {
+    /// Any piece that is heard says where its sender was.
+    pub(super) fn learn_from(&mut self, now: Time, piece: &Piece) {
+        let End::Pocket(pocket, place) = piece.from else { return };
+        let as_of = match (piece.to, piece.as_of, piece.urgency) {
+            (End::Around(_), Some(moment), _) => moment.time(now),
+            (_, _, Urgency::Payment) => now - PAYMENT_AGE,
+            (_, _, Urgency::Text) => now - TEXT_AGE,
+            (_, _, Urgency::Errand) => return,
+        };
+        self.learn(now, pocket, place, as_of);
+    }
+
+    pub(super) fn learn(&mut self, now: Time, pocket: Pocket, place: Place, as_of: Time) {
+        if !self.whereabouts.learn(pocket, place, as_of) {
+            return;
+        }
+        let mut any = false;
+        for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.to.pocket() == Some(pocket))
+        {
+            held.route = None;
+            if held.pocket_misses > 0 {
+                // Not at once: a handset that has just spoken is waiting for its own ack.
+                held.put_off(held.due.min(now + Duration::from_secs(2)));
+                any = true;
+            }
+        }
+        if any {
+            self.core.wake_at(now);
+        }
+    }
+
+    /// Points the piece to where its handset is, if this relay knows better.
+    pub(super) fn redirect(&self, now: Time, held: &mut Held) {
+        let End::Pocket(pocket, place) = held.piece.to else { return };
+        let Some((known, as_of)) = self.whereabouts.find(now, pocket) else { return };
+        let believed = match held.piece.as_of {
+            Some(moment) => moment.time(now),
+            None if held.pocket_misses >= 2 => Time::ZERO,
+            None if held.piece.urgency == Urgency::Payment && matches!(held.piece.from, End::Relay(_)) => {
+                held.since - PAYMENT_AGE
+            }
+            None if held.piece.to.home(&self.core.atlas) == Some(place) => Time::ZERO,
+            None => held.since - TEXT_AGE * 3,
+        };
+        if known != place && Moment::of(as_of).time(now) > believed {
+            turn(held, End::Pocket(pocket, known), as_of);
+        }
+    }
+
+    /// The handset did not answer. Whether the piece is still worth keeping.
+    pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
+        let End::Pocket(pocket, place) = held.piece.to else { return false };
+        let misses = usize::from(held.pocket_misses);
+        held.pocket_misses += 1;
+        let pause = match held.piece.urgency {
+            Urgency::Payment => PAYMENT_PAUSES_MS.get(misses).copied().map(Duration::from_millis),
+            _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
+        };
+        let Some(pause) = pause else { return false };
+        held.ready += pause;
+        held.due += pause;
+        let atlas = &self.core.atlas;
+        if let (MISSES_TO_MOVE_ON, Some(home)) = (held.pocket_misses, held.piece.to.home(atlas)) {
+            let km = |market| atlas.charter().survey.km(home.spot, market);
+            let market = atlas.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b)));
+            let is_stranger = held.piece.as_of.is_none() && self.whereabouts.find(now, pocket).is_none();
+            if place != home {
+                // Home is where word of its next move will go.
+                turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);
+            } else if let (true, Some(market)) = (is_stranger, market) {
+                // Word of its move may have been lost when this relay restarted.
+                turn(held, End::Pocket(pocket, atlas.place(market)), now - TEXT_AGE * 6);
+            }
+        }
+        true
+    }
+}
+
+fn turn(held: &mut Held, to: End, as_of: Time) {
+    held.piece.to = to;
+    held.piece.as_of = Some(Moment::of(as_of));
+    held.piece.avoid.clear();
+    held.pocket_misses = 0;
+}

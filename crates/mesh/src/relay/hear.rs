@@ -1,0 +1,182 @@
+//! What a relay does with a frame.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::{Heard, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::{RelayId, Urgency};
+
+use super::Relay;
+use super::acks::Owed;
+use super::fairness::Standing;
+use crate::channels::COMMON;
+use crate::hop::{Flight, Held, patience};
+use crate::wire::{self, End, Hop, Opened, Piece, Receipt, Speaker, Who};
+use crate::{Event, Port};
+
+/// Longer than a frame's stamp stays good.
+const REPLAY_MEMORY: Duration = Duration::from_secs(140);
+
+impl Relay {
+    pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        let Ok(frame) = wire::open(&self.core.atlas, now, heard.bytes) else { return false };
+        if frame.speaker.who() == Who::Relay(self.id) {
+            return false;
+        }
+        if heard.tuning.channel == COMMON && self.crowd.heard(now, heard) {
+            self.core.wake_at(now);
+        }
+        self.note_speaker(now, heard, &frame);
+        self.note_acks(now, heard, &frame);
+        for (hop, piece) in &frame.body.pieces {
+            self.overhear(now, frame.speaker, *hop, piece);
+        }
+        self.take_pieces(now, heard.tuning, frame);
+        true
+    }
+
+    fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) {
+        let link = self.core.atlas.link(frame.speaker.site(), self.id).copied();
+        if let Speaker::Relay { id, scarcity } = frame.speaker {
+            if self.core.neighbours.heard(now, id, scarcity) {
+                self.reroute_all(now);
+            }
+            if let Some(link) = link {
+                self.core.neighbours.measure_weather(&link, heard.snr_db);
+            }
+            if heard.tuning.channel == COMMON {
+                self.beacons.another_spoke(heard.tuning.sf);
+            }
+        } else if frame.body.hail {
+            self.beacons.hailed(now, heard.tuning.sf, heard.snr_db);
+            self.core.wake_at(now);
+        } else if let (End::Pocket(pocket, place), Some(_)) = (frame.body.speakers_end(frame.speaker), link) {
+            self.learn(now, pocket, place, now);
+        }
+    }
+
+    /// A relay is back, so pieces that had no way may have one.
+    fn reroute_all(&mut self, now: Time) {
+        for held in self.core.custody.waiting.iter_mut().filter(|held| held.pocket_misses == 0) {
+            (held.route, held.ready) = (None, now);
+        }
+        self.core.wake_at(now);
+    }
+
+    fn note_acks(&mut self, now: Time, heard: Heard, frame: &Opened) {
+        let speaker = frame.speaker.who();
+        for flight in self.core.custody.take_acked(speaker, &frame.body.acks) {
+            if let Who::Relay(relay) = speaker {
+                self.core.neighbours.acked(now, relay);
+            }
+            self.acks.hurry(now, flight.receipt);
+            self.core.wake_at(now);
+        }
+        let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
+        if let Who::Relay(relay) = speaker
+            && self.core.custody.passed_over(relay, began)
+        {
+            self.core.wake_at(now);
+        }
+    }
+
+    fn overhear(&mut self, now: Time, speaker: Speaker, hop: Hop, piece: &Piece) {
+        let is_relayed = matches!(speaker, Speaker::Relay { .. });
+        if is_relayed {
+            self.learn_from(now, piece);
+        }
+        if piece.to == End::Nearby {
+            if is_relayed {
+                self.core.arrive(now, piece.clone());
+            }
+            return;
+        }
+        let is_on_its_way = is_relayed || matches!(hop, Hop::Relay { .. });
+        let ends_here = self.place_in(hop).is_some() && self.is_end_of(piece.to);
+        if let (Port::Ledger, None, true, false) = (piece.port, piece.part, is_on_its_way, ends_here)
+            && let (Some(from), Some(to)) = (piece.from.address(), piece.to.address())
+            && piece.from != End::Relay(self.id)
+            && self.core.seen.insert(now, !piece.name(piece.gist()), patience::memory(Urgency::Payment))
+        {
+            self.core.tell(Event::Overheard { from, to, bytes: piece.bytes.clone() });
+        }
+    }
+
+    /// 0 if this is the hop's near relay, and 1 if it is the far one.
+    fn place_in(&self, hop: Hop) -> Option<usize> {
+        let Hop::Relay { near, far } = hop else { return None };
+        [Some(near), far].iter().position(|&relay| relay == Some(self.id))
+    }
+
+    fn take_pieces(&mut self, now: Time, tuning: Tuning, frame: Opened) {
+        let Some(proof) = frame.body.pieces.iter().find_map(|(hop, _)| self.place_in(*hop)) else { return };
+        let frame_name =
+            frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
+        if !self.core.seen.insert(now, frame_name, REPLAY_MEMORY) {
+            return;
+        }
+        let standing = self.fairness.charge(self.core.atlas.charter(), now, &frame, proof);
+        if standing == Standing::Refused {
+            return;
+        }
+        self.owe_acks(now, tuning, &frame);
+        self.core.wake_at(now);
+        for (hop, piece) in frame.body.pieces {
+            let (Hop::Relay { far, .. }, Some(_)) = (hop, self.place_in(hop)) else { continue };
+            let mut held = Held::new(now, piece);
+            if !self.core.is_new(now, &held) || self.core.custody.holds(held.gist) {
+                continue;
+            }
+            if standing == Standing::Over {
+                (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand);
+            }
+            match far.filter(|&far| far != self.id && !self.is_end_of(held.piece.to)) {
+                Some(far) => self.stand_by(now, frame.receipt, far, held),
+                None => self.take(now, held),
+            }
+        }
+    }
+
+    /// One ack to the speaker if this relay is near for any piece, and one to each near relay for which
+    /// it is far.
+    fn owe_acks(&mut self, now: Time, tuning: Tuning, frame: &Opened) {
+        let mut owed_to = Vec::new();
+        for (hop, piece) in &frame.body.pieces {
+            let (Hop::Relay { near, far }, Some(_)) = (*hop, self.place_in(*hop)) else { continue };
+            let to = if near == self.id { frame.speaker.site() } else { near.into() };
+            if owed_to.contains(&to) {
+                continue;
+            }
+            owed_to.push(to);
+            let is_prompt = piece.urgency == Urgency::Payment;
+            let mut due = now + patience::ack_delay(piece.urgency);
+            if is_prompt && near == self.id && far.is_some() {
+                due += patience::far_wait(piece.urgency);
+            }
+            // A handset waits for a prompt ack on the channel where it spoke.
+            let channel = if is_prompt { tuning.channel } else { COMMON };
+            let is_to_pocket = self.core.atlas.relay_at(to).is_none();
+            let tuning = is_to_pocket.then_some(Tuning { channel, sf: frame.body.listening });
+            if is_to_pocket {
+                self.quiet_until = now + patience::RETUNE;
+            }
+            self.acks.owe(Owed { receipt: frame.receipt, to, tuning, due, is_prompt, unheard: 1.0 });
+        }
+    }
+
+    /// Keeps a piece as if this relay had sent it to `far`, and so forwards it only if `far` does not ack.
+    fn stand_by(&mut self, now: Time, receipt: Receipt, far: RelayId, mut held: Held) {
+        let (taker, urgency) = (Who::Relay(far), held.piece.urgency);
+        held.last = Some((receipt, taker));
+        self.core.custody.flights.push(Flight {
+            receipt,
+            taker,
+            far: None,
+            chance: None,
+            settled: now + patience::SLACK,
+            until: now + patience::far_wait(urgency),
+            is_prompt: urgency == Urgency::Payment,
+            pieces: [held].into(),
+        });
+    }
+}

@@ -1,0 +1,143 @@
+//! A relay: it hears every channel, cannot sense the carrier, and is short of airtime.
+
+mod acks;
+mod beacons;
+mod fairness;
+mod find;
+mod hear;
+mod speak;
+
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Parcel, RelayId, Urgency};
+
+use self::acks::Acks;
+use self::beacons::Beacons;
+use self::fairness::Fairness;
+use self::speak::Crowd;
+use crate::Port;
+use crate::airtime::Scarcity;
+use crate::hop::{Core, Flight, Held};
+use crate::route::{Sender, Whereabouts};
+use crate::wire::{End, Who};
+
+/// Room for guests, beside every handset of the directory.
+const GUESTS_MAX: usize = 256;
+/// A payment's piece that has failed this often here is stale, and its sender will try again.
+const PAYMENT_SENDINGS_MAX: u8 = 10;
+const SENDINGS_MAX: u8 = 40;
+/// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(25);
+const ERRAND_WAIT_FACTOR: u32 = 4;
+
+pub struct Relay {
+    pub core: Core,
+    id: RelayId,
+    whereabouts: Whereabouts,
+    fairness: Fairness,
+    acks: Acks,
+    beacons: Beacons,
+    crowd: Crowd,
+    /// As of the last turn.
+    scarcity: Scarcity,
+    /// Someone else's answer is due on the air, or a handset is still retuning.
+    quiet_until: Time,
+}
+
+impl Relay {
+    pub fn new(mut core: Core, id: RelayId, secret: Secret, start: Start, now: Time) -> Self {
+        Self {
+            id,
+            whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
+            fairness: Fairness::new(secret),
+            acks: Acks::default(),
+            beacons: Beacons::new(&mut core, id, start, now),
+            crowd: Crowd::default(),
+            scarcity: Scarcity::default(),
+            quiet_until: now,
+            core,
+        }
+    }
+
+    pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
+        let Some(mut to) = End::of(&self.core.atlas, parcel.to) else { return };
+        match to {
+            End::Room(_) => return,
+            End::Pocket(pocket, home) => {
+                to = End::Pocket(pocket, self.whereabouts.find(now, pocket).map_or(home, |(place, _)| place));
+            }
+            End::Ward(ward) if parcel.bytes.len() > self.core.atlas.one_frame_bytes => {
+                to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
+            }
+            _ => {}
+        }
+        for held in self.core.cut(now, port, End::Relay(self.id), to, &parcel) {
+            self.take(now, held);
+        }
+    }
+
+    pub fn cost_to(&self, now: Time, relay: RelayId) -> Option<Duration> {
+        self.core.atlas.relay_at(relay.into())?;
+        Duration::try_from_secs_f32(self.sender(now).cost_ms(relay)? / 1000.0).ok()
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        for flight in self.core.custody.take_unacked(now) {
+            self.retry(now, flight);
+        }
+        self.core.give_up_stale(now);
+    }
+
+    fn sender(&self, now: Time) -> Sender<'_> {
+        let Core { atlas, neighbours, .. } = &self.core;
+        Sender { atlas, neighbours, now, site: self.id.into(), price: self.scarcity.price(), listening: None }
+    }
+
+    fn is_end_of(&self, to: End) -> bool {
+        match to {
+            End::Relay(relay) => relay == self.id,
+            End::Ward(ward) => self.core.atlas.charter().ward(ward).seats.contains(&self.id),
+            _ => false,
+        }
+    }
+
+    /// This relay now answers for the piece.
+    fn take(&mut self, now: Time, mut held: Held) {
+        if self.is_end_of(held.piece.to) {
+            return self.core.arrive(now, held.piece);
+        }
+        held.due = now + self.company_wait(held.urgency);
+        self.core.hold(now, held);
+    }
+
+    fn company_wait(&mut self, urgency: Urgency) -> Duration {
+        let share = self.scarcity.share().min(1.0);
+        let wait = COMPANY_WAIT_MAX.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
+        match urgency {
+            Urgency::Payment => Duration::ZERO,
+            Urgency::Text => wait,
+            Urgency::Errand => wait * ERRAND_WAIT_FACTOR,
+        }
+    }
+
+    fn retry(&mut self, now: Time, flight: Flight) {
+        if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
+            self.core.neighbours.missed(now, relay, chance);
+        }
+        // Two relays whose frames collided must not try again in step.
+        let again =
+            now + flight.chance.map_or(Duration::ZERO, |_| self.core.jitter(Duration::from_millis(300)));
+        for mut held in flight.pieces {
+            held.put_off(again);
+            held.due += self.company_wait(held.urgency) / 2;
+            let most =
+                if held.piece.urgency == Urgency::Payment { PAYMENT_SENDINGS_MAX } else { SENDINGS_MAX };
+            let is_sought = matches!(flight.taker, Who::Relay(_)) || self.keep_looking(now, &mut held);
+            if is_sought && held.sendings < most {
+                self.core.hold(now, held)
+            } else {
+                self.core.give_up(now, held)
+            }
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! When a relay sends, and what goes into the frame.
+
+use harrow_base::radio::{Command, Heard, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::Relay;
+use crate::airtime::Allowance;
+use crate::channels::COMMON;
+use crate::hop::{Draft, patience};
+use crate::route::{Route, cost};
+use crate::wire::{Body, End, Hop, Speaker};
+
+/// A next hop that was chosen longer ago is chosen again.
+const ROUTE_LIFE: Duration = Duration::from_secs(15);
+/// How long a piece with no way waits, unless a relay is heard to be back first.
+const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
+/// How many waiting pieces are tried for the room that is left in a frame.
+const RIDERS_MAX: usize = 40;
+/// A label, a header and a tag.
+const FRAME_OVERHEAD_BYTES: usize = 24;
+
+/// A relay cannot sense the carrier, but handsets leave a gap after every frame on the common
+/// channel. Where that is crowded, a relay starts its own frame in the gap.
+#[derive(Default)]
+pub struct Crowd {
+    last_end: Time,
+    /// The share of the last seconds that the channel was busy, as of `last_end`.
+    load: f32,
+    is_awaited: bool,
+}
+
+impl Crowd {
+    const MEMORY: Duration = Duration::from_secs(10);
+    const LOAD_MIN: f32 = 0.08;
+    const GAP: Duration = Duration::from_millis(5);
+    const WAIT_MAX: Duration = Duration::from_millis(1200);
+
+    /// Whether this relay was waiting for the gap.
+    pub fn heard(&mut self, now: Time, heard: Heard) -> bool {
+        let kept = libm::expf(-now.since(self.last_end).div_duration_f32(Self::MEMORY));
+        self.load =
+            self.load * kept + heard.tuning.sf.time_on_air(heard.bytes.len()).div_duration_f32(Self::MEMORY);
+        self.last_end = now;
+        core::mem::take(&mut self.is_awaited)
+    }
+
+    /// If the channel is not to be used now, when to stop waiting for a gap.
+    fn wait(&mut self, now: Time) -> Option<Time> {
+        let must_wait =
+            self.load > Self::LOAD_MIN && (Self::GAP..Self::WAIT_MAX).contains(&now.since(self.last_end));
+        self.is_awaited |= must_wait;
+        must_wait.then_some(self.last_end + Self::WAIT_MAX)
+    }
+}
+
+impl Relay {
+    pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
+        self.handle_timeout(now);
+        self.acks.forget_stale(now);
+        let command = self.draft(now).map(|draft| self.send_draft(now, draft));
+        let acks = self.acks.pressing().map(|owed| owed.due);
+        let timers = acks.chain(self.beacons.next().map(|(due, _)| due)).chain([self.quiet_until]);
+        if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
+            self.core.wake_at(next);
+        }
+        command
+    }
+
+    fn draft(&mut self, now: Time) -> Option<Draft> {
+        if now < self.quiet_until || self.core.custody.awaits_prompt_ack() {
+            return None;
+        }
+        let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
+        let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
+        let backlog =
+            waiting().filter(|held| held.urgency != Urgency::Errand).map(|held| held.piece.bytes.len() + 8);
+        self.scarcity = self.core.shares.scarcity(now, SpreadingFactor::Sf7.time_on_air(backlog.sum()));
+
+        let mut draft = self.draft_for_piece(now, allowance);
+        draft = draft.or_else(|| self.draft_for_ack(now, allowance, |due, _| due <= now));
+        let mut draft = draft.or_else(|| self.draft_beacon(now, allowance))?;
+        // A prompt ack is no use at the end of a long frame.
+        let is_prompt = self.acks.pressing().any(|owed| owed.is_prompt);
+        let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
+        self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        self.fill(now, &mut draft, allowance, longest);
+        Some(draft)
+    }
+
+    fn empty_draft(&self, tuning: Tuning) -> Draft {
+        Draft::new(tuning, Speaker::Relay { id: self.id, scarcity: self.scarcity }, Body::default())
+    }
+
+    /// Whether a frame may start now. If not, the relay wakes when it may.
+    fn may_start(&mut self, now: Time, channel: u8, airtime: Duration, allowed: Duration) -> bool {
+        let wait = if allowed < airtime {
+            Some(now + self.core.shares.time_to_earn(airtime - allowed).clamp(patience::SLACK, NO_WAY_PAUSE))
+        } else if channel == COMMON {
+            self.crowd.wait(now)
+        } else {
+            None
+        };
+        wait.inspect(|&until| self.core.wake_at(until)).is_none()
+    }
+
+    /// A frame for the most urgent piece that is due and can be paid for.
+    fn draft_for_piece(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        let full_frame = SpreadingFactor::Sf7.time_on_air(self.core.atlas.charter().band.max_frame_bytes);
+        let mut index = 0;
+        while let Some(held) = self.core.custody.waiting.get(index) {
+            let (urgency, bytes) = (held.urgency, held.piece.bytes.len() + FRAME_OVERHEAD_BYTES);
+            index += 1;
+            if held.due > now {
+                continue;
+            }
+            let Some(route) = self.route(now, index - 1) else { continue };
+            // When airtime is short, texts wait until there is enough to fill a frame.
+            let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
+            let airtime = route.sf.time_on_air(bytes);
+            let channel = self.channel_for(now, route);
+            if !self.may_start(now, channel, airtime.max(least), allowance.of(urgency)) {
+                if allowance.of(urgency) < airtime.max(least) {
+                    index = self.core.custody.waiting.partition_point(|held| held.urgency <= urgency);
+                }
+                continue;
+            }
+            if airtime > patience::PROMPT_FRAME + patience::SLACK / 4
+                && let Some(draft) = self.draft_for_ack(now, allowance, |_, is_prompt| is_prompt)
+            {
+                return Some(draft);
+            }
+            let mut draft = self.empty_draft(Tuning { channel, sf: route.sf });
+            if draft.add_piece(&mut self.core, index - 1, route, allowance.headroom) {
+                return Some(draft);
+            }
+            self.core.custody.waiting[index - 1].put_off(now + NO_WAY_PAUSE);
+        }
+        None
+    }
+
+    fn draft_for_ack(
+        &mut self,
+        now: Time,
+        allowance: Allowance,
+        is_due: impl Fn(Time, bool) -> bool,
+    ) -> Option<Draft> {
+        let trunk = self.core.atlas.channels.trunk(&mut self.core.dice);
+        let due = self.acks.pressing().filter(|owed| is_due(owed.due, owed.is_prompt));
+        let owed = due.min_by_key(|owed| (!owed.is_prompt, owed.tuning.is_none()))?;
+        let (receipt, to, tuning) =
+            (owed.receipt, owed.to, owed.tuning(&self.core.atlas, self.id.into(), trunk));
+        let airtime = tuning.sf.time_on_air(cost::ACK_FRAME_BYTES + 2);
+        let mut draft = self.empty_draft(tuning);
+        let may_start = self.may_start(now, tuning.channel, airtime, allowance.headroom);
+        (may_start && draft.add_ack(&self.core.atlas, receipt, allowance.headroom)).then(|| {
+            self.acks.settle(receipt, to);
+            draft
+        })
+    }
+
+    fn draft_beacon(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        let (_, sf) = self.beacons.next().filter(|&(due, _)| due <= now)?;
+        let draft = self.empty_draft(Tuning { channel: COMMON, sf });
+        self.may_start(now, COMMON, draft.airtime(&self.core.atlas), allowance.of(Urgency::Text))
+            .then_some(draft)
+    }
+
+    /// Relays hear every channel, so a frame for one goes wherever a handset is waiting for something.
+    fn channel_for(&mut self, now: Time, route: Route) -> u8 {
+        if route.hop == Hop::Pocket {
+            return COMMON;
+        }
+        let listening = || self.acks.pressing().filter_map(|owed| Some((owed.tuning?, owed.is_prompt)));
+        if let Some((tuning, _)) = listening().find(|&(tuning, is_prompt)| is_prompt && tuning.sf == route.sf)
+        {
+            return tuning.channel;
+        }
+        let common = Tuning { channel: COMMON, sf: route.sf };
+        let mut waiting = self.core.custody.waiting.iter().filter(|held| held.ready <= now);
+        let is_wanted = listening().any(|(tuning, _)| tuning == common)
+            || waiting.any(|held| {
+                held.route.is_some_and(|(other, _)| other.hop == Hop::Pocket && other.sf == route.sf)
+            });
+        if is_wanted && self.suits(route, common) {
+            COMMON
+        } else {
+            self.core.atlas.channels.trunk(&mut self.core.dice)
+        }
+    }
+
+    fn suits(&self, route: Route, tuning: Tuning) -> bool {
+        let atlas = &self.core.atlas;
+        let is_clear = |relay| tuning.channel != COMMON || !atlas.market_drowns(self.id, relay);
+        route.sf == tuning.sf
+            && match route.hop {
+                Hop::Pocket => tuning.channel == COMMON,
+                _ if atlas.channels.is_single() => true,
+                Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
+                Hop::All => tuning.channel != COMMON,
+            }
+    }
+
+    /// Adds whatever else is ready and can go the same way.
+    fn fill(&mut self, now: Time, draft: &mut Draft, allowance: Allowance, longest: Duration) {
+        let (mut index, mut tried) = (0, 0);
+        while let Some(held) = self.core.custody.waiting.get(index)
+            && tried < RIDERS_MAX
+        {
+            let allowed = allowance.of(held.urgency).min(longest);
+            let is_worth_trying = held.ready <= now && !allowed.is_zero();
+            tried += usize::from(is_worth_trying);
+            let route = is_worth_trying.then(|| self.route(now, index)).flatten();
+            let route = route.filter(|&route| self.suits(route, draft.tuning));
+            if !route.is_some_and(|route| draft.add_piece(&mut self.core, index, route, allowed)) {
+                index += 1;
+            }
+        }
+    }
+
+    /// The next hop of the waiting piece at `index`. With none, the piece is put off.
+    fn route(&mut self, now: Time, index: usize) -> Option<Route> {
+        let held = &self.core.custody.waiting[index];
+        if let Some((route, _)) = held.route.filter(|&(_, at)| now.since(at) < ROUTE_LIFE) {
+            return Some(route);
+        }
+        let mut held = held.clone();
+        self.redirect(now, &mut held);
+        let route = match held.piece.to {
+            End::Nearby => Some(Route::direct(Hop::All, SpreadingFactor::Sf7)),
+            _ => self.sender(now).route(&mut held.piece, held.pocket_misses),
+        };
+        held.route = route.map(|route| (route, now));
+        if route.is_none() {
+            held.put_off(now + NO_WAY_PAUSE);
+            if held.piece.urgency == Urgency::Payment {
+                held.stale = now;
+                self.core.wake_at(now);
+            }
+        }
+        self.core.custody.waiting[index] = held;
+        route
+    }
+
+    fn send_draft(&mut self, now: Time, draft: Draft) -> Command {
+        if draft.tuning.channel == COMMON {
+            self.beacons.spoke(now, draft.tuning.sf);
+        }
+        draft.send(&mut self.core, now).0
+    }
+}

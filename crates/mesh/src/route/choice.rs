@@ -1,0 +1,201 @@
+//! The choice of the next hop and its spreading factor.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::radio::SpreadingFactor::{self, Sf7};
+use harrow_charter::{RelayId, SiteId, Urgency, WardId};
+
+use super::Neighbours;
+use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
+use super::slope::Slope;
+use crate::wire::{AVOID_MAX, End, Hop, Piece};
+use crate::{Atlas, Port};
+
+/// A piece's label, and its share of a frame's header and tag.
+const OVERHEAD_BYTES: usize = 16;
+/// What the wait for an ack that does not come is worth. It keeps an idle network on reliable hops.
+const DELAY_MS: f32 = 50.0;
+/// A far relay is named only if the near one hears its acks this often.
+const FAR_ACK_CHANCE_MIN: f32 = 0.6;
+/// Each time that a handset does not answer, the link to it counts as this much weaker.
+const POCKET_MISS_DB: f32 = 2.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Route {
+    pub hop: Hop,
+    pub sf: SpreadingFactor,
+    pub ack_sf: SpreadingFactor,
+    /// That the frame and its ack both get across.
+    pub chance: f32,
+    pub cost_ms: f32,
+}
+
+impl Route {
+    /// A hop that needs no choosing.
+    pub fn direct(hop: Hop, sf: SpreadingFactor) -> Self {
+        Self { hop, sf, ack_sf: sf, chance: 1.0, cost_ms: 0.0 }
+    }
+}
+
+/// A node that has a piece to pass on.
+pub struct Sender<'a> {
+    pub atlas: &'a Atlas,
+    pub neighbours: &'a Neighbours,
+    pub now: Time,
+    pub site: SiteId,
+    /// What its own airtime is worth.
+    pub price: f32,
+    /// For a handset, the only spreading factor at which it hears acks.
+    pub listening: Option<SpreadingFactor>,
+}
+
+/// A relay in earshot that is downhill.
+struct Step {
+    relay: RelayId,
+    chances: [(SpreadingFactor, f32); 4],
+    height: f32,
+    price: f32,
+    /// From there to the end.
+    cost_ms: f32,
+}
+
+impl Sender<'_> {
+    /// If every way downhill is dead, the piece is told which relays to go round. Every relay after
+    /// this one then sees the same new slope.
+    pub fn route(&self, piece: &mut Piece, pocket_misses: u8) -> Option<Route> {
+        let prices = self.prices();
+        let slope = self.slope(piece.to, &piece.avoid, &prices);
+        if let Some(route) = self.cheapest(piece, &slope, &prices, pocket_misses) {
+            return Some(route);
+        }
+        let mut dead: Vec<_> =
+            self.atlas.relays().filter(|relay| prices[relay.index()].is_infinite()).collect();
+        dead.retain(|&relay| slope.height(relay) < self.height(&slope));
+        let avoid = [&piece.avoid[..], &dead].concat();
+        if dead.is_empty() || avoid.len() > AVOID_MAX {
+            return None;
+        }
+        let route = self.cheapest(piece, &self.slope(piece.to, &avoid, &prices), &prices, pocket_misses)?;
+        piece.avoid = avoid;
+        Some(route)
+    }
+
+    /// What a usual piece costs from this relay to another, and one more frame from there.
+    pub fn cost_ms(&self, to: RelayId) -> Option<f32> {
+        let (this, prices) = (self.atlas.relay_at(self.site)?, self.prices());
+        let dead: Vec<_> = self.atlas.relays().filter(|relay| prices[relay.index()].is_infinite()).collect();
+        let cost = self.slope(End::Relay(to), &dead, &prices).cost(this);
+        Some(cost + prices.get(to.index())? * airtime_ms(Sf7, USUAL_BYTES)).filter(|cost| cost.is_finite())
+    }
+
+    /// The pieces of one parcel must all go to the same witness, so the sender picks it.
+    pub fn nearest_seat(&self, ward: WardId) -> Option<RelayId> {
+        let costs = self.atlas.charter().ward(ward).seats.into_iter().filter_map(|seat| {
+            let (from, to) = (End::Relay(seat), End::Relay(seat));
+            let route = self.route(&mut Piece::new(Port::Ledger, Urgency::Errand, from, to, Vec::new()), 0);
+            Some((seat, if self.site == seat.into() { 0.0 } else { route?.cost_ms }))
+        });
+        costs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(seat, _)| seat)
+    }
+
+    fn prices(&self) -> Vec<f32> {
+        let mut prices = self.neighbours.prices(self.atlas, self.now);
+        if let Some(this) = self.atlas.relay_at(self.site) {
+            prices[this.index()] = self.price;
+        }
+        prices
+    }
+
+    fn slope(&self, to: End, avoid: &[RelayId], prices: &[f32]) -> Slope {
+        Slope::towards(self.atlas, to, avoid, prices, self.atlas.relay_at(self.site))
+    }
+
+    fn height(&self, slope: &Slope) -> f32 {
+        self.atlas.relay_at(self.site).map_or(f32::INFINITY, |this| slope.height(this))
+    }
+
+    fn cheapest(&self, piece: &Piece, slope: &Slope, prices: &[f32], pocket_misses: u8) -> Option<Route> {
+        let size = airtime_ms(Sf7, piece.bytes.len() + OVERHEAD_BYTES) / airtime_ms(Sf7, USUAL_BYTES);
+        let steps: Vec<_> = (self.atlas.relay_links(self.site).iter())
+            .map(|link| (link, RelayId(link.to.0)))
+            .filter(|&(_, relay)| slope.height(relay) < self.height(slope) && slope.cost(relay).is_finite())
+            .map(|(link, relay)| Step {
+                relay,
+                chances: self.neighbours.chances(self.atlas, self.now, link),
+                height: slope.height(relay),
+                price: prices[relay.index()],
+                cost_ms: slope.cost(relay) * size,
+            })
+            .collect();
+        let mut best = self.last_hop(piece.to, size, pocket_misses);
+        for near in &steps {
+            self.weigh(piece, size, near, &steps, &mut |route| {
+                if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
+                    best = Some(route);
+                }
+            });
+        }
+        best
+    }
+
+    fn last_hop(&self, to: End, size: f32, pocket_misses: u8) -> Option<Route> {
+        let (hop, place) = match to {
+            End::Pocket(_, place) => (Hop::Pocket, place),
+            End::Around(place) => (Hop::All, place),
+            _ => return None,
+        };
+        let this = self.atlas.relay_at(self.site)?;
+        cost::last_hop_ms(self.atlas, this, place, 0.0)?;
+        let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;
+        let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);
+        let sf = if hop == Hop::Pocket { place.sf } else { Sf7 };
+        Some(Route { cost_ms: airtime * size * self.price, ..Route::direct(hop, sf) })
+    }
+
+    /// Offers every way of sending by `near`.
+    fn weigh(&self, piece: &Piece, size: f32, near: &Step, steps: &[Step], offer: &mut impl FnMut(Route)) {
+        let Some(back) = self.atlas.link(near.relay, self.site) else { return };
+        let chance_back = |sf| self.atlas.chance_over(back, sf, self.neighbours.weather_db());
+        let (ack_sf, ack_chance) =
+            self.listening.map_or_else(|| cost::ack_way(chance_back), |sf| (sf, chance_back(sf)));
+        for (way, &(sf, chance)) in near.chances.iter().enumerate() {
+            if chance.min(ack_chance) < CHANCE_MIN {
+                continue;
+            }
+            let sendings = cost::sendings(chance, ack_chance);
+            let hop_ms = sendings * self.price * airtime_ms(sf, piece.bytes.len() + OVERHEAD_BYTES)
+                + (sendings - 1.0) * DELAY_MS
+                + near.price * cost::ack_ms(ack_sf) / ack_chance;
+            let route = |far, onward_ms: f32| Route {
+                hop: Hop::Relay { near: near.relay, far },
+                sf,
+                ack_sf,
+                chance: chance * ack_chance,
+                cost_ms: hop_ms + onward_ms,
+            };
+            offer(route(None, near.cost_ms));
+            for far in steps.iter().filter(|far| far.height < near.height && far.cost_ms < near.cost_ms) {
+                if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[way].1) {
+                    offer(route(Some(far.relay), onward_ms));
+                }
+            }
+        }
+    }
+
+    /// What the rest of the way costs if `far` hears the frame with this chance.
+    fn onward_ms(&self, urgency: Urgency, size: f32, near: &Step, far: &Step, chance: f32) -> Option<f32> {
+        if chance < 0.15 {
+            return None;
+        }
+        let ack_chance = self.atlas.chance(far.relay, near.relay, Sf7);
+        // With nothing to forward, the near relay has nothing for its ack to ride on.
+        let lone_ack_ms =
+            airtime_ms(Sf7, cost::ACK_FRAME_BYTES) * if urgency == Urgency::Payment { 1.0 } else { 0.3 };
+        let duplicate_ms = (1.0 - ack_chance) * size * airtime_ms(Sf7, USUAL_BYTES) * 0.7;
+        let taken_ms =
+            far.cost_ms + far.price * cost::RIDING_ACK_MS + near.price * (lone_ack_ms + duplicate_ms);
+        let onward_ms = chance * taken_ms + (1.0 - chance) * (near.cost_ms + DELAY_MS);
+        (ack_chance >= FAR_ACK_CHANCE_MIN).then_some(onward_ms)
+    }
+}

@@ -1,0 +1,12 @@
+//! To whom a piece goes next. Routes come from the survey and from what is overheard. Nothing is
+//! advertised.
+
+mod choice;
+pub mod cost;
+mod neighbours;
+mod slope;
+mod whereabouts;
+
+pub use choice::{Route, Sender};
+pub use neighbours::Neighbours;
+pub use whereabouts::Whereabouts;

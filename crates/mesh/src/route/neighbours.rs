@@ -1,0 +1,124 @@
+//! What a node has heard of the relays around it, where that differs from the survey.
+
+use alloc::collections::BTreeMap;
+use alloc::vec;
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor;
+use harrow_base::{Duration, Time};
+use harrow_charter::{Link, RelayId};
+
+use crate::Atlas;
+use crate::airtime::Scarcity;
+
+/// A relay that has been silent for this long has had time to recover its airtime.
+const SCARCITY_LIFE: Duration = Duration::from_secs(900);
+/// A relay is down once a working one would have been this unlikely to stay silent: three misses on a
+/// good link, and more on a poor one.
+const SILENCE_CHANCE: f32 = 0.01;
+/// No link is trusted to lose less than this, because of collisions.
+const MISS_CHANCE_MIN: f32 = 0.2;
+const DOWN_FIRST: Duration = Duration::from_secs(20);
+/// A relay that is heard is up at once. This is for one that is too far to overhear.
+const DOWN_MAX: Duration = Duration::from_secs(320);
+/// Each missed ack counts as this much fading, so that a retry picks a stronger or a shorter hop.
+const MISS_DB: f32 = 1.0;
+/// And as this much loss, for a link that is strong but deaf.
+const MISS_KEEP: f32 = 0.93;
+const MISS_FORGOTTEN: Duration = Duration::from_secs(60);
+/// The weather is judged by links that are strong enough for their weak frames to be heard too.
+const WEATHER_LINK_DB_MIN: f32 = 2.0;
+const WEATHER_FRAMES: f32 = 24.0;
+
+#[derive(Clone, Copy, Default)]
+struct Neighbour {
+    scarcity: Option<(Scarcity, Time)>,
+    misses: (f32, Time),
+    /// One less the chance of its silence so far, were it working.
+    doubt: f32,
+    downs: u8,
+    down_until: Time,
+}
+
+impl Neighbour {
+    fn misses(&self, now: Time) -> f32 {
+        (self.misses.0 - now.since(self.misses.1).div_duration_f32(MISS_FORGOTTEN)).max(0.0)
+    }
+
+    fn scarcity(&self, now: Time) -> Option<Scarcity> {
+        self.scarcity.filter(|&(_, at)| now.since(at) < SCARCITY_LIFE).map(|(scarcity, _)| scarcity)
+    }
+}
+
+/// At most one entry for each relay of the charter.
+#[derive(Default)]
+pub struct Neighbours {
+    known: BTreeMap<RelayId, Neighbour>,
+    weather_db: f32,
+}
+
+impl Neighbours {
+    /// Whether it had been given up on.
+    pub fn heard(&mut self, now: Time, relay: RelayId, scarcity: Scarcity) -> bool {
+        let neighbour = self.known.entry(relay).or_default();
+        let was_down = neighbour.downs > 0;
+        let misses = if was_down { Default::default() } else { neighbour.misses };
+        *neighbour = Neighbour { scarcity: Some((scarcity, now)), misses, ..Default::default() };
+        was_down
+    }
+
+    pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {
+        if link.snr_db >= WEATHER_LINK_DB_MIN {
+            self.weather_db += (link.snr_db - snr_db - self.weather_db) / WEATHER_FRAMES;
+        }
+    }
+
+    pub fn acked(&mut self, now: Time, relay: RelayId) {
+        let neighbour = self.known.entry(relay).or_default();
+        neighbour.misses = (neighbour.misses(now) / 2.0, now);
+    }
+
+    /// `chance` is that which the frame and its ack were thought to have.
+    pub fn missed(&mut self, now: Time, relay: RelayId, chance: f32) {
+        let neighbour = self.known.entry(relay).or_default();
+        neighbour.misses = (neighbour.misses(now) + 1.0, now);
+        neighbour.doubt = 1.0 - (1.0 - neighbour.doubt) * (1.0 - chance).max(MISS_CHANCE_MIN);
+        if 1.0 - neighbour.doubt < SILENCE_CHANCE && now >= neighbour.down_until {
+            neighbour.down_until = now + (DOWN_FIRST * (1 << neighbour.downs.min(8))).min(DOWN_MAX);
+            neighbour.downs = neighbour.downs.saturating_add(1);
+        }
+    }
+
+    pub fn weather_db(&self) -> f32 {
+        // Less than this is the noise of the measurement.
+        if self.weather_db > 1.5 { self.weather_db } else { 0.0 }
+    }
+
+    /// The chance that a frame gets over a link to a relay, at each spreading factor.
+    pub fn chances(&self, atlas: &Atlas, now: Time, link: &Link) -> [(SpreadingFactor, f32); 4] {
+        let misses = self.known.get(&RelayId(link.to.0)).map_or(0.0, |neighbour| neighbour.misses(now));
+        let keep = if misses > 0.0 { libm::powf(MISS_KEEP, misses) } else { 1.0 };
+        SpreadingFactor::ALL
+            .map(|sf| (sf, keep * atlas.chance_over(link, sf, self.weather_db() + misses * MISS_DB)))
+    }
+
+    pub fn usual_scarcity(&self, now: Time) -> Scarcity {
+        let heard = self.known.values().filter_map(|neighbour| neighbour.scarcity(now));
+        let (sum, count) =
+            heard.fold((0.0, 0.0), |(sum, count), scarcity| (sum + scarcity.share(), count + 1.0));
+        Scarcity::from_share(sum / f32::max(count, 1.0))
+    }
+
+    /// One for each relay. Those out of earshot are taken to be like those within it.
+    pub fn prices(&self, atlas: &Atlas, now: Time) -> Vec<f32> {
+        let mut prices = vec![self.usual_scarcity(now).price(); atlas.charter().relays.len()];
+        for (relay, neighbour) in &self.known {
+            if now < neighbour.down_until {
+                prices[relay.index()] = f32::INFINITY;
+            } else if let Some(scarcity) = neighbour.scarcity(now) {
+                prices[relay.index()] = scarcity.price();
+            }
+        }
+        prices
+    }
+}

@@ -1,0 +1,155 @@
+//! The encrypted part of a frame: acks, then the label of each piece, then the pieces' bytes.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::{RelayId, SiteId};
+
+use super::end::{emit_sf, parse_sf};
+use super::{End, Piece, Place, Speaker, TAG_BYTES, Who};
+use crate::Atlas;
+
+/// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
+pub const RECEIPT_BITS: u32 = 14;
+pub const PROOF_BITS: u32 = 16;
+
+/// Names a frame by the start of its tag. Saying it means "I have every piece of that frame that named me".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Receipt(pub u16);
+
+impl Receipt {
+    pub(super) fn of(tag: [u8; TAG_BYTES]) -> Self {
+        Self(u16::from_be_bytes([tag[0], tag[1]]) >> (16 - RECEIPT_BITS))
+    }
+}
+
+/// Who is to take a piece from this frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// `far` takes it if it hears it. `near` takes it too, and lets go once it hears `far`'s ack.
+    Relay { near: RelayId, far: Option<RelayId> },
+    /// The handset that it is for.
+    Pocket,
+    /// Whoever hears it. Nobody acks.
+    All,
+}
+
+impl Hop {
+    /// A relay is named by its place among those that hear the one before it.
+    fn emit(self, atlas: &Atlas, speaker: SiteId, out: &mut Writer) {
+        let emit_relay = |from: SiteId, relay: RelayId, out: &mut Writer| {
+            let links = atlas.relay_links(from);
+            let place = links.iter().position(|link| link.to == relay.into());
+            out.index(place.expect("routes follow the survey's links"), links.len());
+        };
+        out.flag(matches!(self, Self::Relay { .. }));
+        let Self::Relay { near, far } = self else { return out.flag(self == Self::Pocket) };
+        emit_relay(speaker, near, out);
+        out.flag(far.is_some());
+        if let Some(far) = far {
+            emit_relay(speaker, far, out);
+        }
+    }
+
+    fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
+        if !input.flag()? {
+            return Ok(if input.flag()? { Self::Pocket } else { Self::All });
+        }
+        let links = atlas.relay_links(speaker);
+        let near = RelayId(links[input.index(links.len())?].to.0);
+        let far = if input.flag()? { Some(RelayId(links[input.index(links.len())?].to.0)) } else { None };
+        Ok(Self::Relay { near, far })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Body {
+    /// Handsets only: the spreading factor that the speaker listens at.
+    pub listening: SpreadingFactor,
+    /// Handsets only: asks any relay to say something, so that the speaker can tell where it is.
+    pub hail: bool,
+    /// Handsets only: shows the near relay, and then the far one, whose share the frame draws on.
+    pub proofs: Vec<u16>,
+    pub acks: Vec<Receipt>,
+    pub pieces: Vec<(Hop, Piece)>,
+}
+
+impl Default for Body {
+    fn default() -> Self {
+        let (proofs, acks, pieces) = Default::default();
+        Self { listening: SpreadingFactor::Sf7, hail: false, proofs, acks, pieces }
+    }
+}
+
+impl Body {
+    /// The speaker, as the end that its own pieces come from.
+    pub fn speakers_end(&self, speaker: Speaker) -> End {
+        match speaker.who() {
+            Who::Relay(id) => End::Relay(id),
+            Who::Pocket(pocket) => End::Pocket(pocket, Place { spot: speaker.site(), sf: self.listening }),
+        }
+    }
+
+    pub fn len(&self, atlas: &Atlas, speaker: Speaker) -> usize {
+        let bytes: usize = self.pieces.iter().map(|(_, piece)| piece.bytes.len()).sum();
+        self.emit_labels(atlas, speaker).len() + bytes
+    }
+
+    pub fn emit(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
+        let mut bytes = self.emit_labels(atlas, speaker);
+        bytes.extend(self.pieces.iter().flat_map(|(_, piece)| &piece.bytes));
+        bytes
+    }
+
+    fn emit_labels(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
+        let mut out = Writer::new();
+        if let Who::Pocket(_) = speaker.who() {
+            emit_sf(self.listening, &mut out);
+            out.flag(self.hail);
+            out.index(self.proofs.len(), 3);
+            for &proof in &self.proofs {
+                out.fixed(proof.into(), PROOF_BITS);
+            }
+        }
+        for receipt in &self.acks {
+            out.flag(true);
+            out.fixed(receipt.0.into(), RECEIPT_BITS);
+        }
+        out.flag(false);
+        for (hop, piece) in &self.pieces {
+            out.flag(true);
+            hop.emit(atlas, speaker.site(), &mut out);
+            piece.emit_label(atlas, self.speakers_end(speaker), &mut out);
+        }
+        out.flag(false);
+        out.finish()
+    }
+
+    pub fn parse(atlas: &Atlas, speaker: Speaker, bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut input = Reader::new(bytes);
+        let mut body = Self::default();
+        if let Who::Pocket(_) = speaker.who() {
+            body.listening = parse_sf(&mut input)?;
+            body.hail = input.flag()?;
+            for _ in 0..input.index(3)? {
+                body.proofs.push(input.fixed(PROOF_BITS)? as u16);
+            }
+        }
+        while input.flag()? {
+            body.acks.push(Receipt(input.fixed(RECEIPT_BITS)? as u16));
+        }
+        let mut lengths = Vec::new();
+        while input.flag()? {
+            let hop = Hop::parse(atlas, speaker.site(), &mut input)?;
+            let (piece, length) = Piece::parse_label(atlas, body.speakers_end(speaker), &mut input)?;
+            body.pieces.push((hop, piece));
+            lengths.push(length);
+        }
+        let mut rest = &bytes[bytes.len() - input.bits_left() / 8..];
+        for ((_, piece), length) in body.pieces.iter_mut().zip(lengths) {
+            piece.bytes = rest.split_off(..length).ok_or(Malformed)?.into();
+        }
+        if rest.is_empty() { Ok(body) } else { Err(Malformed) }
+    }
+}

@@ -1,0 +1,37 @@
+//! What goes on the air. A frame is a clear [`Header`], an encrypted [`Body`] and a four-byte tag.
+
+mod body;
+mod end;
+mod header;
+mod piece;
+mod seal;
+
+pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt};
+pub use end::{End, Place, Pocket};
+use harrow_base::bits::{Malformed, width};
+use harrow_charter::Charter;
+pub use header::{Header, Hint, Speaker, TICK, Who};
+pub use piece::{AVOID_MAX, Moment, Part, Piece};
+pub(crate) use seal::NetworkKey;
+pub use seal::{Opened, TAG_BYTES, open, seal};
+
+use crate::Atlas;
+
+/// The most that a piece's [`Part`] adds to it.
+pub(crate) const PART_BYTES: usize = 5;
+
+/// Reads a frame that is not encrypted and has no tag, which lets a fuzzer get behind the seal.
+pub fn parse_unsealed(atlas: &Atlas, bytes: &[u8]) -> Result<(Header, Body), Malformed> {
+    let (header, header_bytes) = Header::parse(atlas, bytes)?;
+    Ok((header, Body::parse(atlas, header.speaker, &bytes[header_bytes..])?))
+}
+
+/// The room that is left for a parcel on the hop with the longest headers.
+pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
+    let (site, relay) = (width(charter.survey.sites.len()), width(charter.relays.len()));
+    let pocket_end = (1 + width(charter.handsets.len())).max(5 + 16) + 4 + site;
+    let piece = 2 + 2 * relay.min(6) + 26 + pocket_end;
+    let from_handset = 20 + site + width(charter.members.len()) + 16 + 7 + 7 + 2 * PROOF_BITS + piece;
+    let from_relay = 16 + site + 7 + 3 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
+    charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + from_handset.max(from_relay).div_ceil(8) as usize)
+}
