@@ -11,7 +11,7 @@ use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId, RelayId};
-use harrow_node::{Boot, Handset, Owner, Relay};
+use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
 use harrow_radio::kiss::Modem;
 use harrow_radio::semtech::Concentrator;
 
@@ -32,7 +32,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         .with_context(|| format!("{place}: cannot listen on {}: change relay.listen", own.listen))?;
 
     let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
-    let shared = charter.clone();
+    let shared = Arc::new(Atlas::new(charter.clone()));
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
@@ -52,7 +52,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let household = members.iter().map(|&(member, _)| member).collect();
     let owner = owner_of(members, own, &charter).with_context(|| format!("{place}: keys.toml"))?;
 
-    let shared = charter.clone();
+    let shared = Arc::new(Atlas::new(charter.clone()));
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
@@ -77,8 +77,8 @@ fn patience(settings: &Settings) -> Duration {
     RADIO_PATIENCE.mul_f64(settings.clock.speed)
 }
 
-fn boot<'a>(charter: &Arc<Charter>, disk: &'a Disk, start: Start, now: Time) -> Boot<'a> {
-    Boot { charter: charter.clone(), verifier: Arc::new(Pairings), disk, start, entropy: entropy(), now }
+fn boot<'a>(atlas: &Arc<Atlas>, disk: &'a Disk, start: Start, now: Time) -> Boot<'a> {
+    Boot { atlas: atlas.clone(), verifier: Arc::new(Pairings), disk, start, entropy: entropy(), now }
 }
 
 /// Which relay a folder belongs to.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_node::{Boot, Handset, Node, Relay, Request};
+use harrow_node::{Atlas, Boot, Handset, Node, Relay, Request};
 use harrow_scenario::{NodeId, Part, Scenario};
 use rand::Rng;
 
@@ -82,7 +82,7 @@ impl Station {
         &mut self,
         scenario: &Scenario,
         id: NodeId,
-        verifier: &Arc<Memo>,
+        (atlas, verifier): (&Arc<Atlas>, &Arc<Memo>),
         (start, entropy): (Start, [u8; 32]),
         now: Time,
     ) -> Result<(), Damaged> {
@@ -92,7 +92,7 @@ impl Station {
         let now = self.clock(now);
         let start_from = |disk: &Disk| {
             let boot = Boot {
-                charter: scenario.charter.clone(),
+                atlas: atlas.clone(),
                 verifier: verifier.clone(),
                 disk,
                 start,

@@ -1,0 +1,104 @@
+//! What a relay and a handset have in common: a mesh, and the rule that nothing is shown or sent before
+//! all that it rests on has been saved.
+
+use alloc::collections::VecDeque;
+use alloc::sync::Arc;
+use core::mem;
+
+use harrow_base::disk::Writes;
+use harrow_base::{Dice, Duration, Time};
+use harrow_charter::signature::Verifier;
+use harrow_charter::{Address, Parcel, RelayId};
+use harrow_ledger::{Carrier, Effects, Turn};
+use harrow_mesh::{Atlas, Mesh, Port, Role};
+use rand::SeedableRng;
+
+use crate::{Boot, Notice, Output};
+
+pub struct Chassis {
+    pub atlas: Arc<Atlas>,
+    pub mesh: Mesh,
+    pub dice: Dice,
+    verifier: Arc<dyn Verifier>,
+    /// A parcel to this address never goes on the air.
+    own_address: Option<Address>,
+    pub looped: VecDeque<(Port, Parcel)>,
+    writes: Writes,
+    notices: VecDeque<Notice>,
+}
+
+struct MeshAt<'a>(&'a Mesh, Time);
+
+impl Carrier for MeshAt<'_> {
+    fn cost_to(&self, relay: RelayId) -> Option<Duration> {
+        self.0.cost_to(self.1, relay)
+    }
+
+    fn piece_bytes(&self) -> usize {
+        self.0.one_frame_bytes()
+    }
+}
+
+impl Chassis {
+    pub fn new(boot: &Boot, role: Role) -> Self {
+        let mut dice = Dice::from_seed(boot.entropy);
+        let own_address = if let Role::Handset { id, .. } = role { Some(Address::Handset(id)) } else { None };
+        Self {
+            mesh: Mesh::new(boot.atlas.clone(), role, boot.start, Dice::from_rng(&mut dice), boot.now),
+            atlas: boot.atlas.clone(),
+            dice,
+            verifier: boot.verifier.clone(),
+            own_address,
+            looped: VecDeque::new(),
+            writes: Writes::default(),
+            notices: VecDeque::new(),
+        }
+    }
+
+    /// Gives the ledger a turn, and takes on what comes of it.
+    pub fn with_turn<T>(&mut self, now: Time, act: impl FnOnce(&mut Turn) -> T) -> T {
+        let mut effects = Effects::default();
+        let result = act(&mut Turn {
+            now,
+            charter: self.atlas.charter(),
+            verifier: &*self.verifier,
+            carrier: &MeshAt(&self.mesh, now),
+            dice: &mut self.dice,
+            effects: &mut effects,
+        });
+        self.take_on(now, Port::Ledger, effects.writes, effects.notices, effects.parcels);
+        result
+    }
+
+    pub fn take_on(
+        &mut self,
+        now: Time,
+        port: Port,
+        mut writes: Writes,
+        notices: impl IntoIterator<Item: Into<Notice>>,
+        parcels: impl IntoIterator<Item = Parcel>,
+    ) {
+        self.writes.0.append(&mut writes.0);
+        self.notices.extend(notices.into_iter().map(Into::into));
+        for parcel in parcels {
+            if Some(parcel.to) == self.own_address {
+                self.looped.push_back((port, parcel));
+            } else {
+                self.mesh.send(now, port, parcel);
+            }
+        }
+    }
+
+    /// The disk comes first, so a vote, a receipt or an ack cannot get ahead of what it promises.
+    pub fn poll_output(&mut self, now: Time) -> Option<Output> {
+        if !self.writes.is_empty() {
+            return Some(Output::Save(mem::take(&mut self.writes)));
+        }
+        self.notices.pop_front().map(Output::Show).or_else(|| self.mesh.poll_radio(now).map(Output::Radio))
+    }
+}
+
+/// Whether a part's timer has run out.
+pub fn is_due(timeout: Option<Time>, now: Time) -> bool {
+    timeout.is_some_and(|due| due <= now)
+}

@@ -1,0 +1,172 @@
+//! A handset: the mesh, a wallet and the post.
+
+use alloc::vec::Vec;
+
+use harrow_base::disk::Damaged;
+use harrow_base::radio::{Answer, Heard};
+use harrow_base::{Dice, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, MemberId, WardId};
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::Wire;
+use harrow_ledger::wallet::{Payment, Taking, Wallet};
+use harrow_mesh::{Event, Port, Role};
+use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
+use rand::SeedableRng;
+
+use crate::chassis::{Chassis, is_due};
+use crate::{Boot, Node, Output, Request, RequestError};
+
+/// Whose handset it is.
+#[derive(Clone)]
+pub enum Owner {
+    /// The directory's handset of these members, in the order of their numbers.
+    Household { members: Vec<(MemberId, Secret)>, forwards: bool },
+    /// Another device with a member's key, used only to pay.
+    Guest(MemberId, Secret),
+}
+
+pub struct Handset {
+    chassis: Chassis,
+    wallet: Wallet,
+    /// A guest has none.
+    post: Option<Post>,
+    room: Option<WardId>,
+}
+
+impl Handset {
+    pub fn new(boot: Boot, owner: Owner) -> Result<Self, Damaged> {
+        let charter = boot.atlas.charter();
+        let (role, members) = match owner {
+            Owner::Household { members, forwards } => {
+                let (first, secret) = members.first().cloned().expect("a household has a member");
+                (Role::Handset { id: charter.member(first).handset, secret, forwards }, members)
+            }
+            Owner::Guest(member, secret) => {
+                (Role::Guest { member, secret: secret.clone() }, [(member, secret)].into())
+            }
+        };
+        let is_guest = matches!(role, Role::Guest { .. });
+        let mut chassis = Chassis::new(&boot, role);
+        let wallet = chassis
+            .with_turn(boot.now, |turn| Wallet::new(turn, &members, is_guest, boot.disk, boot.start))?;
+        let dice = Dice::from_rng(&mut chassis.dice);
+        let post =
+            (!is_guest).then(|| Post::new(charter.clone(), &members, boot.disk, boot.start, dice, boot.now));
+        let mut handset = Self { chassis, wallet, post: post.transpose()?, room: None };
+        handset.with_post(boot.now, |_| ());
+        Ok(handset)
+    }
+
+    /// The request is safe once the `Save` that follows has been carried out.
+    pub fn handle_request(&mut self, now: Time, request: Request) -> Result<(), RequestError> {
+        match request {
+            Request::Text(request, text) => {
+                self.with_post(now, |post| post.write(now, request, text))
+                    .unwrap_or(Err(TextError::NotOurMember))?;
+            }
+            Request::Pay(request, purchase) => {
+                self.chassis.with_turn(now, |turn| self.wallet.pay(turn, request, purchase))?
+            }
+            Request::Release(request) => {
+                self.chassis.with_turn(now, |turn| self.wallet.release(turn, request))
+            }
+        }
+        Ok(())
+    }
+
+    pub fn balance(&self, member: MemberId) -> Option<i128> {
+        self.wallet.balance(member)
+    }
+
+    pub fn payments(&self) -> Vec<Payment> {
+        self.wallet.payments()
+    }
+
+    pub fn takings(&self) -> Vec<Taking> {
+        self.wallet.takings()
+    }
+
+    pub fn inbox(&self) -> Vec<InboxEntry> {
+        self.post.as_ref().map(Post::inbox).unwrap_or_default()
+    }
+
+    pub fn outbox(&self) -> Vec<OutboxEntry> {
+        self.post.as_ref().map(Post::outbox).unwrap_or_default()
+    }
+
+    fn with_post<T>(&mut self, now: Time, act: impl FnOnce(&mut Post) -> T) -> Option<T> {
+        let post = self.post.as_mut()?;
+        let result = act(post);
+        let effects = post.take_effects();
+        self.chassis.take_on(now, Port::Post, effects.writes, effects.notices, effects.parcels);
+        Some(result)
+    }
+
+    fn receive(&mut self, now: Time, port: Port, from: Address, bytes: &[u8]) {
+        match port {
+            Port::Post => _ = self.with_post(now, |post| post.handle_parcel(now, from, bytes)),
+            Port::Ledger => {
+                if let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) {
+                    self.chassis.with_turn(now, |turn| self.wallet.handle_message(turn, from, &message));
+                }
+            }
+        }
+    }
+
+    fn drain_events(&mut self, now: Time) {
+        loop {
+            if let Some((port, parcel)) = self.chassis.looped.pop_front() {
+                self.receive(now, port, parcel.to, &parcel.bytes);
+                continue;
+            }
+            match self.chassis.mesh.poll_event() {
+                Some(Event::Arrived { port, from, bytes }) => self.receive(now, port, from, &bytes),
+                Some(Event::Stranded { port: Port::Post, parcel }) => {
+                    _ = self.with_post(now, |post| post.handle_stranded(now, &parcel))
+                }
+                // The wallet tries again by its own clock.
+                Some(Event::Stranded { .. } | Event::Overheard { .. }) => {}
+                None => break,
+            }
+        }
+        if self.room != self.wallet.room() {
+            self.room = self.wallet.room();
+            self.chassis.mesh.enter_room(now, self.room);
+        }
+    }
+}
+
+impl Node for Handset {
+    fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        self.chassis.mesh.handle_frame(now, heard)
+    }
+
+    fn handle_answer(&mut self, now: Time, answer: Answer) {
+        self.chassis.mesh.handle_answer(now, answer);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.chassis.mesh.handle_timeout(now);
+        if is_due(self.wallet.poll_timeout(), now) {
+            self.chassis.with_turn(now, |turn| self.wallet.handle_timeout(turn));
+        }
+        if is_due(self.post.as_ref().and_then(Post::poll_timeout), now) {
+            self.with_post(now, |post| post.handle_timeout(now));
+        }
+    }
+
+    fn poll_output(&mut self, now: Time) -> Option<Output> {
+        self.drain_events(now);
+        self.chassis.poll_output(now)
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        let post = self.post.as_ref().and_then(Post::poll_timeout);
+        [self.chassis.mesh.poll_timeout(), self.wallet.poll_timeout(), post].into_iter().flatten().min()
+    }
+
+    fn is_settled(&self) -> bool {
+        self.wallet.is_settled() && self.post.as_ref().is_none_or(Post::is_settled)
+    }
+}

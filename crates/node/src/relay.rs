@@ -1,0 +1,104 @@
+//! A relay: the mesh, and a witness for each seat that the charter gives it.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::disk::Damaged;
+use harrow_base::radio::{Answer, Heard};
+use harrow_charter::keys::Secret;
+use harrow_charter::{RelayId, WardId};
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::Wire;
+use harrow_ledger::{Turn, Witness};
+use harrow_mesh::{Event, Port, Role};
+
+use crate::chassis::{Chassis, is_due};
+use crate::{Boot, Node, Output};
+
+pub struct Relay {
+    chassis: Chassis,
+    witnesses: Vec<Witness>,
+}
+
+impl Relay {
+    pub fn new(boot: Boot, id: RelayId, secret: Secret) -> Result<Self, Damaged> {
+        let mut chassis = Chassis::new(&boot, Role::Relay { id, secret: secret.clone() });
+        let witnesses = chassis.with_turn(boot.now, |turn| {
+            let wards = (0..).map(WardId).zip(&turn.charter.wards);
+            let seats = wards
+                .filter_map(|(ward, it)| Some((ward, it.seats.iter().position(|&seated| seated == id)?)));
+            seats
+                .map(|(ward, seat)| Witness::new(turn, ward, seat, secret.clone(), boot.disk, boot.start))
+                .collect::<Result<_, _>>()
+        })?;
+        Ok(Self { chassis, witnesses })
+    }
+
+    /// For fault tests: from now on, sign any order and swear to whatever would help a cheat.
+    pub fn start_lying(&mut self) {
+        self.witnesses.iter_mut().for_each(Witness::start_lying);
+    }
+
+    fn tell_witnesses(&mut self, now: Time, bytes: &[u8], tell: impl Fn(&mut Witness, &mut Turn, &Message)) {
+        if !self.witnesses.is_empty()
+            && let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter())
+        {
+            self.chassis.with_turn(now, |turn| {
+                self.witnesses.iter_mut().for_each(|witness| tell(witness, turn, &message))
+            });
+        }
+    }
+
+    fn drain_events(&mut self, now: Time) {
+        while let Some(event) = self.chassis.mesh.poll_event() {
+            match event {
+                Event::Arrived { port: Port::Ledger, from, bytes } => {
+                    self.tell_witnesses(now, &bytes, |witness, turn, message| {
+                        witness.handle_message(turn, from, message)
+                    });
+                }
+                Event::Overheard { from, bytes, .. } => {
+                    self.tell_witnesses(now, &bytes, |witness, turn, message| {
+                        witness.handle_overheard(turn, from, message)
+                    });
+                }
+                Event::Stranded { port: Port::Ledger, parcel } => {
+                    self.tell_witnesses(now, &parcel.bytes, |witness, turn, message| {
+                        witness.handle_stranded(turn, parcel.to, message);
+                    });
+                }
+                Event::Arrived { .. } | Event::Stranded { .. } => {}
+            }
+        }
+    }
+}
+
+impl Node for Relay {
+    fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        self.chassis.mesh.handle_frame(now, heard)
+    }
+
+    fn handle_answer(&mut self, now: Time, answer: Answer) {
+        self.chassis.mesh.handle_answer(now, answer);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.chassis.mesh.handle_timeout(now);
+        for witness in self.witnesses.iter_mut().filter(|witness| is_due(witness.poll_timeout(), now)) {
+            self.chassis.with_turn(now, |turn| witness.handle_timeout(turn));
+        }
+    }
+
+    fn poll_output(&mut self, now: Time) -> Option<Output> {
+        self.drain_events(now);
+        self.chassis.poll_output(now)
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.witnesses.iter().filter_map(Witness::poll_timeout).chain(self.chassis.mesh.poll_timeout()).min()
+    }
+
+    fn is_settled(&self) -> bool {
+        self.witnesses.iter().all(Witness::is_settled)
+    }
+}
