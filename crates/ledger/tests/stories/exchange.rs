@@ -1,0 +1,372 @@
+//! Two wards and a few members, joined by a network with no radio in it. A story says which messages are lost.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use harrow_base::disk::Disk;
+use harrow_base::radio::Band;
+use harrow_base::{Dice, Duration, RequestId, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::Pairings;
+use harrow_charter::{
+    Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
+};
+use harrow_ledger::audit::{Audit, audit};
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::Wire;
+use harrow_ledger::wallet::{Notice, Outcome, Purchase, Taking, Wallet};
+use harrow_ledger::{Carrier, Effects, Turn, Witness};
+use rand::{Rng, SeedableRng};
+
+pub const ANN: MemberId = MemberId(0);
+pub const BEN: MemberId = MemberId(1);
+pub const CAT: MemberId = MemberId(2);
+pub const DAN: MemberId = MemberId(3);
+/// Lives in the other ward, and has no credit.
+pub const VENDOR: MemberId = MemberId(4);
+pub const LIMIT: u64 = 10_000;
+pub const GUEST: Address = Address::Guest { near: SiteId(0), number: 7 };
+
+const RELAYS: usize = 28;
+
+pub fn handset(member: MemberId) -> Address {
+    Address::Handset(HandsetId(member.0))
+}
+
+pub fn secret(member: MemberId) -> Secret {
+    Secret::from_seed(&[100 + member.0 as u8; 32])
+}
+
+pub fn relay_secret(relay: RelayId) -> Secret {
+    Secret::from_seed(&[relay.0 as u8; 32])
+}
+
+pub fn amount(hundredths: u64) -> Amount {
+    hundredths.try_into().unwrap()
+}
+
+/// Two villages too far apart to share witnesses.
+pub fn charter() -> Charter {
+    let site = |index: usize| {
+        let is_far = if index < RELAYS { index >= RELAYS / 2 } else { index > RELAYS };
+        let links = (0..RELAYS + 2).map(|to| Link { to: SiteId::at(to), snr_db: 5.0, loss: 0.0 }).collect();
+        let x_km = if is_far { 30.0 } else { 0.0 };
+        Site {
+            name: format!("site {index}"),
+            village: format!("{x_km}"),
+            x_km,
+            y_km: 0.0,
+            is_market: false,
+            links,
+        }
+    };
+    let members = [ANN, BEN, CAT, DAN, VENDOR];
+    let member = |member: MemberId| NewMember {
+        name: format!("member {}", member.0),
+        handset: HandsetId(member.0),
+        credit_limit: amount(if member == VENDOR { 0 } else { LIMIT }),
+        enrolment: secret(member).enrol(),
+    };
+    let founding = Founding {
+        name: "Two villages".into(),
+        network_key: [1; 32],
+        band: Band {
+            channels: 8,
+            max_frame_bytes: 200,
+            duty_cycle: 0.01,
+            duty_window_s: 3600,
+            fading_db: 3.0,
+        },
+        survey: Survey { sites: (0..RELAYS + 2).map(site).collect() },
+        nearby_km: 6.0,
+        relays: (0..RELAYS).map(|relay| relay_secret(RelayId::at(relay)).enrol()).collect(),
+        handsets: members
+            .map(|it| (format!("handset {}", it.0), SiteId::at(RELAYS + usize::from(it == VENDOR))))
+            .into(),
+        members: members.map(member).into(),
+    };
+    Charter::found(founding).unwrap()
+}
+
+enum Machine {
+    Witness(Box<Witness>),
+    Wallet(Wallet),
+}
+
+/// Prefers low seats, so that a story knows who votes.
+struct Network;
+
+impl Carrier for Network {
+    fn cost_to(&self, relay: RelayId) -> Option<Duration> {
+        Some(Duration::from_micros(1 << (relay.0 % 14)))
+    }
+
+    fn piece_bytes(&self) -> usize {
+        180
+    }
+}
+
+type Loss = Box<dyn FnMut(Address, Address, &Message) -> bool>;
+
+pub struct Exchange {
+    pub charter: Charter,
+    pub now: Time,
+    pub disks: BTreeMap<Address, Disk>,
+    /// Every message sent, lost or not.
+    pub said: Vec<(Address, Address, Message)>,
+    pub notices: Vec<(Address, Notice)>,
+    running: BTreeMap<Address, Machine>,
+    in_flight: VecDeque<(Address, Address, Message)>,
+    is_lost: Loss,
+    dice: Dice,
+    requests: u64,
+}
+
+impl Exchange {
+    pub fn new() -> Self {
+        let mut exchange = Self {
+            charter: charter(),
+            now: Time::from_secs(1000),
+            disks: BTreeMap::new(),
+            said: Vec::new(),
+            notices: Vec::new(),
+            running: BTreeMap::new(),
+            in_flight: VecDeque::new(),
+            is_lost: Box::new(|_, _, _| false),
+            dice: Dice::seed_from_u64(1),
+            requests: 0,
+        };
+        let seats = [ANN, VENDOR].into_iter().flat_map(|member| exchange.witnesses(member));
+        let nodes: Vec<_> = seats.chain([ANN, BEN, CAT, DAN, VENDOR].map(handset)).collect();
+        nodes.into_iter().for_each(|node| exchange.boot(node, Start::Founding));
+        exchange
+    }
+
+    /// In the order in which a tour prefers them.
+    pub fn witnesses(&self, member: MemberId) -> [Address; 7] {
+        let mut seats = self.charter.witnesses(member).map(Address::Relay);
+        seats.sort();
+        seats
+    }
+
+    pub fn lose(&mut self, is_lost: impl FnMut(Address, Address, &Message) -> bool + 'static) {
+        self.is_lost = Box::new(is_lost);
+    }
+
+    pub fn heal(&mut self) {
+        self.lose(|_, _, _| false);
+    }
+
+    pub fn switch_off(&mut self, node: Address) {
+        self.running.remove(&node);
+    }
+
+    /// The guest has Ann's key.
+    pub fn switch_on(&mut self, node: Address) {
+        self.boot(node, Start::Restart);
+    }
+
+    pub fn restart_from(&mut self, node: Address, disk: Disk) {
+        self.disks.insert(node, disk);
+        self.switch_on(node);
+    }
+
+    fn boot(&mut self, node: Address, start: Start) {
+        let disk = self.disks.entry(node).or_default().clone();
+        let machine = self.with_turn(node, |turn| match node {
+            Address::Relay(relay) => {
+                let ward = [ANN, VENDOR].map(|member| turn.charter.member(member).ward);
+                let seat =
+                    |ward| Some((ward, turn.charter.ward(ward).seats.iter().position(|&it| it == relay)?));
+                let (ward, seat) = ward.into_iter().find_map(seat).unwrap();
+                Machine::Witness(
+                    Witness::new(turn, ward, seat, relay_secret(relay), &disk, start).unwrap().into(),
+                )
+            }
+            _ => {
+                let member = if let Address::Handset(handset) = node { MemberId(handset.0) } else { ANN };
+                Machine::Wallet(
+                    Wallet::new(turn, &[(member, secret(member))], node == GUEST, &disk, start).unwrap(),
+                )
+            }
+        });
+        self.running.insert(node, machine);
+    }
+
+    fn with_turn<T>(&mut self, node: Address, act: impl FnOnce(&mut Turn) -> T) -> T {
+        let mut effects = Effects::default();
+        let (now, charter, dice) = (self.now, &self.charter, &mut Dice::seed_from_u64(self.dice.random()));
+        let result = act(&mut Turn {
+            now,
+            charter,
+            verifier: &Pairings,
+            carrier: &Network,
+            dice,
+            effects: &mut effects,
+        });
+        effects.writes.apply_to(self.disks.entry(node).or_default());
+        self.notices.extend(effects.notices.into_iter().map(|notice| (node, notice)));
+        for parcel in effects.parcels {
+            self.say(node, parcel.to, Message::from_bytes(&parcel.bytes, &self.charter).unwrap());
+        }
+        result
+    }
+
+    fn with_machine(&mut self, node: Address, act: impl FnOnce(&mut Machine, &mut Turn)) {
+        if let Some(mut machine) = self.running.remove(&node) {
+            self.with_turn(node, |turn| act(&mut machine, turn));
+            self.running.insert(node, machine);
+        }
+    }
+
+    pub fn say(&mut self, from: Address, to: Address, message: Message) {
+        self.said.push((from, to, message.clone()));
+        self.in_flight.push_back((from, to, message));
+    }
+
+    pub fn pay_from(
+        &mut self,
+        device: Address,
+        payer: MemberId,
+        payee: MemberId,
+        hundredths: u64,
+    ) -> RequestId {
+        self.requests += 1;
+        let (request, purchase) = (
+            RequestId(self.requests),
+            Purchase { payer, payee, amount: amount(hundredths), note: String::new() },
+        );
+        self.with_machine(device, |machine, turn| machine.wallet().pay(turn, request, purchase).unwrap());
+        request
+    }
+
+    pub fn pay(&mut self, payer: MemberId, payee: MemberId, hundredths: u64) -> RequestId {
+        self.pay_from(handset(payer), payer, payee, hundredths)
+    }
+
+    pub fn release(&mut self, payer: MemberId, request: RequestId) {
+        self.with_machine(handset(payer), |machine, turn| machine.wallet().release(turn, request));
+    }
+
+    pub fn start_lying(&mut self, relay: Address) {
+        self.with_machine(relay, |machine, _| machine.witness().start_lying());
+    }
+
+    pub fn is_awake(&mut self, relay: Address) -> bool {
+        self.running.get_mut(&relay).unwrap().witness().is_awake()
+    }
+
+    pub fn wait_s(&mut self, seconds: u64) {
+        let until = self.now + Duration::from_secs(seconds);
+        loop {
+            while let Some((from, to, message)) = self.in_flight.pop_front() {
+                self.deliver(from, to, &message);
+            }
+            let timers = self.running.iter().filter_map(|(node, machine)| Some((machine.due()?, *node)));
+            let Some((due, node)) = timers.min().filter(|(due, _)| *due <= until) else { break };
+            self.now = self.now.max(due) + Duration::from_millis(1);
+            self.with_machine(node, |machine, turn| match machine {
+                Machine::Witness(witness) => witness.handle_timeout(turn),
+                Machine::Wallet(wallet) => wallet.handle_timeout(turn),
+            });
+        }
+        self.now = self.now.max(until);
+    }
+
+    fn deliver(&mut self, from: Address, to: Address, message: &Message) {
+        let is_relay = |node: Address| matches!(node, Address::Relay(_));
+        let nodes: Vec<_> = self.running.keys().copied().filter(|&node| node != from).collect();
+        let entry = |ward| {
+            nodes
+                .iter()
+                .copied()
+                .find(|&node| self.charter.ward(ward).seats.map(Address::Relay).contains(&node))
+        };
+        let to = if let Address::Ward(ward) = to { entry(ward).unwrap_or(to) } else { to };
+        if is_relay(from) && is_relay(to) && !nodes.contains(&to) {
+            return self
+                .with_machine(from, |machine, turn| machine.witness().handle_stranded(turn, to, message));
+        }
+        for node in nodes {
+            if (self.is_lost)(from, node, message) {
+                continue;
+            }
+            let is_named = node == to || to == Address::Nearby && is_relay(node) == is_relay(from);
+            self.with_machine(node, |machine, turn| match machine {
+                Machine::Witness(witness) if is_named => witness.handle_message(turn, from, message),
+                Machine::Witness(witness) => witness.handle_overheard(turn, from, message),
+                Machine::Wallet(wallet) if is_named || wallet.room().map(Address::Room) == Some(to) => {
+                    wallet.handle_message(turn, from, message);
+                }
+                Machine::Wallet(_) => {}
+            });
+        }
+    }
+
+    /// Panics if the request was ever shown with two different outcomes.
+    pub fn outcome(&self, of: RequestId) -> Option<Outcome> {
+        let shown = |(_, notice): &(Address, Notice)| match notice {
+            Notice::Shown { request, outcome } if *request == of => Some(*outcome),
+            _ => None,
+        };
+        let outcomes: Vec<_> = self.notices.iter().filter_map(shown).collect();
+        assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "the outcome changed: {outcomes:?}");
+        outcomes.first().copied()
+    }
+
+    pub fn takings(&self, payee: MemberId) -> Vec<&Taking> {
+        let received = self
+            .notices
+            .iter()
+            .filter_map(|(_, notice)| if let Notice::Received(it) = notice { Some(it) } else { None });
+        received.filter(|taking| taking.payee == payee).collect()
+    }
+
+    pub fn balance(&mut self, member: MemberId) -> i128 {
+        self.running.get_mut(&handset(member)).unwrap().wallet().balance(member).unwrap()
+    }
+
+    pub fn audit(&self) -> Audit {
+        let relays = self
+            .disks
+            .iter()
+            .filter_map(|(node, disk)| if let Address::Relay(it) = node { Some((*it, disk)) } else { None });
+        audit(&self.charter, &Pairings, relays)
+    }
+
+    /// Waits out the day, then checks that nothing is left open and that every handset agrees with the audit.
+    pub fn settle(&mut self) {
+        self.heal();
+        self.wait_s(4 * 3600);
+        let audit = self.audit();
+        assert_eq!(audit.findings, Vec::<String>::new());
+        for (member, balance) in audit.balances {
+            assert_eq!(self.balance(member), balance, "{member:?}");
+        }
+        for (node, machine) in &self.running {
+            let is_settled = match machine {
+                Machine::Witness(witness) => witness.is_settled(),
+                Machine::Wallet(wallet) => wallet.is_settled(),
+            };
+            assert!(is_settled, "{node:?} is not settled");
+        }
+    }
+}
+
+impl Machine {
+    fn wallet(&mut self) -> &mut Wallet {
+        let Self::Wallet(wallet) = self else { panic!("not a handset") };
+        wallet
+    }
+
+    fn witness(&mut self) -> &mut Witness {
+        let Self::Witness(witness) = self else { panic!("not a relay") };
+        witness
+    }
+
+    fn due(&self) -> Option<Time> {
+        match self {
+            Self::Witness(witness) => witness.poll_timeout(),
+            Self::Wallet(wallet) => wallet.poll_timeout(),
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Stories between wallets and witnesses.
+
+mod cheats;
+mod exchange;
+mod lost_handsets;
+mod paying;
+mod restarting_relays;

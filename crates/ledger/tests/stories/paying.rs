@@ -1,0 +1,132 @@
+use harrow_ledger::message::Message;
+use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
+
+use crate::exchange::*;
+
+#[test]
+fn on_a_quiet_day_a_payment_completes_without_waiting_for_anything() {
+    let mut exchange = Exchange::new();
+    let request = exchange.pay(ANN, VENDOR, 750);
+    exchange.wait_s(1);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert_eq!(exchange.takings(VENDOR)[0].signers.len(), 5);
+    assert_eq!((exchange.balance(ANN), exchange.balance(VENDOR)), (-750, 750));
+    exchange.settle();
+}
+
+#[test]
+fn when_trade_is_brisk_neighbours_share_one_certificate() {
+    let mut exchange = Exchange::new();
+    for payer in [ANN, BEN, CAT, DAN] {
+        exchange.pay(payer, VENDOR, 100);
+        exchange.wait_s(9);
+    }
+    exchange.wait_s(10);
+    let requests = [ANN, BEN, CAT].map(|payer| exchange.pay(payer, VENDOR, 200));
+    exchange.wait_s(120);
+    assert!(requests.iter().all(|&request| exchange.outcome(request) == Some(Completed)));
+    let takings = exchange.takings(VENDOR);
+    assert!(takings[5..].iter().all(|taking| taking.certificate == takings[4].certificate));
+    exchange.settle();
+}
+
+#[test]
+fn the_limit_can_be_reached_and_not_passed() {
+    let mut exchange = Exchange::new();
+    let requests = [LIMIT - 1, 2, 1, 1].map(|sum| exchange.pay(ANN, BEN, sum));
+    exchange.settle();
+    assert_eq!(
+        requests.map(|request| exchange.outcome(request)),
+        [Completed, Refused, Completed, Refused].map(Some)
+    );
+}
+
+#[test]
+fn a_member_with_no_credit_spends_what_another_ward_has_just_paid() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, VENDOR, 500);
+    exchange.wait_s(1);
+    let (all, more) = (exchange.pay(VENDOR, BEN, 500), exchange.pay(VENDOR, BEN, 1));
+    exchange.wait_s(10);
+    assert_eq!((exchange.outcome(all), exchange.outcome(more)), (Some(Completed), Some(Refused)));
+    exchange.settle();
+}
+
+#[test]
+fn many_small_takings_are_proved_by_one_statement() {
+    let mut exchange = Exchange::new();
+    for _ in 0..8 {
+        exchange.pay(ANN, VENDOR, 100);
+        exchange.wait_s(200);
+    }
+    let request = exchange.pay(VENDOR, BEN, 800);
+    exchange.wait_s(10);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    let shown = exchange
+        .said
+        .iter()
+        .filter(|(from, _, message)| *from == handset(VENDOR) && matches!(message, Message::Show { .. }));
+    assert!(shown.count() <= 3);
+    exchange.settle();
+}
+
+#[test]
+fn five_witnesses_are_enough_and_four_are_not() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[..3].iter().for_each(|&witness| exchange.switch_off(witness));
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(600);
+    assert_eq!((exchange.outcome(request), exchange.takings(BEN).len()), (None, 0));
+
+    exchange.switch_on(witnesses[1]);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payment_stays_pending_until_the_payee_has_it() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(BEN));
+    let (first, second) = (exchange.pay(ANN, BEN, 100), exchange.pay(ANN, CAT, 100));
+    exchange.wait_s(600);
+    assert_eq!((exchange.outcome(first), exchange.outcome(second)), (None, Some(Completed)));
+
+    exchange.switch_on(handset(BEN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(first), exchange.takings(BEN).len()), (Some(Completed), 1));
+}
+
+/// The tour is lost on its way to the witness after the `votes`th.
+fn release_after(votes: usize) -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.lose(move |_, _, message| match message {
+        Message::Tour { tally, .. } => tally.votes.len() >= votes,
+        _ => matches!(message, Message::Seal { .. }),
+    });
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(5);
+    exchange.release(ANN, request);
+    exchange.settle();
+    exchange
+}
+
+#[test]
+fn a_release_voids_an_order_that_two_have_voted_for() {
+    let exchange = release_after(2);
+    assert_eq!(
+        (exchange.outcome(harrow_base::RequestId(1)), exchange.takings(BEN).len()),
+        (Some(Released), 0)
+    );
+}
+
+#[test]
+fn a_release_is_too_late_for_an_order_that_may_have_five_votes() {
+    for votes in [4, 5] {
+        let exchange = release_after(votes);
+        assert_eq!(
+            (exchange.outcome(harrow_base::RequestId(1)), exchange.takings(BEN).len()),
+            (Some(Completed), 1)
+        );
+    }
+}

@@ -1,0 +1,78 @@
+use harrow_base::disk::Disk;
+use harrow_ledger::audit::open_votes;
+use harrow_ledger::message::Message;
+use harrow_ledger::wallet::Outcome::Completed;
+
+use crate::exchange::*;
+
+#[test]
+fn a_witness_that_cannot_reach_four_peers_does_not_vote() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[4..].iter().for_each(|&witness| exchange.switch_off(witness));
+    exchange.switch_on(witnesses[0]);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(900);
+    assert!(!exchange.is_awake(witnesses[0]));
+    assert_eq!(open_votes(&exchange.disks[&witnesses[0]]), Ok(vec![]));
+}
+
+#[test]
+fn an_emptied_witness_gets_the_whole_log_back_with_two_peers_down() {
+    let mut exchange = Exchange::new();
+    for _ in 0..40 {
+        exchange.pay(ANN, BEN, 10);
+        exchange.wait_s(100);
+    }
+    let witnesses = exchange.witnesses(ANN);
+    let full = exchange.disks[&witnesses[0]].clone();
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    exchange.restart_from(witnesses[0], Disk::new());
+    let request = exchange.pay(ANN, BEN, 10);
+    exchange.wait_s(900);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(full.keys().all(|row| exchange.disks[&witnesses[0]].contains_key(row)));
+}
+
+#[test]
+fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
+    let mut exchange = Exchange::new();
+    let first = exchange.witnesses(ANN)[0];
+    exchange.lose(|_, _, message| matches!(message, Message::Tour { tally, .. } if tally.votes.len() == 4));
+    exchange.pay(ANN, BEN, 100);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(5);
+    let votes = open_votes(&exchange.disks[&first]).unwrap();
+    assert_eq!(votes.len(), 1);
+
+    exchange.restart_from(first, Disk::new());
+    exchange.wait_s(60);
+    assert!(exchange.is_awake(first));
+    assert_eq!(open_votes(&exchange.disks[&first]), Ok(votes));
+}
+
+#[test]
+fn a_ward_comes_back_after_all_seven_lost_power_in_mid_tour() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, message| matches!(message, Message::Tour { tally, .. } if tally.votes.len() == 3));
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(1);
+    let witnesses = exchange.witnesses(ANN);
+    witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
+    for witness in witnesses {
+        exchange.wait_s(60);
+        exchange.switch_on(witness);
+    }
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn witnesses_that_overhear_nothing_are_fed_what_they_lack() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, to, message| matches!(message, Message::Seal { .. }) && to != handset(ANN));
+    let requests = [(); 3].map(|()| exchange.pay(ANN, BEN, 100));
+    exchange.wait_s(120);
+    assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed); 3]);
+    exchange.settle();
+}
