@@ -91,14 +91,7 @@ impl Station {
             Duration::from_micros(scenario.clock_at_start.as_micros().saturating_add_signed(skew));
         let now = self.clock(now);
         let start_from = |disk: &Disk| {
-            let boot = Boot {
-                atlas: atlas.clone(),
-                verifier: verifier.clone(),
-                disk,
-                start,
-                entropy,
-                now,
-            };
+            let boot = Boot { atlas: atlas.clone(), verifier: verifier.clone(), disk, start, entropy, now };
             Ok(match (scenario.node(id).part, scenario.owner(id)) {
                 (Part::Relay(relay), _) => {
                     let secret = Secret::from_seed(&scenario.relay_seed(relay));

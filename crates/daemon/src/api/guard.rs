@@ -31,7 +31,7 @@ pub fn guarded(routes: Router, address: SocketAddr, token: &str) -> Router {
 }
 
 async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Result<Response, Problem> {
-    guard.check(request.headers())?;
+    guard.check(request.headers(), harrow_pages::is_page(request.uri().path()))?;
     Ok(next.run(request).await)
 }
 
@@ -40,7 +40,8 @@ async fn unknown(uri: Uri) -> Problem {
 }
 
 impl Guard {
-    fn check(&self, headers: &HeaderMap) -> Result<(), Problem> {
+    /// A page holds no data, and a browser has to load one before it can send the token.
+    fn check(&self, headers: &HeaderMap, is_page: bool) -> Result<(), Problem> {
         let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
         let is_ours = |host: &str| self.hosts.iter().any(|ours| ours == host);
         let is_own_page = |origin: &str| origin.strip_prefix("http://").is_some_and(is_ours);
@@ -49,7 +50,7 @@ impl Guard {
             return Err(Problem(StatusCode::FORBIDDEN, sentence));
         }
         let token = text(header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
-        if token.is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {
+        if !is_page && token.is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {
             let sentence =
                 "send `Authorization: Bearer` and what is in the file `token` in the node's folder";
             return Err(Problem(StatusCode::UNAUTHORIZED, sentence.into()));

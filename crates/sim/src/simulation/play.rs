@@ -76,8 +76,13 @@ impl<W: Watcher> Simulation<'_, W> {
         let station = &mut self.stations[id.index()];
         station.is_paused = false;
         if station.machine.is_none()
-            && let Err(damaged) =
-                station.boot(self.scenario, id, (&self.atlas, &self.verifier), (start, self.dice.random()), self.now)
+            && let Err(damaged) = station.boot(
+                self.scenario,
+                id,
+                (&self.atlas, &self.verifier),
+                (start, self.dice.random()),
+                self.now,
+            )
             && !self.mischief.pranks.iter().any(|&(_, node, prank)| (node, prank) == (id, Prank::Damage))
         {
             self.trouble(id, format!("a node could not read what it wrote: {damaged}"));

@@ -1,0 +1,50 @@
+// The API of the node that served this page. `harrow open` prints a link that carries the node's token,
+// and the browser keeps it from then on.
+
+const [, token] = location.hash.match(/^#token=(\w+)$/) ?? [];
+if (token) {
+  localStorage.token = token;
+  history.replaceState(null, "", "/");
+}
+
+/** `status` is 0 if the node did not answer. */
+export class Refusal extends Error {
+  constructor(status, words) {
+    super(words);
+    this.status = status;
+  }
+}
+
+async function call(method, path, body, signal) {
+  const headers = { Authorization: `Bearer ${localStorage.token}`, "Content-Type": "application/json" };
+  if (sessionStorage.session) headers["Harrow-Session"] = sessionStorage.session;
+  const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(() => {
+    throw new Refusal(0, "this device is not answering: it is safe to try again");
+  });
+  if (answer.status === 401) {
+    throw new Refusal(401, "this browser is not linked to the device: follow the link that “harrow open” prints");
+  }
+  if (!answer.ok) throw new Refusal(answer.status, (await answer.json()).error);
+  return answer;
+}
+
+/** Leaves out the values that are missing or empty. */
+export function withQuery(path, values = {}) {
+  const query = new URLSearchParams(Object.entries(values).filter(([, value]) => value != null && value !== ""));
+  return query.size ? `${path}?${query}` : path;
+}
+
+export const get = async (path, query, signal) => (await call("GET", withQuery(path, query), null, signal)).json();
+
+/** A file is sent as it is, and anything else as JSON. */
+export const post = async (path, body = {}) =>
+  (await call("POST", path, body instanceof Blob ? body : JSON.stringify(body))).json();
+
+export async function download(name, path, query) {
+  const href = URL.createObjectURL(await (await call("GET", withQuery(path, query))).blob());
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+/** A number for a new request. Sending one twice does the thing once. */
+export const freshId = () => Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
