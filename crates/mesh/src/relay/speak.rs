@@ -68,15 +68,19 @@ impl Relay {
     }
 
     fn draft(&mut self, now: Time) -> Option<Draft> {
-        if now < self.quiet_until || self.core.custody.awaits_prompt_ack() {
-            return None;
-        }
+        if now < self.quiet_until {
+return None;
+}
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
         let backlog =
             waiting().filter(|held| held.urgency != Urgency::Errand).map(|held| held.piece.bytes.len() + 8);
         self.scarcity = self.core.shares.scarcity(now, SpreadingFactor::Sf7.time_on_air(backlog.sum()));
 
+        if self.core.custody.awaits_prompt_ack() {
+            // Two relays may each be waiting for the other's.
+            return self.draft_for_ack(now, allowance, |due, is_prompt| is_prompt && due <= now);
+        }
         let mut draft = self.draft_for_piece(now, allowance);
         draft = draft.or_else(|| self.draft_for_ack(now, allowance, |due, _| due <= now));
         let mut draft = draft.or_else(|| self.draft_beacon(now, allowance))?;
@@ -232,8 +236,10 @@ impl Relay {
         };
         held.route = route.map(|route| (route, now));
         if route.is_none() {
-            held.put_off(now + NO_WAY_PAUSE);
-            if held.piece.urgency == Urgency::Payment {
+            let is_payment = held.piece.urgency == Urgency::Payment;
+            held.put_off(now + if is_payment { NO_WAY_PAUSE / 8 } else { NO_WAY_PAUSE });
+            if is_payment && held.own {
+                // Its sender can choose someone else.
                 held.stale = now;
                 self.core.wake_at(now);
             }

@@ -18,9 +18,10 @@ const SCARCITY_LIFE: Duration = Duration::from_secs(900);
 const SILENCE_CHANCE: f32 = 0.01;
 /// No link is trusted to lose less than this, because of collisions.
 const MISS_CHANCE_MIN: f32 = 0.2;
-const DOWN_FIRST: Duration = Duration::from_secs(20);
+/// Short, since it may be only the acks that were lost. It triples with each further miss.
+const DOWN_FIRST: Duration = Duration::from_secs(6);
 /// A relay that is heard is up at once. This is for one that is too far to overhear.
-const DOWN_MAX: Duration = Duration::from_secs(320);
+const DOWN_MAX: Duration = Duration::from_secs(600);
 /// Each missed ack counts as this much fading, so that a retry picks a stronger or a shorter hop.
 const MISS_DB: f32 = 1.0;
 /// And as this much loss, for a link that is strong but deaf.
@@ -84,7 +85,7 @@ impl Neighbours {
         neighbour.misses = (neighbour.misses(now) + 1.0, now);
         neighbour.doubt = 1.0 - (1.0 - neighbour.doubt) * (1.0 - chance).max(MISS_CHANCE_MIN);
         if 1.0 - neighbour.doubt < SILENCE_CHANCE && now >= neighbour.down_until {
-            neighbour.down_until = now + (DOWN_FIRST * (1 << neighbour.downs.min(8))).min(DOWN_MAX);
+            neighbour.down_until = now + (DOWN_FIRST * 3u32.pow(neighbour.downs.min(8).into())).min(DOWN_MAX);
             neighbour.downs = neighbour.downs.saturating_add(1);
         }
     }

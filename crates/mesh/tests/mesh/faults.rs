@@ -1,0 +1,138 @@
+//! Parcels when relays die, the valley is cut, or someone misbehaves.
+
+use harrow_base::radio::Heard;
+use harrow_base::{Duration, Start};
+use harrow_charter::Urgency::{Payment, Text};
+use harrow_charter::{HandsetId, RelayId, SiteId};
+use harrow_mesh::{Event, Role};
+
+use crate::valley::*;
+
+#[test]
+fn a_payment_goes_round_a_dead_relay_within_seconds() {
+    always(|valley| {
+        valley.switch_off(3);
+        valley.send(1, address(5), Payment, b"votes");
+        valley.run(20);
+        assert!(valley.has(5, b"votes"));
+    });
+}
+
+#[test]
+fn a_payment_for_a_dead_relay_is_handed_back_and_the_relay_is_found_again() {
+    always(|valley| {
+        valley.switch_off(1);
+        valley.send(0, address(1), Payment, b"votes");
+        valley.run(8);
+        assert!(
+            valley
+                .events
+                .iter()
+                .any(|(_, node, event)| *node == 0 && matches!(event, Event::Stranded { .. }))
+        );
+        assert_eq!(valley.with(0, |mesh, now| mesh.cost_to(now, RelayId(1))), Some(None));
+        valley.switch_on(1);
+        valley.run(30);
+        assert!(valley.with(0, |mesh, now| mesh.cost_to(now, RelayId(1))).unwrap().is_some());
+    });
+}
+
+#[test]
+fn texts_wait_out_a_cut_without_draining_the_relays_at_its_edge() {
+    always(|valley| {
+        valley.medium.cut(&[SiteId(0), SiteId(1), SiteId(2), WEST]);
+        for number in 0..5 {
+            valley.send(ANN, address(EVE), Text, &[number; 20]);
+            valley.run(360);
+        }
+        assert!(valley.airtime(2..3) < Duration::from_secs(9));
+        valley.medium.cut(&[]);
+        valley.run(1500);
+        assert!((0..5).all(|number| valley.has(EVE, &[number; 20])));
+    });
+}
+
+#[test]
+fn a_text_gets_through_heavy_rain() {
+    always(|valley| {
+        valley.medium.fade(14.0);
+        valley.send(ANN, address(EVE), Text, b"wet");
+        valley.run(3600);
+        assert!(valley.has(EVE, b"wet"));
+    });
+}
+
+#[test]
+fn a_text_waits_for_a_handset_that_is_off() {
+    always(|valley| {
+        valley.switch_off(EVE);
+        valley.send(ANN, address(EVE), Text, b"when you wake");
+        valley.run(1500);
+        valley.switch_on(EVE);
+        valley.run(900);
+        assert!(valley.has(EVE, b"when you wake"));
+    });
+}
+
+#[test]
+fn a_village_that_has_lost_its_relay_listens_for_the_next() {
+    always(|valley| {
+        valley.switch_off(7);
+        valley.run(3000);
+        valley.send(ANN, address(EVE), Text, b"still there?");
+        valley.send(ELI, address(ALF), Text, b"still here");
+        valley.run(3600);
+        assert!(valley.has(EVE, b"still there?") && valley.has(ALF, b"still here"));
+    });
+}
+
+#[test]
+fn a_flooder_gets_its_share_and_its_neighbour_is_not_held_up() {
+    let mut valley = Valley::new(1);
+    for round in 0..240u8 {
+        for number in 0..4 {
+            valley.send(ANN, address(2), Payment, &[[round, number]; 60].concat());
+        }
+        if round % 40 == 39 {
+            valley.send(ALF, address(2), Payment, &[round]);
+        }
+        valley.run(15);
+        assert!(round % 40 != 39 || valley.has(2, &[round]), "round {round}");
+    }
+    let flood = valley.events.iter().map(|(_, _, event)| match event {
+        Event::Arrived { from, bytes, .. } if *from == address(ANN) => bytes.len(),
+        _ => 0,
+    });
+    // Of the 115,000 bytes that it offered, to the two relays that hear it.
+    assert!(flood.sum::<usize>() < 2 * 9200);
+}
+
+#[test]
+fn a_member_cannot_draw_on_the_share_of_another() {
+    let mut valley = Valley::new(1);
+    valley.switch_off(ANN);
+    valley.start(
+        ANN,
+        Role::Handset { id: HandsetId(1), secret: secret(ANN), forwards: true },
+        Start::Founding,
+    );
+    valley.send(ANN, address(0), Payment, b"in Alf's name");
+    valley.run(60);
+    assert!(!valley.has(0, b"in Alf's name"));
+}
+
+#[test]
+fn a_replayed_frame_costs_a_relay_nothing() {
+    let mut valley = Valley::new(1);
+    valley.send(2, address(3), Payment, b"once");
+    valley.run(5);
+    let recorded: Vec<_> = valley.frames.iter().filter(|(_, node, _)| *node == 2).cloned().collect();
+    let spent = valley.airtime(3..4);
+    for _ in 0..300 {
+        let (_, _, frame) = recorded.last().unwrap();
+        let heard = Heard { bytes: &frame.bytes, tuning: frame.tuning, snr_db: 6.0 };
+        valley.with(3, |mesh, now| mesh.handle_frame(now, heard));
+        valley.run(1);
+    }
+    assert_eq!((valley.arrivals(3, b"once").len(), valley.airtime(3..4)), (1, spent));
+}

@@ -1,0 +1,5 @@
+mod duty;
+mod faults;
+mod stories;
+mod valley;
+mod wire;
