@@ -55,6 +55,9 @@ impl Handset {
         }
         if let Speaker::Relay { id, scarcity } = speaker {
             is_news |= self.core.neighbours.heard(now, id, scarcity);
+            if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
+                self.core.neighbours.measure_weather(link, heard.snr_db);
+            }
         }
         if is_news {
             for held in self.core.custody.waiting.iter_mut().filter(|held| held.sendings > 0) {

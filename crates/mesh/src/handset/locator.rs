@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
 use harrow_base::{Duration, Time};
-use harrow_charter::SiteId;
+use harrow_charter::{RelayId, SiteId};
 
 use crate::Atlas;
 use crate::hop::Core;
@@ -179,6 +179,11 @@ impl Locator {
 
     pub fn hailed(&mut self, core: &mut Core, now: Time, sf: SpreadingFactor) {
         let Some(search) = &mut self.search else { return };
+        for link in core.atlas.relay_links(self.place.spot).iter().filter(|_| search.hails % HAILS.len() >= 2)
+        {
+            // Any that heard the hails at SF7 would have answered.
+            core.neighbours.missed(now, RelayId(link.to.0), core.atlas.chance_over(link, Sf7, 0.0));
+        }
         let until = now + Duration::from_millis(1200) + sf.time_on_air(16) * 2;
         search.hails += 1;
         let rounds = (search.hails / HAILS.len()).min(6);
@@ -210,7 +215,8 @@ impl Locator {
         self.tell_at = (self.place != self.home).then_some(now + TELL_AGAIN);
         match (left.spot == self.place.spot || left.spot == self.home.spot, self.place.spot == self.home.spot)
         {
-            (true, _) => [self.home].into(),
+            (true, true) => [self.place].into(),
+            (true, false) => [self.home].into(),
             // The relays at home hear it for themselves.
             (false, true) => [left].into(),
             (false, false) => [self.home, left].into(),

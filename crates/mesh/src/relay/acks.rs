@@ -3,7 +3,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::Tuning;
+use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::SiteId;
 
@@ -28,6 +28,8 @@ pub struct Owed {
     pub to: SiteId,
     /// A handset hears only this.
     pub tuning: Option<Tuning>,
+    /// That of the frame that is acked. Its sender may know that the link is worse than surveyed.
+    pub sf: SpreadingFactor,
     pub due: Time,
     pub is_prompt: bool,
     /// The chance that it has not been heard yet.
@@ -37,6 +39,7 @@ pub struct Owed {
 impl Owed {
     fn chance(&self, atlas: &Atlas, from: SiteId, tuning: Tuning) -> f32 {
         let chance = atlas.chance(from, self.to, tuning.sf);
+        let chance = if tuning.sf < self.sf { chance.min(0.5) } else { chance };
         match self.tuning {
             // The survey's word is not taken against a handset that was heard just now.
             Some(listening) => f32::from(u8::from(listening == tuning)) * chance.max(0.6),
@@ -49,7 +52,7 @@ impl Owed {
 
     /// How to send it alone, with `trunk` as the channel for a relay.
     pub fn tuning(&self, atlas: &Atlas, from: SiteId, trunk: u8) -> Tuning {
-        let sf = || cost::ack_way(|sf| atlas.chance(from, self.to, sf)).0;
+        let sf = || cost::ack_way(|sf| atlas.chance(from, self.to, sf)).0.max(self.sf);
         self.tuning.unwrap_or_else(|| Tuning { channel: trunk, sf: sf() })
     }
 }

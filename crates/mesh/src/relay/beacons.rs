@@ -9,13 +9,15 @@ use crate::hop::Core;
 
 /// At SF7 this takes 0.8% of a relay's budget, and only when it has nothing else to say.
 const SILENCE_MAX: Duration = Duration::from_secs(480);
-/// Hails are answered no more often than this, at SF7, and less often in step with the airtime.
-const ANSWER_GAP: Duration = Duration::from_secs(15);
+/// Hails are answered this often at most, at SF7, and less often in step with the airtime.
+const ANSWER_GAP: Duration = Duration::from_secs(60);
+const ANSWERS_SAVED_MAX: u32 = 5;
 
 #[derive(Clone, Copy, Default)]
 struct Beacon {
     is_kept: bool,
-    last: Option<Time>,
+    /// When it will have all its answers saved up again.
+    rested: Time,
     due: Option<Time>,
     hailed: Option<Time>,
 }
@@ -40,11 +42,12 @@ impl Beacons {
 
     /// The relay that heard the hail best answers first, and the others then hold their peace.
     pub fn hailed(&mut self, now: Time, sf: SpreadingFactor, snr_db: f32) {
-        let slowness = 1 << (sf as u32 - 7);
+        let gap = ANSWER_GAP * (1 << (sf as u32 - 7));
         let beacon = self.at(sf);
-        if beacon.last.is_none_or(|last| now.since(last) >= ANSWER_GAP * slowness) {
+        if beacon.hailed.is_none() && beacon.rested < now + gap * ANSWERS_SAVED_MAX {
+            beacon.rested = beacon.rested.max(now) + gap;
             let delay_ms = 10.0 + (22.0 - snr_db).clamp(0.0, 40.0) * 25.0;
-            beacon.hailed.get_or_insert(now + Duration::from_millis(delay_ms as u64));
+            beacon.hailed = Some(now + Duration::from_millis(delay_ms as u64));
         }
     }
 
@@ -54,12 +57,7 @@ impl Beacons {
 
     pub fn spoke(&mut self, now: Time, sf: SpreadingFactor) {
         let beacon = self.at(sf);
-        *beacon = Beacon {
-            last: Some(now),
-            due: beacon.is_kept.then_some(now + SILENCE_MAX),
-            hailed: None,
-            ..*beacon
-        };
+        *beacon = Beacon { due: beacon.is_kept.then_some(now + SILENCE_MAX), hailed: None, ..*beacon };
     }
 
     pub fn next(&self) -> Option<(Time, SpreadingFactor)> {

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Heard, Tuning};
+use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
@@ -156,11 +156,12 @@ impl Relay {
             // A handset waits for a prompt ack on the channel where it spoke.
             let channel = if is_prompt { tuning.channel } else { COMMON };
             let is_to_pocket = self.core.atlas.relay_at(to).is_none();
+            let sf = if near == self.id && !is_to_pocket { tuning.sf } else { SpreadingFactor::Sf7 };
             let tuning = is_to_pocket.then_some(Tuning { channel, sf: frame.body.listening });
             if is_to_pocket {
                 self.quiet_until = now + patience::RETUNE;
             }
-            self.acks.owe(Owed { receipt: frame.receipt, to, tuning, due, is_prompt, unheard: 1.0 });
+            self.acks.owe(Owed { receipt: frame.receipt, to, tuning, sf, due, is_prompt, unheard: 1.0 });
         }
     }
 

@@ -69,8 +69,8 @@ impl Relay {
 
     fn draft(&mut self, now: Time) -> Option<Draft> {
         if now < self.quiet_until {
-return None;
-}
+            return None;
+        }
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
         let backlog =

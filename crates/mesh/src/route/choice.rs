@@ -20,6 +20,7 @@ const DELAY_MS: f32 = 50.0;
 const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 /// Each time that a handset does not answer, the link to it counts as this much weaker.
 const POCKET_MISS_DB: f32 = 2.0;
+const UNREACHED_PRICE: f32 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Route {
@@ -108,7 +109,11 @@ impl Sender<'_> {
     }
 
     fn slope(&self, to: End, avoid: &[RelayId], prices: &[f32]) -> Slope {
-        Slope::towards(self.atlas, to, avoid, prices, self.atlas.relay_at(self.site))
+        let this = self.atlas.relay_at(self.site);
+        // A handset leaves it to the relays to find a way round one that it cannot reach itself.
+        let most = if this.is_some() { f32::INFINITY } else { UNREACHED_PRICE };
+        let prices: Vec<_> = prices.iter().map(|price| price.min(most)).collect();
+        Slope::towards(self.atlas, to, avoid, &prices, this)
     }
 
     fn height(&self, slope: &Slope) -> f32 {
@@ -120,6 +125,7 @@ impl Sender<'_> {
         let steps: Vec<_> = (self.atlas.relay_links(self.site).iter())
             .map(|link| (link, RelayId(link.to.0)))
             .filter(|&(_, relay)| slope.height(relay) < self.height(slope) && slope.cost(relay).is_finite())
+            .filter(|&(_, relay)| prices[relay.index()].is_finite())
             .map(|(link, relay)| Step {
                 relay,
                 chances: self.neighbours.chances(self.atlas, self.now, link),
@@ -157,9 +163,10 @@ impl Sender<'_> {
     fn weigh(&self, piece: &Piece, size: f32, near: &Step, steps: &[Step], offer: &mut impl FnMut(Route)) {
         let Some(back) = self.atlas.link(near.relay, self.site) else { return };
         let chance_back = |sf| self.atlas.chance_over(back, sf, self.neighbours.weather_db());
-        let (ack_sf, ack_chance) =
-            self.listening.map_or_else(|| cost::ack_way(chance_back), |sf| (sf, chance_back(sf)));
+        let (least_ack_sf, _) = cost::ack_way(chance_back);
         for (way, &(sf, chance)) in near.chances.iter().enumerate() {
+            let ack_sf = self.listening.unwrap_or(least_ack_sf.max(sf));
+            let ack_chance = chance_back(ack_sf);
             if chance.min(ack_chance) < CHANCE_MIN {
                 continue;
             }

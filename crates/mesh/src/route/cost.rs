@@ -43,7 +43,9 @@ pub fn hop_ms(atlas: &Atlas, from: RelayId, to: RelayId) -> Option<f32> {
     let (ack_sf, ack_chance) = ack_way(|sf| atlas.chance(to, from, sf));
     let ways = SpreadingFactor::ALL.into_iter().map(|sf| (sf, atlas.chance_over(link, sf, 0.0)));
     ways.filter(|&(_, chance)| chance.min(ack_chance) >= CHANCE_MIN)
-        .map(|(sf, chance)| airtime_ms(sf, USUAL_BYTES) * sendings(chance, ack_chance) + ack_ms(ack_sf))
+        .map(|(sf, chance)| {
+            airtime_ms(sf, USUAL_BYTES) * sendings(chance, ack_chance) + ack_ms(ack_sf.max(sf))
+        })
         .min_by(f32::total_cmp)
 }
 

@@ -29,7 +29,9 @@ const MISS_KEEP: f32 = 0.93;
 const MISS_FORGOTTEN: Duration = Duration::from_secs(60);
 /// The weather is judged by links that are strong enough for their weak frames to be heard too.
 const WEATHER_LINK_DB_MIN: f32 = 2.0;
-const WEATHER_FRAMES: f32 = 24.0;
+const WEATHER_FRAMES: f32 = 16.0;
+/// Fading alone hardly ever puts a frame this far out.
+const CLOUDBURST_DB: f32 = 10.0;
 
 #[derive(Clone, Copy, Default)]
 struct Neighbour {
@@ -42,7 +44,11 @@ struct Neighbour {
 }
 
 impl Neighbour {
+    /// They are not forgotten until it has been heard again.
     fn misses(&self, now: Time) -> f32 {
+        if self.downs > 0 {
+            return self.misses.0;
+        }
         (self.misses.0 - now.since(self.misses.1).div_duration_f32(MISS_FORGOTTEN)).max(0.0)
     }
 
@@ -70,7 +76,8 @@ impl Neighbours {
 
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {
         if link.snr_db >= WEATHER_LINK_DB_MIN {
-            self.weather_db += (link.snr_db - snr_db - self.weather_db) / WEATHER_FRAMES;
+            let news_db = link.snr_db - snr_db - self.weather_db;
+            self.weather_db += news_db / if news_db.abs() > CLOUDBURST_DB { 3.0 } else { WEATHER_FRAMES };
         }
     }
 
