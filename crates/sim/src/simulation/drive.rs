@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use harrow_air::{Event, RadioId, Reception};
 use harrow_base::radio::{Frame, Heard, Purpose};
 use harrow_base::{Duration, Time};
-use harrow_node::Output;
+use harrow_node::{Notice, Outcome, Output, Request};
 use harrow_scenario::{NodeId, Seen, Sent};
 use rand::Rng;
 
@@ -92,8 +92,11 @@ impl<W: Watcher> Simulation<'_, W> {
             let (Some(Machine::Handset(handset)), Some(request)) = (station.running(), request) else {
                 return;
             };
-            if let Err(error) = handset.handle_request(clock, request) {
+            if let Err(error) = handset.handle_request(clock, request.clone()) {
                 self.trouble(id, format!("a request was turned away: {error}"));
+                if let Request::Pay(request, _) = request {
+                    self.carry_out(id, Output::Show(Notice::Shown { request, outcome: Outcome::Refused }));
+                }
             }
             self.drive(id);
             let station = &mut self.stations[id.index()];

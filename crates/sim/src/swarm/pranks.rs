@@ -67,14 +67,16 @@ impl Prankster<'_> {
         }
     }
 
-    /// Only the relay that forgets anyway may have its disk damaged, or there would be two.
+    /// Only the relay that forgets anyway may have its disk damaged, or there would be two. It happens as the
+    /// power comes back, because an audit before then would rightly report the damage.
     fn damage(&mut self) {
-        for event in self.storm {
+        for (place, event) in self.storm.iter().enumerate() {
             if let Action::Restore(node) = event.action
                 && self.scenario.is_relay(node)
                 && self.dice.random_bool(0.3)
+                && let Some(on) = self.storm[place..].iter().find(|later| later.action == Action::On(node))
             {
-                self.pranks.push((event.at + Duration::from_millis(1), node, Prank::Damage));
+                self.pranks.push((on.at, node, Prank::Damage));
             }
         }
     }

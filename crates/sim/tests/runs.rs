@@ -1,0 +1,98 @@
+//! Whole runs of a small valley.
+
+use harrow_base::radio::Command;
+use harrow_base::{Duration, Time};
+use harrow_scenario::draft::{Line, Verb};
+use harrow_scenario::draw::Recipe;
+use harrow_scenario::fates::Fates;
+use harrow_scenario::{Draft, NodeId, Scenario, promises};
+use harrow_sim::mischief::{Mischief, Prank, Trip};
+use harrow_sim::{Happening, Run, Simulation, Watcher};
+
+const QUIET: Recipe = Recipe { handsets: 3, members: 3, payments: 0, texts: 0, ..Recipe::HAMLET };
+
+fn play(draft: &Draft) -> (Scenario, Run) {
+    let scenario = Scenario::found(draft).unwrap();
+    let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
+    (scenario, run)
+}
+
+/// The stallholder pays a neighbour at 100 s, and these things happen too.
+fn one_payment(mut events: Vec<Line>) -> Draft {
+    let verb =
+        Verb::Pay { id: "p".into(), payer: "m0".into(), payee: "m1".into(), amount: 500, handset: None };
+    events.push(Line { t: 100.0, verb });
+    let mut draft = Draft { events, ..QUIET.draw(1) };
+    draft.sort_events();
+    draft
+}
+
+fn paid_at(scenario: &Scenario, run: &Run) -> Time {
+    assert_eq!(promises::check(scenario, &run.record), []);
+    Fates::of(scenario, &run.record).payments[0].arrived.unwrap()
+}
+
+#[test]
+fn a_calm_hour_keeps_every_promise_and_stops_once_all_is_settled() {
+    let (scenario, run) = play(&Recipe::HAMLET.draw(1));
+    assert_eq!(promises::check(&scenario, &run.record), []);
+    assert_eq!((run.troubles, run.unsettled), (vec![], vec![]));
+    assert!(run.ended < scenario.end);
+    assert!(run.busiest_handset.is_some_and(|(_, work)| work.pairings >= 2 * work.checks && work.checks > 0));
+}
+
+#[test]
+fn one_seed_gives_one_record_and_another_seed_another() {
+    let mut draft = Recipe { faults: 20, ..Recipe::HAMLET }.draw(2);
+    let record = play(&draft).1.record;
+    assert!(play(&draft).1.record == record);
+    draft.settings.seed += 1;
+    assert!(play(&draft).1.record != record);
+}
+
+#[test]
+fn a_request_waits_for_its_handset_to_come_back() {
+    let node = || String::from("h0");
+    for (down, up) in [
+        (Verb::Off { node: node() }, Verb::On { node: node() }),
+        (Verb::Pause { node: node() }, Verb::Resume { node: node() }),
+        (Verb::Destroy { node: node() }, Verb::Recover { handset: node() }),
+    ] {
+        let (scenario, run) =
+            play(&one_payment(vec![Line { t: 50.0, verb: down }, Line { t: 500.0, verb: up }]));
+        let (payer, outage) =
+            (scenario.events[0].action.node().unwrap(), Time::from_secs(50)..Time::from_secs(500));
+        assert!(paid_at(&scenario, &run) > outage.end);
+        assert!(!run.record.frames.iter().any(|frame| frame.node == payer && outage.contains(&frame.at)));
+    }
+}
+
+#[test]
+fn no_payment_completes_while_three_witnesses_are_cut_off() {
+    let cut = Verb::Cut { sites: ["m0.w1", "m0.w2", "m0.w3"].map(String::from).into() };
+    let (scenario, run) =
+        play(&one_payment(vec![Line { t: 50.0, verb: cut }, Line { t: 900.0, verb: Verb::Heal }]));
+    assert!(paid_at(&scenario, &run) > Time::from_secs(900));
+}
+
+#[test]
+fn a_handset_that_trips_before_a_write_does_nothing_more_until_it_reboots() {
+    struct Outputs(NodeId, Vec<Time>);
+    impl Watcher for Outputs {
+        fn watch(&mut self, now: Time, node: Option<NodeId>, happening: Happening) {
+            let is_output = matches!(
+                happening,
+                Happening::Saved(_) | Happening::Showed(_) | Happening::Commanded(Command::Send(_))
+            );
+            self.1.extend((is_output && node == Some(self.0)).then_some(now));
+        }
+    }
+    let scenario = Scenario::found(&one_payment(Vec::new())).unwrap();
+    let (asked, payer) = (scenario.events[0].at, scenario.events[0].action.node().unwrap());
+    let back = asked + Duration::from_secs(200);
+    let pranks = vec![(asked, payer, Prank::Trip(Trip::BeforeSave(0))), (back, payer, Prank::Reboot)];
+    let mut outputs = Outputs(payer, Vec::new());
+    let run = Simulation::new(&scenario, Mischief { pranks, ..Mischief::default() }, &mut outputs).finish();
+    assert!(!outputs.1.iter().any(|at| (asked..back).contains(at)));
+    assert!(paid_at(&scenario, &run) > back);
+}
