@@ -1,9 +1,11 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
+use harrow_base::Time;
+use harrow_scenario::fates::Fates;
 use harrow_scenario::{Record, Scenario};
 use harrow_sim::mischief::Mischief;
-use harrow_sim::{Run, Simulation, Trace};
+use harrow_sim::{Milestones, Run, Simulation, Trace};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::summary::{Summary, title};
@@ -22,6 +24,9 @@ pub struct Args {
     /// Use this seed for keys and chance, instead of the scenario's own
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// End at this second of the scenario, settled or not, to get an early look at a long one
+    #[arg(long, value_name = "SECONDS")]
+    stop: Option<u64>,
     #[command(flatten)]
     trace: TraceArgs,
 }
@@ -55,12 +60,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let bar = if args.trace.is_on() { ProgressBar::hidden() } else { progress_bar(1) };
     bar.set_message("making keys");
-    let scenario = Scenario::load(&args.scenario, args.seed)?;
+    let mut scenario = Scenario::load(&args.scenario, args.seed)?;
+    if let Some(stop) = args.stop.map(Time::from_secs) {
+        scenario.end = scenario.end.min(stop);
+        scenario.events.retain(|event| event.at <= stop);
+    }
     // Better to learn now than after the run that its record has nowhere to go.
     Record::default().write(&scenario, &args.out)?;
 
     bar.set_length(scenario.end.as_secs());
-    let mut simulation = Simulation::new(&scenario, Mischief::default(), args.trace.of(&scenario)?);
+    let mut milestones = Milestones::default();
+    let watchers = (args.trace.of(&scenario)?, &mut milestones);
+    let mut simulation = Simulation::new(&scenario, Mischief::default(), watchers);
     while simulation.advance() {
         let seconds = simulation.now().as_secs();
         bar.set_position(seconds);
@@ -76,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         began.elapsed(),
         args.out.display()
     );
-    println!("{summary}");
+    println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
     print_health(&scenario, &run);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Every node in one process, on virtual time. Nodes share nothing but the frames that the medium delivers,
 //! and one seed always gives one record.
 
+mod legs;
 pub mod mischief;
 mod run;
 mod simulation;
@@ -10,6 +11,7 @@ mod trace;
 mod verifier;
 mod watcher;
 
+pub use legs::{Legs, Milestones};
 pub use run::{Run, Workload};
 pub use simulation::Simulation;
 pub use trace::Trace;

@@ -1,7 +1,7 @@
 //! A look inside a run, for tests and debugging. Nothing that a watcher sees gets back to a node.
 
 use harrow_base::Time;
-use harrow_base::disk::Writes;
+use harrow_base::disk::{Disk, Writes};
 use harrow_base::radio::{Command, Frame};
 use harrow_node::Notice;
 use harrow_scenario::{Action, NodeId};
@@ -39,4 +39,9 @@ impl<A: Watcher, B: Watcher> Watcher for (A, B) {
         self.0.watch(now, node, happening);
         self.1.watch(now, node, happening);
     }
+}
+
+/// A disk that holds just the rows that these writes put.
+pub(crate) fn rows(writes: &Writes) -> Disk {
+    writes.0.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect()
 }

@@ -13,7 +13,7 @@ use harrow_node::Notice;
 use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
 
 use crate::mischief::Prank;
-use crate::{Happening, Watcher};
+use crate::{Happening, Watcher, watcher};
 
 /// Who has voted for what, at one sequence number.
 type Votes = BTreeMap<(Round, Order), BTreeSet<RelayId>>;
@@ -143,9 +143,7 @@ impl Watcher for Scrutineer<'_> {
                 self.amnesiacs.insert(node);
             }
             (Happening::Saved(writes), Part::Relay(relay)) => {
-                let mut written = Disk::new();
-                writes.clone().apply_to(&mut written);
-                self.read(relay, &written).expect("a relay writes rows that can be read");
+                self.read(relay, &watcher::rows(writes)).expect("a relay writes rows that can be read");
             }
             _ => {}
         }
