@@ -5,6 +5,7 @@ use harrow_base::radio::Band;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Enrolment, PublicKey};
+use crate::stewardship::Stewardship;
 use crate::{Amount, HandsetId, MemberId, RelayId, SiteId, Survey, WardId, wards};
 
 /// How many witnesses an account has.
@@ -25,6 +26,8 @@ pub struct Charter {
     pub handsets: Vec<Handset>,
     pub members: Vec<Member>,
     pub wards: Vec<Ward>,
+    /// Who may amend all this, and what they have amended.
+    pub stewardship: Stewardship,
 }
 
 /// Its name and place are those of the site with the same number.
@@ -118,7 +121,8 @@ impl Charter {
         let relays = relays.into_iter().map(|enrolment| Relay { key: enrolment.key }).collect();
         let mut id = [0; 16];
         id.copy_from_slice(&blake3::derive_key("harrow 2027 exchange id", &network_key)[..16]);
-        Ok(Self { name, id, network_key, band, survey, relays, handsets, members, wards })
+        let stewardship = Stewardship::default();
+        Ok(Self { name, id, network_key, band, survey, relays, handsets, members, wards, stewardship })
     }
 
     pub fn member(&self, member: MemberId) -> &Member {

@@ -7,6 +7,7 @@ use blst::min_sig;
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{self, Signature};
+pub use crate::stewardship::cards::{Application, Card, Fingerprint, Words};
 
 #[derive(Clone)]
 pub struct Secret {
@@ -47,7 +48,7 @@ impl Secret {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicKey {
     pub signing: SigningKey,
-    agreeing: [u8; 32],
+    pub(crate) agreeing: [u8; 32],
 }
 
 /// A point of G2. It is stored uncompressed, so that reading a charter takes no square roots.

@@ -10,6 +10,7 @@ mod charter;
 pub mod keys;
 mod numbers;
 pub mod signature;
+pub mod stewardship;
 mod survey;
 pub mod wards;
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::{Secret, Words};
 use harrow_charter::{
     Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
 };
@@ -126,7 +126,11 @@ impl Scenario {
 
     /// What [`Secret::from_seed`] makes this member's secret from.
     pub fn member_seed(&self, member: MemberId) -> [u8; 32] {
-        derive(self.seed, "member", &self.charter.member(member).name)
+        self.member_words(member).seed(0)
+    }
+
+    pub fn member_words(&self, member: MemberId) -> Words {
+        Words(derive(self.seed, "member", &self.charter.member(member).name))
     }
 
     pub fn relay_seed(&self, relay: RelayId) -> [u8; 32] {
@@ -217,8 +221,8 @@ fn charter(
     nodes: &mut Vec<Node>,
 ) -> Result<Charter, ScenarioError> {
     let Settings { seed, nearby_km, radio: band, .. } = draft.settings;
-    let enrol = |purpose, name: &str| Secret::from_seed(&derive(seed, purpose, name)).enrol();
-    let relays: Vec<_> = nodes.iter().map(|relay| enrol("relay", &relay.name)).collect();
+    let enrol = |seed| Secret::from_seed(&seed).enrol();
+    let relays: Vec<_> = nodes.iter().map(|relay| enrol(derive(seed, "relay", &relay.name))).collect();
 
     let (mut handsets, mut handset_ids) = (Vec::new(), Names::new("handset", "list it in handsets.csv"));
     for (row, handset) in draft.handsets.iter().enumerate() {
@@ -236,7 +240,7 @@ fn charter(
             name: member.member.clone(),
             handset: handset_ids.get(&member.handset).at_row(MEMBERS, row)?,
             credit_limit: Amount::try_from(member.credit_limit).at_row(MEMBERS, row)?,
-            enrolment: enrol("member", &member.member),
+            enrolment: enrol(Words(derive(seed, "member", &member.member)).seed(0)),
         });
     }
 

@@ -35,6 +35,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         key: SECRETS[member.index()].enrol().key,
     };
     Arc::new(Charter {
+        stewardship: Default::default(),
         name: String::new(),
         id: [7; 16],
         network_key: [0; 32],

@@ -1,0 +1,195 @@
+//! The changes that a steward can make, and the checks that every node makes of each.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Holder;
+use super::cards::{Application, Card, Fingerprint, Words};
+use crate::keys::{Enrolment, PublicKey, Secret, SigningKey};
+use crate::signature::{Signature, Verifier};
+use crate::{Amount, Charter, MemberId, RelayId};
+
+pub const NAME_BYTES_MAX: usize = 40;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Fills a vacancy.
+    Admit {
+        member: MemberId,
+        name: String,
+        limit: Amount,
+        application: Application,
+    },
+    Limit {
+        member: MemberId,
+        limit: Amount,
+    },
+    Freeze {
+        member: MemberId,
+        is_frozen: bool,
+    },
+    /// Gives the account a new key, and ends any freeze.
+    Move(Move),
+    /// Gives a relay's number, site and seats to a new machine.
+    Replace {
+        relay: RelayId,
+        card: Card,
+    },
+}
+
+/// A member's word, under their recovery key, that their account is to have a new everyday key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub member: MemberId,
+    /// Later than that of the key in use, so that no move can be played again to bring a stolen key back.
+    pub generation: u32,
+    pub card: Card,
+    pub recovery_key: Vec<u8>,
+    pub signature: Signature,
+}
+
+impl Move {
+    pub fn sign(member: MemberId, generation: u32, words: &Words, charter: &Charter) -> Self {
+        let (card, recovery) =
+            (Card::of(&Secret::from_seed(&words.seed(generation))), words.recovery_secret());
+        let recovery_key = recovery.enrol().key.signing.compressed().into();
+        let unsigned = Self { member, generation, card, recovery_key, signature: Signature::NONE };
+        Self { signature: recovery.sign(&unsigned.message(charter)), ..unsigned }
+    }
+
+    fn message(&self, charter: &Charter) -> Vec<u8> {
+        let (member, generation) = (self.member.0.to_be_bytes(), self.generation.to_be_bytes());
+        [&b"harrow move\0"[..], &charter.id, &member, &generation, &self.card.0].concat()
+    }
+
+    fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let is_signer = |key: SigningKey| key.has_signed(self.message(charter), &self.signature, verifier);
+        charter.stewardship.recovery.get(&self.member) == Some(&Fingerprint::of(&self.recovery_key))
+            && SigningKey::uncompress(&self.recovery_key).is_some_and(is_signer)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// Its place in the log, from 1.
+    pub number: u32,
+    pub change: Change,
+    pub signature: Signature,
+}
+
+impl Amendment {
+    /// The next in the charter's log.
+    pub fn sign(change: Change, steward: &Secret, charter: &Charter) -> Self {
+        let number = charter.edition() + 1;
+        Self { signature: steward.sign(&message(number, &change, charter)), number, change }
+    }
+}
+
+fn message(number: u32, change: &Change, charter: &Charter) -> Vec<u8> {
+    let heading = [&b"harrow amendment\0"[..], &charter.id, &number.to_be_bytes()].concat();
+    postcard::to_extend(change, heading).expect("a change is plain data")
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AmendmentError {
+    #[error("it is not the next amendment under the steward's signature: check the steward's key")]
+    NotNext,
+    #[error("there is no such member or relay: pick one from the list")]
+    Unknown,
+    #[error("that place in the directory is taken: admit them to a vacancy")]
+    NotVacant,
+    #[error("a name has 1 to {NAME_BYTES_MAX} bytes, on one line and with no space at either end: mend it")]
+    BadName,
+    #[error("a member has that name already: add something to tell them apart")]
+    NameTaken,
+    #[error("the key comes without proof that they hold it: have them make it again")]
+    UnprovenKey,
+    #[error("that key is or was someone's already: have them make a new one")]
+    KeyTaken,
+    #[error("the proof is not from this member's recovery words: have them make it again")]
+    UnprovenMove,
+    #[error("that proof has been used, or overtaken: have them make a new one from today's charter")]
+    StaleMove,
+    #[error("that is how it stands already: there is nothing to do")]
+    NoChange,
+}
+
+fn demand(holds: bool, otherwise: AmendmentError) -> Result<(), AmendmentError> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+pub fn is_fit_name(name: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&name.len()) && name.trim() == name && !name.contains(char::is_control)
+}
+
+impl Charter {
+    pub fn is_stewards(&self, message: Vec<u8>, signature: &Signature, verifier: &dyn Verifier) -> bool {
+        self.steward().is_some_and(|steward| steward.key.signing.has_signed(message, signature, verifier))
+    }
+
+    /// The charter with one more amendment.
+    pub fn amended(&self, amendment: &Amendment, verifier: &dyn Verifier) -> Result<Self, AmendmentError> {
+        let Amendment { number, change, signature } = amendment;
+        let is_next = *number == self.edition() + 1
+            && self.is_stewards(message(*number, change, self), signature, verifier);
+        demand(is_next, AmendmentError::NotNext)?;
+        let mut charter = self.clone();
+        charter.change(*number, change, verifier)?;
+        charter.stewardship.log.push(amendment.clone());
+        Ok(charter)
+    }
+
+    fn change(
+        &mut self,
+        number: u32,
+        change: &Change,
+        verifier: &dyn Verifier,
+    ) -> Result<(), AmendmentError> {
+        use AmendmentError::*;
+        match *change {
+            Change::Admit { member, ref name, limit, ref application } => {
+                demand(self.members.get(member.index()).ok_or(Unknown)?.is_vacant(), NotVacant)?;
+                demand(is_fit_name(name), BadName)?;
+                demand(self.named(name).is_none(), NameTaken)?;
+                let key = self.unused(application.enrolment(verifier))?;
+                self.stewardship.recovery.insert(member, application.recovery);
+                let entry = &mut self.members[member.index()];
+                (entry.name, entry.credit_limit, entry.key) = (name.clone(), limit, key);
+                self.handsets[entry.handset.index()].name = name.clone();
+            }
+            Change::Limit { member, limit } => {
+                demand(self.is_member(member), Unknown)?;
+                let before = core::mem::replace(&mut self.members[member.index()].credit_limit, limit);
+                demand(before != limit, NoChange)?;
+                self.stewardship.limits.entry(member).or_insert([(0, before)].into()).push((number, limit));
+            }
+            Change::Freeze { member, is_frozen } => {
+                demand(self.is_member(member), Unknown)?;
+                let frozen = &mut self.stewardship.frozen;
+                demand(if is_frozen { frozen.insert(member) } else { frozen.remove(&member) }, NoChange)?;
+            }
+            Change::Move(ref proof @ Move { member, generation, .. }) => {
+                demand(proof.is_genuine(self, verifier), UnprovenMove)?;
+                demand(generation > self.generation(member), StaleMove)?;
+                let key = self.unused(proof.card.enrolment())?;
+                self.stewardship.frozen.remove(&member);
+                self.retire(number, Holder::Member(member), key);
+            }
+            Change::Replace { relay, ref card } => {
+                demand(relay.index() < self.relays.len(), Unknown)?;
+                let key = self.unused(card.enrolment())?;
+                self.retire(number, Holder::Relay(relay), key);
+            }
+        }
+        Ok(())
+    }
+
+    fn unused(&self, enrolment: Option<Enrolment>) -> Result<PublicKey, AmendmentError> {
+        let key = enrolment.ok_or(AmendmentError::UnprovenKey)?.key;
+        let in_use = self.members.iter().map(|it| &it.key).chain(self.relays.iter().map(|it| &it.key));
+        let mut known = in_use.chain(self.stewardship.retired.iter().map(|retired| &retired.key));
+        demand(known.all(|known| known.signing != key.signing), AmendmentError::KeyTaken).map(|()| key)
+    }
+}

@@ -1,0 +1,189 @@
+//! How a charter changes: by a numbered log of amendments under the steward's signature.
+//!
+//! No amendment changes the length of a list, so a node that lags can still read every frame. New
+//! members fill vacancies that were set aside at the founding. `docs/steward.md` has the reasoning.
+
+mod amendment;
+pub(crate) mod cards;
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::mem;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MAX, is_fit_name};
+use self::cards::{Fingerprint, Words};
+use crate::keys::{PublicKey, Secret};
+use crate::{Amount, Charter, Handset, HandsetId, Member, MemberId, RelayId, SiteId, WardId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Steward {
+    /// It signs amendments and notices, and nothing of a member's.
+    pub key: PublicKey,
+    /// The radio that the steward works from.
+    pub handset: HandsetId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stewardship {
+    /// With none, the charter can never be amended.
+    steward: Option<Steward>,
+    /// What the money is called.
+    pub currency: String,
+    /// An account with no entry here can never be moved.
+    pub recovery: BTreeMap<MemberId, Fingerprint>,
+    log: Vec<Amendment>,
+    /// Each limit of a member whose limit has changed, with the amendment that set it. The first has 0.
+    limits: BTreeMap<MemberId, Vec<(u32, Amount)>>,
+    frozen: BTreeSet<MemberId>,
+    /// Oldest first.
+    retired: Vec<Retired>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Holder {
+    Member(MemberId),
+    Relay(RelayId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Retired {
+    amendment: u32,
+    holder: Holder,
+    key: PublicKey,
+}
+
+impl Member {
+    pub fn is_vacant(&self) -> bool {
+        self.name.is_empty()
+    }
+}
+
+impl Charter {
+    /// The last step of a founding. Each spot where members live gets room for so many more, each with
+    /// a handset of their own and their neighbours' ward.
+    pub fn appoint(&mut self, steward: Steward, vacancies_per_spot: usize) {
+        let home = |member: &Member| (self.handset(member.handset).home, member.ward);
+        let homes: BTreeMap<SiteId, WardId> = self.members.iter().map(home).collect();
+        for (&home, &ward) in (0..vacancies_per_spot).flat_map(|_| &homes) {
+            let (member, handset) = (MemberId::at(self.members.len()), HandsetId::at(self.handsets.len()));
+            let (name, key) = (String::new(), PublicKey::nobodys());
+            self.handsets.push(Handset { name: name.clone(), home, members: [member].into() });
+            self.members.push(Member { name, handset, credit_limit: Amount::ZERO, ward, key });
+            self.wards[ward.index()].members.push(member);
+        }
+        self.stewardship.steward = Some(steward);
+    }
+
+    pub fn steward(&self) -> Option<&Steward> {
+        self.stewardship.steward.as_ref()
+    }
+
+    pub fn amendments(&self) -> &[Amendment] {
+        &self.stewardship.log
+    }
+
+    /// How many amendments this copy holds.
+    pub fn edition(&self) -> u32 {
+        self.amendments().len() as u32
+    }
+
+    pub fn is_member(&self, member: MemberId) -> bool {
+        self.members.get(member.index()).is_some_and(|member| !member.is_vacant())
+    }
+
+    /// Everyone but the vacancies.
+    pub fn directory(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        (0..).map(MemberId).zip(&self.members).filter(|(_, member)| !member.is_vacant())
+    }
+
+    pub fn named(&self, name: &str) -> Option<MemberId> {
+        self.directory().find(|(_, member)| member.name == name).map(|(id, _)| id)
+    }
+
+    /// With the spot that each is for.
+    pub fn vacancies(&self) -> impl Iterator<Item = (MemberId, SiteId)> {
+        let vacant = (0..).map(MemberId).zip(&self.members).filter(|(_, member)| member.is_vacant());
+        vacant.map(|(id, member)| (id, self.handset(member.handset).home))
+    }
+
+    pub fn is_frozen(&self, member: MemberId) -> bool {
+        self.stewardship.frozen.contains(&member)
+    }
+
+    /// Each limit that the member has had, with the amendment that set it. Empty if it never changed.
+    pub fn limits(&self, member: MemberId) -> &[(u32, Amount)] {
+        self.stewardship.limits.get(&member).map_or(&[], Vec::as_slice)
+    }
+
+    /// The limit that the balance is promised never to pass. The steward can raise it, but it comes down
+    /// only when the account has `heeded` one of its [`limits`](Self::limits), at a number of its own.
+    pub fn binding_limit(&self, member: MemberId, heeded: Option<(u32, Amount)>) -> Amount {
+        let is_later = |limit: &(u32, Amount)| heeded.is_none_or(|heeded| limit.0 > heeded.0);
+        let standing = self.limits(member).iter().copied().filter(is_later).chain(heeded);
+        standing.map(|(_, limit)| limit).max().unwrap_or(self.member(member).credit_limit)
+    }
+
+    /// Which of the seeds of the member's words is in use.
+    pub fn generation(&self, member: MemberId) -> u32 {
+        let moved = |amendment: &Amendment| match &amendment.change {
+            Change::Move(it) if it.member == member => Some(it.generation),
+            _ => None,
+        };
+        self.amendments().iter().rev().find_map(moved).unwrap_or(0)
+    }
+
+    /// The seed of the member's everyday key, if these are their words.
+    pub fn seed_from(&self, member: MemberId, words: &Words) -> Option<[u8; 32]> {
+        let seed = words.seed(self.generation(member));
+        (Secret::from_seed(&seed).enrol().key == self.member(member).key).then_some(seed)
+    }
+
+    /// How often the account has been moved to a new key.
+    pub fn moves(&self, member: MemberId) -> usize {
+        self.stewardship.retired.iter().filter(|retired| retired.holder == Holder::Member(member)).count()
+    }
+
+    /// How often a relay of the ward has been replaced. Witnesses sign this with all that they sign, so
+    /// signatures from before and after a replacement never add up.
+    pub fn bench(&self, ward: WardId) -> usize {
+        self.stewardship.retired.iter().filter(|retired| self.sat_in(ward, retired.holder)).count()
+    }
+
+    /// Whether `check` passes with today's keys, or with those that stood before some change of key among
+    /// the ward's seats or these payers.
+    pub fn ever(&self, ward: WardId, payers: &[MemberId], check: impl Fn(&Self) -> bool) -> bool {
+        let matters = |retired: &Retired| match retired.holder {
+            Holder::Member(member) => payers.contains(&member),
+            holder => self.sat_in(ward, holder),
+        };
+        let mut changes = self.stewardship.retired.iter().rev().filter(|retired| matters(retired));
+        check(self) || changes.any(|retired| check(&self.with_keys_before(retired.amendment)))
+    }
+
+    fn with_keys_before(&self, amendment: u32) -> Self {
+        let mut earlier = self.clone();
+        while let Some(retired) = earlier.stewardship.retired.pop_if(|it| it.amendment >= amendment) {
+            *earlier.key_of(retired.holder) = retired.key;
+        }
+        earlier
+    }
+
+    fn sat_in(&self, ward: WardId, holder: Holder) -> bool {
+        matches!(holder, Holder::Relay(relay) if self.ward(ward).seats.contains(&relay))
+    }
+
+    fn retire(&mut self, amendment: u32, holder: Holder, successor: PublicKey) {
+        let key = mem::replace(self.key_of(holder), successor);
+        self.stewardship.retired.push(Retired { amendment, holder, key });
+    }
+
+    fn key_of(&mut self, holder: Holder) -> &mut PublicKey {
+        match holder {
+            Holder::Member(member) => &mut self.members[member.index()].key,
+            Holder::Relay(relay) => &mut self.relays[relay.index()].key,
+        }
+    }
+}
