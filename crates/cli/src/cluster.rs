@@ -100,7 +100,7 @@ pub fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> 
     process::runtime()?.block_on(async {
         tokio::select! {
             biased;
-            interrupted = process::interruption() => interrupted.and_then(|()| bail!("interrupted")),
+            () = process::interruption()? => bail!("interrupted"),
             done = work => done,
         }
     })

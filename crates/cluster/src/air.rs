@@ -79,15 +79,20 @@ pub fn run(scenario: &Scenario, layout: &Layout, diary: &Path) -> Result<()> {
         let installed = if scenario.is_relay(node) {
             runtime.block_on(forwarder::install(layout.relay_at(node), antenna, plan.clone()))
         } else {
-            runtime.block_on(modem::install(layout.listen_at(node), antenna, plan.clone()))
+            runtime.block_on(modem::install(layout.listen_at(0, node), antenna, plan.clone()))
         };
         installed.with_context(|| {
             format!("the radio of {}: check --port and --machines", scenario.node(node).name)
         })?;
     }
-    runtime.spawn(async move { process::interruption().await.map(|()| commands.send(Input::Stop).is_ok()) });
+    let interrupted = runtime.block_on(async { process::interruption().map(Box::pin) })?;
+    runtime.spawn(async move {
+        interrupted.await;
+        commands.send(Input::Stop).is_ok()
+    });
 
     let (mut diary, _) = Diary::open(diary, false)?;
+    println!("{} radios are ready", radios.len());
     ether::Ether::new(scenario, layout.clock(), radios, &mut diary).run(&inputs)?;
     let mut own_lag = Lag::default();
     lags.iter().filter_map(|lag| lag.lock().ok()).for_each(|lag| own_lag += *lag);

@@ -58,6 +58,9 @@ impl Cluster {
         drop(is_up);
         let mut cluster = Self { stage, air, keepers, stop, played };
         cluster.watch_over(all_up.recv()).await?;
+        if let Some(air) = &mut cluster.air {
+            air.first_word().await?;
+        }
         Ok(cluster)
     }
 

@@ -78,8 +78,9 @@ impl Layout {
         if self.is_spread() { 1 + node.index() % (self.machines.len() - 1) } else { 0 }
     }
 
-    pub(crate) fn listen_at(&self, node: NodeId) -> SocketAddr {
-        let host = if self.is_spread() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+    /// A machine that goes by name listens on all its addresses, since it may know that name as its loopback.
+    pub(crate) fn listen_at(&self, machine: usize, node: NodeId) -> SocketAddr {
+        let host = self.host(machine).parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
         (host, self.port(node)).into()
     }
 

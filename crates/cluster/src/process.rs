@@ -10,6 +10,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -38,8 +39,16 @@ impl Process {
         let file = file.with_context(|| format!("cannot write {}", log.display()))?;
         let mut command = Command::new(own_program()?);
         command.arg0("harrow").args(arguments).env(PARENT, std::process::id().to_string());
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(file).process_group(0).kill_on_drop(true);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(file).process_group(0).kill_on_drop(true);
         Ok(Self { child: command.spawn().context("cannot start a process: raise `ulimit -u`")?, log })
+    }
+
+    /// Waits for it to print something.
+    pub async fn first_word(&mut self) -> Result<()> {
+        match self.child.stdout.as_mut().context("its output is gone")?.read_u8().await {
+            Ok(_) => Ok(()),
+            Err(_) => Err(self.death().await),
+        }
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -103,10 +112,12 @@ pub fn follow_parent() {
     });
 }
 
-/// Waits for Ctrl-C or SIGTERM.
-pub async fn interruption() -> Result<()> {
+/// Catches Ctrl-C and SIGTERM from now on, and gives something to wait for them with.
+pub fn interruption() -> Result<impl Future<Output = ()>> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! { _ = interrupt.recv() => Ok(()), _ = terminate.recv() => Ok(()) }
+    Ok(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    })
 }
 
 /// The threads that look after a rehearsal's sockets, with as many open files as the system allows.

@@ -91,7 +91,8 @@ impl Stage {
         let key = |&member| (scenario.charter.member(member).name.clone(), scenario.member_seed(member));
         let keys: Keys = match scenario.node(node).part {
             Part::Relay(relay) => {
-                let (listen, tx_delay_ms) = (layout.listen_at(node), TURNAROUND.as_millis() as u64);
+                let (listen, tx_delay_ms) =
+                    (layout.listen_at(layout.machine_of(node), node), TURNAROUND.as_millis() as u64);
                 settings.relay = Some(RelaySettings { listen, tx_delay_ms, fault_tests: true });
                 [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
             }

@@ -1,0 +1,100 @@
+//! The program itself, as real processes. A slow machine makes these take longer, and never fail: each
+//! waits for what should happen, however long in the valley's time that takes.
+
+mod commands;
+mod rehearsals;
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, ChildStdout, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use harrow_scenario::draw::Recipe;
+use serde_json::Value;
+
+/// Only so that a broken program fails, and does not hang.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+fn harrow(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_harrow"));
+    command.args(arguments).env_remove("HARROW_HANDSET");
+    command
+}
+
+fn succeeds(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{command:?}: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+fn fails(command: &mut Command) -> String {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    assert!(!status.success(), "{command:?} succeeded");
+    String::from_utf8(stderr).unwrap()
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "it never came about that {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A program that runs beside the test, and is killed when this is dropped.
+struct Running(Child, BufReader<ChildStdout>);
+
+impl Running {
+    fn start(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        Self(child, output)
+    }
+
+    /// All that it says, up to and with the line that holds `words`.
+    fn says(&mut self, words: &str) -> String {
+        let mut said = String::new();
+        while !said.contains(words) {
+            assert_ne!(self.1.read_line(&mut said).unwrap(), 0, "it ended without {words:?}:\n{said}");
+        }
+        said
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A drawn hamlet with one member to a handset, these events, and a month to settle in.
+struct Rehearsal(tempfile::TempDir);
+
+impl Rehearsal {
+    fn of(events: &[(f64, Value)]) -> Self {
+        let (rehearsal, mut draft) =
+            (Self(tempfile::tempdir().unwrap()), Recipe { members: 12, ..Recipe::HAMLET }.draw(1));
+        let line = |(t, mut event): (f64, Value)| {
+            event["t"] = t.into();
+            serde_json::from_value(event).unwrap()
+        };
+        draft.events = events.iter().cloned().map(line).collect();
+        draft.members.iter_mut().for_each(|member| member.credit_limit = 10_000);
+        draft.settings.end_s = 30.0 * 86_400.0;
+        draft.write(&rehearsal.0.path().join("scenario")).unwrap();
+        rehearsal
+    }
+
+    fn cluster(&self, out: &str, options: &[&str]) -> Command {
+        let mut command = harrow(&["cluster"]);
+        command.arg(self.0.path().join("scenario")).arg("--out").arg(self.0.path().join(out)).args(options);
+        command
+    }
+
+    /// The state of each process of this rehearsal, as `ps` gives it.
+    fn processes(&self) -> Vec<char> {
+        let all = succeeds(Command::new("ps").args(["-A", "-ww", "-o", "stat=,args="]));
+        let ours = all.lines().filter(|line| line.contains(self.0.path().to_str().unwrap()));
+        ours.filter_map(|line| line.trim().chars().next()).collect()
+    }
+}

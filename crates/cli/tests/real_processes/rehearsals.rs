@@ -1,0 +1,117 @@
+//! Whole scenarios under `harrow cluster`.
+
+use std::process::Command;
+
+use harrow_cluster::Layout;
+use harrow_daemon::Clock;
+use serde_json::{Value, json};
+
+use crate::{Rehearsal, Running, eventually, harrow, succeeds};
+
+fn pay(id: &str, payer: &str, payee: &str) -> Value {
+    json!({"do": "pay", "id": id, "payer": payer, "payee": payee, "amount": 250})
+}
+
+fn text(id: &str, sender: &str, recipient: &str) -> Value {
+    json!({"do": "text", "id": id, "sender": sender, "recipient": recipient, "body": id})
+}
+
+fn befall(verb: &str, node: &str) -> Value {
+    json!({"do": verb, "node": node})
+}
+
+#[test]
+fn every_promise_is_kept_through_every_kind_of_event() {
+    let rehearsal = Rehearsal::of(&[
+        (1.0, befall("backup", "h1")),
+        (2.0, pay("first", "m1", "m0")),
+        (3.0, text("hello", "m2", "m1")),
+        (40.0, befall("lie", "m1.w1")),
+        (50.0, json!({"do": "clone", "member": "m3", "handset": "spare", "spot": "market"})),
+        (
+            60.0,
+            json!({"do": "pay", "id": "cloned", "payer": "m3", "payee": "m2", "amount": 99, "handset": "spare"}),
+        ),
+        (70.0, befall("pause", "h4")),
+        (80.0, pay("put-off", "m4", "m0")),
+        (90.0, json!({"do": "cut", "sites": ["r0", "r1"]})),
+        (95.0, pay("regretted", "m5", "m2")),
+        (95.0, json!({"do": "release", "id": "regretted"})),
+        (100.0, befall("off", "h1")),
+        (100.0, befall("restore", "h1")),
+        (110.0, befall("destroy", "h0")),
+        (120.0, befall("off", "m1.w1")),
+        (120.0, befall("wipe", "m1.w1")),
+        (130.0, json!({"do": "audit"})),
+        (140.0, json!({"do": "fade", "db": 1})),
+        (150.0, json!({"do": "heal"})),
+        (160.0, befall("on", "m1.w1")),
+        (160.0, befall("on", "h1")),
+        (160.0, befall("resume", "h4")),
+        (170.0, json!({"do": "recover", "handset": "h0"})),
+        (180.0, json!({"do": "move", "handset": "h2", "spot": "market"})),
+        (190.0, pay("again", "m1", "m2")),
+        (200.0, text("back", "m1", "m0")),
+    ]);
+    let summary = succeeds(&mut rehearsal.cluster("run", &["--speed", "60"]));
+    assert!(summary.contains("all was settled") && summary.contains("every promise was kept"), "{summary}");
+    assert_eq!(rehearsal.processes(), []);
+}
+
+#[test]
+fn no_process_outlives_a_rehearsal_that_is_interrupted_or_killed() {
+    for signal in ["-INT", "-KILL"] {
+        let rehearsal = Rehearsal::of(&[(0.0, befall("pause", "r0")), (1e6, befall("resume", "r0"))]);
+        let cluster = Running::start(&mut rehearsal.cluster("run", &[]));
+        eventually("a relay is frozen", || rehearsal.processes().contains(&'T'));
+        succeeds(Command::new("sh").arg("-c").arg(format!("kill {signal} {}", cluster.0.id())));
+        eventually("no process is left", || rehearsal.processes().is_empty());
+    }
+}
+
+#[test]
+fn a_machine_that_dies_carries_on_from_its_disk_and_the_diaries_make_one_record() {
+    let rehearsal = Rehearsal::of(&[(0.0, pay("one", "m1", "m0")), (0.0, pay("two", "m2", "m0"))]);
+    let (port, start) =
+        (Layout::free_ports(32).unwrap().to_string(), (Clock::unix_now().as_secs() + 1).to_string());
+    // A run is over by the clock, so the first ones are given for ever, and the last ones no time at all.
+    let machine = |number: u8, until: &str| {
+        let me = format!("127.0.0.{number}");
+        let shared =
+            ["--machines=127.0.0.1,127.0.0.2,127.0.0.3", "--speed=20", "--port", &port, "--start-at", &start];
+        let mut command = rehearsal.cluster(&me, &shared);
+        command.args(["--me", &me, "--until", until]);
+        command
+    };
+    let asks = |handset: &str, what: &str| {
+        let folders =
+            [2, 3].map(|number| rehearsal.0.path().join(format!("127.0.0.{number}/nodes/{handset}")));
+        let answers = folders.iter().map(|folder| harrow(&[what, "--handset"]).arg(folder).output().unwrap());
+        String::from_utf8(answers.flat_map(|answer| answer.stdout).collect()).unwrap()
+    };
+    let mut running = Vec::from([1, 2, 3].map(|number| Running::start(&mut machine(number, "2000000"))));
+    eventually("both are keyed in", || {
+        asks("h1", "payments").contains("2.50") && asks("h2", "payments").contains("2.50")
+    });
+    let before = rehearsal.processes().len();
+    running.pop();
+    eventually("its nodes are dead", || rehearsal.processes().len() <= before - 11);
+    running.push(Running::start(&mut machine(3, "2000000")));
+    eventually("both are completed", || {
+        ["h1", "h2"].iter().all(|payer| asks(payer, "payments").contains("completed"))
+    });
+    drop(running);
+    eventually("all is stopped", || rehearsal.processes().is_empty());
+
+    let diaries = [1, 2, 3].map(|number| {
+        succeeds(&mut machine(number, "0"));
+        rehearsal.0.path().join(format!("127.0.0.{number}/diaries"))
+    });
+    succeeds(rehearsal.cluster("merged", &["--merge"]).args(diaries));
+    let history = std::fs::read_to_string(rehearsal.0.path().join("merged/history.jsonl")).unwrap();
+    assert_eq!(
+        (history.matches("\"received\"").count(), history.matches("\"completed\"").count()),
+        (2, 2),
+        "{history}"
+    );
+}
