@@ -90,6 +90,8 @@ pub struct Driver<N, R: Radio> {
     inputs: mpsc::Receiver<(Time, Input<N, R::Signal>)>,
     last_notice: watch::Sender<u64>,
     now: Time,
+    /// How far the machine's clock has been set back since the start.
+    set_back: Duration,
     lag: Lag,
 }
 
@@ -107,8 +109,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             open_radio(Box::new(move |signal| signals.send((clock.now(), Input::Signal(signal))).is_ok()))?;
         let send = Arc::new(move |question| drop(questions.send((clock.now(), Input::Question(question)))));
         let (last_notice, watcher) = watch::channel(0);
-        let (boot, now, lag) = (Box::new(boot), Time::ZERO, Lag::default());
-        let driver = Self { folder, clock, boot, radio, inputs, last_notice, now, lag };
+        let (boot, now, set_back, lag) = (Box::new(boot), Time::ZERO, Duration::ZERO, Lag::default());
+        let driver = Self { folder, clock, boot, radio, inputs, last_notice, now, set_back, lag };
         Ok((driver, Handle { send, last_notice: watcher }))
     }
 
@@ -155,8 +157,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         loop {
             let timeout = [node.poll_timeout(), self.radio.poll_timeout()].into_iter().flatten().min();
             let wake_at = timeout.unwrap_or(Time::from_micros(u64::MAX));
-            let (due, input) = match self.inputs.recv_timeout(self.clock.until(wake_at).min(SLEEP_MAX)) {
-                Ok((came, input)) => (came, Some(input)),
+            let (due, input) = match self.next_input(wake_at) {
+                Ok((came, input)) => (came + self.set_back, Some(input)),
                 Err(RecvTimeoutError::Timeout) => (wake_at.max(self.now), None),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
@@ -179,7 +181,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                 let _ = asker.send(told);
             }
             saved?;
-            self.lag.note(due, self.clock.now());
+            let done = self.tick();
+            self.lag.note(due, done);
         }
     }
 
@@ -231,7 +234,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         let until = self.tick() + HALT_WAIT.mul_f64(self.clock.speed);
         while self.now < until || self.radio.poll_timeout().is_some() {
             let wake_at = self.radio.poll_timeout().unwrap_or(until);
-            let input = self.inputs.recv_timeout(self.clock.until(wake_at));
+            let input = self.next_input(wake_at);
             let now = self.tick();
             match input {
                 Ok((_, Input::Signal(signal))) => self.radio.handle_signal(now, signal),
@@ -242,9 +245,15 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         }
     }
 
-    /// The machine's clock may be set back, but the node's never goes back.
+    fn next_input(&self, wake_at: Time) -> Result<(Time, Input<N, R::Signal>), RecvTimeoutError> {
+        self.inputs.recv_timeout(self.clock.until(wake_at - self.set_back).min(SLEEP_MAX))
+    }
+
+    /// If the machine's clock is set back, the node's neither goes back nor stands still, but runs ahead.
     fn tick(&mut self) -> Time {
-        self.now = self.now.max(self.clock.now());
+        let reading = self.clock.now();
+        self.set_back = self.set_back.max(self.now.since(reading));
+        self.now = reading + self.set_back;
         self.now
     }
 }

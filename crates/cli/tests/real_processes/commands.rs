@@ -55,7 +55,7 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
     });
 
     for (arguments, cure) in [
-        (&["pay", "m2", "4", "--id", "77"][..], "pick a new one"),
+        (&["pay", "m2", "4", "--id", "77"][..], "use a new one"),
         (&["pay", "n2", "4"], "no member is called \"n2\""),
         (&["pay", "m2", "4.125"], "like 12.50"),
         (&["pay", "m2", "-4"], "like 12.50"),

@@ -120,7 +120,7 @@ fn payment(handset: &Handset, id: RequestId) -> Option<harrow_node::Payment> {
 }
 
 fn taken(id: RequestId) -> Problem {
-    Problem(StatusCode::CONFLICT, format!("id: {} was used for something else: pick a new one", id.0))
+    Problem::invalid(format!("id: {} was used for something else: use a new one", id.0))
 }
 
 #[derive(Default, Deserialize)]

@@ -1,0 +1,96 @@
+//! The database on a disk that, like a real one, keeps only what was synced when the power goes.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use harrow_base::disk::Writes;
+use harrow_base::{RequestId, Time};
+use harrow_daemon::{Snapshot, Store, StoreError};
+use harrow_node::Notice;
+use redb::{BackendError, StorageBackend};
+
+#[derive(Debug, Default)]
+struct Platter {
+    cached: Vec<u8>,
+    synced: Vec<u8>,
+    /// How many more writes there is room for. `None` is no limit.
+    room: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Drive(Arc<Mutex<Platter>>);
+
+impl Drive {
+    fn after_a_power_cut(&self) -> Store {
+        Snapshot(self.0.lock().unwrap().synced.clone()).open().unwrap()
+    }
+}
+
+impl StorageBackend for Drive {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.lock().unwrap().cached.len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        out.copy_from_slice(&self.0.lock().unwrap().cached[offset as usize..][..out.len()]);
+        Ok(())
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.0.lock().unwrap().cached.resize(length as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        let mut platter = self.0.lock().unwrap();
+        platter.synced = platter.cached.clone();
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
+        let mut platter = self.0.lock().unwrap();
+        if let Some(room) = &mut platter.room {
+            *room = room.checked_sub(1).ok_or(io::Error::from(io::ErrorKind::StorageFull))?;
+        }
+        platter.cached[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+}
+
+fn promise(store: &mut Store, number: u8) -> Result<(), StoreError> {
+    let writes = Writes([(vec![number], Some(vec![number; 900]))].into());
+    store.save(&writes, Time::ZERO, &[Notice::Acked(RequestId(number.into()))])
+}
+
+/// How many rows and how many notices it holds.
+fn contents(store: &Store) -> (usize, usize) {
+    (store.disk().unwrap().len(), store.notices_after(0, usize::MAX).unwrap().len())
+}
+
+#[test]
+fn whatever_was_saved_survives_a_power_cut() {
+    let drive = Drive::default();
+    let mut store = Store::open_on(drive.clone()).unwrap();
+    for number in 1..=30 {
+        promise(&mut store, number).unwrap();
+        assert_eq!(contents(&drive.after_a_power_cut()), (number.into(), number.into()));
+    }
+}
+
+#[test]
+fn a_disk_that_fills_at_any_write_keeps_every_promise_and_never_half_of_one() {
+    for room in 0..40 {
+        let drive = Drive::default();
+        let mut store = Store::open_on(drive.clone()).unwrap();
+        drive.0.lock().unwrap().room = Some(room);
+        let (kept, error) =
+            (0..).find_map(|number| Some((usize::from(number), promise(&mut store, number).err()?))).unwrap();
+        assert!(matches!(error, StoreError::Full), "{error}");
+        drop(store);
+
+        drive.0.lock().unwrap().room = None;
+        for store in [drive.after_a_power_cut(), Store::open_on(drive).unwrap()] {
+            assert!([(kept, kept), (kept + 1, kept + 1)].contains(&contents(&store)), "with room for {room}");
+        }
+    }
+}
