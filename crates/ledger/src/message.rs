@@ -7,7 +7,7 @@ use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SiteId, WardId};
 
 use crate::papers::{
-    Opening, Record, Reference, Reports, Seats, SignedOrder, Statement, Submission, Tally, Wire,
+    Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Statement, Submission, Tally, Wire,
 };
 use crate::rules::Seq;
 
@@ -61,7 +61,7 @@ messages! {
     /// The first witness to the second. The others overhear it.
     1 Call Orders { submission: Submission, clerk: Address }
     /// A witness to the next.
-    2 Tour Votes { ward: WardId, batch: Reference, visited: Seats, tally: Tally }
+    2 Tour Votes { ward: WardId, batch: Reference, trip: Trip, tally: Tally }
     /// The last witness to the clerk. The others overhear it.
     3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally }
     /// A witness to the clerk: some signature in the batch is false.
@@ -73,8 +73,10 @@ messages! {
 
     // Unlocking a number.
 
-    /// A key holder to their ward, and on round all seven seats.
-    13 Inquiry Retries { opening: Opening, asker: Option<Address>, visited: Seats, reports: Option<Reports> }
+    /// A key holder to their ward, or a witness to a peer that wanted this paper.
+    18 Open Retries { opening: Opening }
+    /// A witness to the next, round all seven seats.
+    13 Inquiry Retries { opening: Opening, asker: Address, trip: Trip, reports: Option<Reports> }
     /// The last witness to the key holder.
     14 Reported Retries { reports: Reports }
     /// A witness to a member's own handset: this number needs its attention.
@@ -85,7 +87,7 @@ messages! {
     /// A handset to a ward.
     16 AskStatement Upkeep { ward: WardId, member: MemberId, challenge: Nonce, is_urgent: bool }
     /// A witness to the next.
-    17 Draft Upkeep { statement: Statement, asker: Address, visited: Seats, redrafts: u32, is_urgent: bool }
+    17 Draft Upkeep { statement: Statement, asker: Address, trip: Trip, redrafts: u32, is_urgent: bool }
 
     // Witnesses keeping up with each other.
 
@@ -95,12 +97,37 @@ messages! {
     10 WantSeal Retries { ward: WardId, batch: Reference }
     /// Send me what settles this payer's numbers from `next` on, or else what proves their latest takings.
     11 WantAccount Retries { payer: MemberId, next: Seq }
-    /// An opening that was wanted.
-    18 Opened Upkeep { opening: Opening }
     /// This is what I hold of the log. Send me what I lack.
     19 Compare Upkeep { ward: WardId, nonce: Nonce, is_waking: bool, holding: Holding }
     /// The answer to `Compare`. `tag` authenticates it.
     20 Compared Upkeep { ward: WardId, differing: Vec<bool>, open: Vec<Reference>, tag: Nonce }
+}
+
+/// How far something has got on its way round a ward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trip {
+    pub visited: Seats,
+    /// Tells one try from another.
+    pub lap: u8,
+}
+
+impl Trip {
+    pub const LAPS: u8 = 32;
+
+    pub fn past(self, seat: Seat) -> Self {
+        Self { visited: self.visited.with(seat), ..self }
+    }
+}
+
+impl Wire for Trip {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.visited.emit(to, charter);
+        to.index(self.lap.into(), Self::LAPS.into());
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { visited: Wire::parse(from, charter)?, lap: from.index(Self::LAPS.into())? as u8 })
+    }
 }
 
 /// 32 bits that cannot be guessed: a random number, or a tag under a shared key.
@@ -129,6 +156,12 @@ pub struct Holding {
     /// Whether `digests` has one for each record, rather than one for each part.
     pub is_list: bool,
     pub digests: Vec<Reference>,
+}
+
+impl Holding {
+    pub fn is_whole(&self) -> bool {
+        (self.from, self.until) == (0, None)
+    }
 }
 
 impl Wire for Holding {

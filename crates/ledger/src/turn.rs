@@ -22,8 +22,10 @@ pub struct Effects {
 
 /// What the ledger may ask about the network that carries its messages.
 pub trait Carrier {
-    /// What it costs to reach a relay, or `None` if it seems to be down.
-    fn cost_to(&self, relay: RelayId) -> Option<Duration>;
+    /// How dear a relay's airtime is, from 1 for an idle one, or `None` if it seems to be down.
+    fn price_of(&self, relay: RelayId) -> Option<f32>;
+    /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
+    fn scarcity(&self) -> f32;
     /// The largest message that travels in one piece.
     fn piece_bytes(&self) -> usize;
 }

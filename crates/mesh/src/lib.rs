@@ -22,7 +22,7 @@ use alloc::vec::Vec;
 
 pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
-use harrow_base::{Dice, Duration, Start, Time};
+use harrow_base::{Dice, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, WardId};
 
@@ -146,13 +146,14 @@ impl Mesh {
         self.core().poll_timeout()
     }
 
-    /// Relays only: the airtime that it takes to get a short parcel to `relay`, weighted by how scarce
-    /// airtime is at each relay on the way and at `relay` itself. `None` if it seems to be down.
-    pub fn cost_to(&self, now: Time, relay: RelayId) -> Option<Duration> {
-        match &self.0 {
-            Kind::Relay(this) => this.cost_to(now, relay),
-            Kind::Handset(_) => None,
-        }
+    /// What a millisecond of a relay's airtime is worth, from 1 for an idle one. `None` if it seems to be down.
+    pub fn price_of(&self, now: Time, relay: RelayId) -> Option<f32> {
+        self.core()
+            .neighbours
+            .prices(&self.core().atlas, now)
+            .get(relay.index())
+            .copied()
+            .filter(|price| price.is_finite())
     }
 
     /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent

@@ -6,7 +6,7 @@ use alloc::sync::Arc;
 use core::mem;
 
 use harrow_base::disk::Writes;
-use harrow_base::{Dice, Duration, Time};
+use harrow_base::{Dice, Time};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Parcel, RelayId};
 use harrow_ledger::{Carrier, Effects, Turn};
@@ -30,8 +30,12 @@ pub struct Chassis {
 struct MeshAt<'a>(&'a Mesh, Time);
 
 impl Carrier for MeshAt<'_> {
-    fn cost_to(&self, relay: RelayId) -> Option<Duration> {
-        self.0.cost_to(self.1, relay)
+    fn price_of(&self, relay: RelayId) -> Option<f32> {
+        self.0.price_of(self.1, relay)
+    }
+
+    fn scarcity(&self) -> f32 {
+        self.0.scarcity(self.1)
     }
 
     fn piece_bytes(&self) -> usize {

@@ -110,6 +110,10 @@ impl Seats {
         Self(self.0 | 1 << seat)
     }
 
+    pub fn without(self, seat: Seat) -> Self {
+        Self(self.0 & !(1 << seat))
+    }
+
     pub fn contains(self, seat: Seat) -> bool {
         self.0 >> seat & 1 == 1
     }

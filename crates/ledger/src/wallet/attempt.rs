@@ -12,22 +12,26 @@ use super::bustle::Bustle;
 use super::clerk::Manner;
 use super::purse::Purse;
 use crate::message::Message;
-use crate::papers::{Batch, Grounds, Opening, Reports, Seats, Stamp, Submission};
+use crate::papers::{Batch, Grounds, Opening, Reports, Stamp, Submission};
 use crate::rules::{self, Objection, Round, Thresholds};
 use crate::turn::{Backoff, Turn};
 
-/// From a batch's leaving to the next try. The clerk has sent it again twice by then.
-const ANSWER_WAIT: Backoff = Backoff::secs(50, 120);
+/// From a batch's leaving to the next try. The clerk has sent it again by then.
+const ANSWER_WAIT: Duration = Duration::from_secs(45);
+/// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
+const RETRY_GRID: Backoff = Backoff::secs(16, 128);
+const RETRY_SPREAD: Duration = Duration::from_secs(8);
 /// Once the ward has been silent for this many tries, it is asked only rarely.
 const PROMPT_TRIES: u32 = 16;
 const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// From an objection to the next try, which leaves time for the cure to arrive first.
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
-const REPORTS_WAIT: Backoff = Backoff::secs(25, 120);
+const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// Stands in for the wait while the order is still being handed to a clerk.
 const HANDOVER_WAIT: Duration = Duration::from_secs(180);
 /// A try that is this many after the first does not rely on other clerks, now and then.
 const WARY_FROM_TRY: u32 = 2;
+const WARY_CHANCE: f64 = 0.2;
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(15);
 
@@ -81,9 +85,13 @@ impl Purse {
         if tries > 1 {
             self.prove_funds(turn);
         }
-        let manner = if tries == 1 && self.is_walking() || tries == 2 && objections == 1 {
+        let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1;
+        let manner = if is_owed_haste && !bustle.is_pinched(turn) {
             Manner::Alone
-        } else if tries > WARY_FROM_TRY && bustle.is_answering(turn.now, self.ward) && turn.dice.random() {
+        } else if tries > WARY_FROM_TRY
+            && bustle.is_answering(turn.now, self.ward)
+            && turn.dice.random_bool(WARY_CHANCE)
+        {
             Manner::Wary
         } else if self.till.is_trading(turn.now) {
             Manner::Stallholder
@@ -98,7 +106,9 @@ impl Purse {
         if let (Some(leaves_at), Some(attempt)) = (self.clerk.take_departure(), &mut self.attempt)
             && attempt.began.is_some()
         {
-            attempt.due = turn.after_about(attempt.wait(ANSWER_WAIT)) + leaves_at.since(turn.now);
+            let grid_s = attempt.wait(RETRY_GRID).as_secs();
+            let on_grid = Time::from_secs((leaves_at + ANSWER_WAIT).as_secs().next_multiple_of(grid_s));
+            attempt.due = on_grid + RETRY_SPREAD.mul_f32(turn.dice.random());
         }
     }
 
@@ -139,11 +149,7 @@ impl Purse {
             self.show_last(turn, to);
         }
         let opening = Opening::sign(self.member, self.account.next, round, &self.secret, turn.charter);
-        turn.send(
-            to,
-            Urgency::Payment,
-            &Message::Inquiry { opening, asker: None, visited: Seats::default(), reports: None },
-        );
+        turn.send(to, Urgency::Payment, &Message::Open { opening });
     }
 
     pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {

@@ -7,12 +7,16 @@ use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
 use crate::papers::{Batch, Stamp};
+use crate::turn::Turn;
 
 /// Payments are counted over about this long.
 const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
 const BRISK_PAYMENTS: f32 = 3.0;
 const GATHERING: Duration = Duration::from_secs(25);
+/// The scarcity above which batches are gathered for longer, however slow trade is.
+const PINCH: f32 = 0.65;
+const GATHERING_WHEN_SPENT: Duration = Duration::from_secs(35);
 /// Receipts can wait and certificates cannot, so in a rush receipts are spread out by this much for
 /// each payment in memory.
 const RECEIPT_SPREAD_PER_PAYMENT: Duration = Duration::from_millis(40);
@@ -50,8 +54,15 @@ impl Bustle {
         self.latest.get(&ward).is_some_and(|(stamp, _)| now.since(stamp.time()) < MEMORY)
     }
 
-    pub fn gathering(&self, now: Time) -> Duration {
-        if self.is_brisk(now) { GATHERING } else { Duration::ZERO }
+    /// Whether the relays nearby are too short of airtime for batches of one.
+    pub fn is_pinched(&self, turn: &Turn) -> bool {
+        turn.carrier.scarcity() > PINCH
+    }
+
+    pub fn gathering(&self, turn: &Turn) -> Duration {
+        let for_company = if self.is_brisk(turn.now) { GATHERING } else { Duration::ZERO };
+        let pinch = (turn.carrier.scarcity() - PINCH).max(0.0) / (1.0 - PINCH);
+        for_company.max(GATHERING_WHEN_SPENT.mul_f32(pinch))
     }
 
     pub fn receipt_spread(&self, now: Time) -> Duration {

@@ -27,8 +27,10 @@ const GATHERING_MAX: Duration = Duration::from_secs(90);
 const SPARE_BYTES: usize = 3;
 /// What the next order is expected to add to a batch.
 const ORDER_BYTES: usize = 7;
-const RESEND: Backoff = Backoff::secs(14, 60);
-const RESENDS_MAX: u32 = 2;
+/// Those who try again do so within a few seconds of each other.
+const RETRY_GATHERING: Duration = Duration::from_secs(12);
+const RESEND: Backoff = Backoff::secs(18, 60);
+const RESENDS_MAX: u32 = 1;
 /// How long a batch is remembered after its last sending.
 const SEAL_WAIT: Duration = Duration::from_secs(600);
 const SENT_MAX: usize = 8;
@@ -137,7 +139,7 @@ impl Clerk {
         (self.manner, self.is_first_try) = (manner, is_first_try);
         self.tray.retain(|held| held.order.payer != self.member);
         self.tray.push(order);
-        let gathering = bustle.gathering(turn.now);
+        let gathering = self.gathering(turn, bustle);
         match (self.duty, manner) {
             (Duty::Idle, _) if gathering.is_zero() || manner == Manner::Alone => self.dispatch_tray(turn),
             (Duty::Idle, Manner::Wary) => self.gather(turn, gathering),
@@ -163,7 +165,7 @@ impl Clerk {
             }
             Message::YourTurn { payer, closes_in_s } if self.is_offering(payer) => {
                 let gathering = if closes_in_s == 0 {
-                    bustle.gathering(turn.now)
+                    self.gathering(turn, bustle)
                 } else {
                     closing(closes_in_s).since(turn.now)
                 };
@@ -187,7 +189,7 @@ impl Clerk {
             Duty::Gathering { closes_at, .. } if closes_at <= turn.now => self.dispatch_tray(turn),
             Duty::Offering { due, offers, in_silence } if due <= turn.now => {
                 if in_silence >= OFFERS_IN_SILENCE || offers >= OFFERS_MAX {
-                    self.gather(turn, bustle.gathering(turn.now));
+                    self.gather(turn, self.gathering(turn, bustle));
                 } else {
                     turn.send(
                         Address::Room(self.ward),
@@ -213,6 +215,10 @@ impl Clerk {
             *times += 1;
             CALL_GAPS.get(*times - 1).map(|&gap| *due = turn.after_about(gap)).is_some()
         });
+    }
+
+    fn gathering(&self, turn: &Turn, bustle: &Bustle) -> Duration {
+        bustle.gathering(turn).max(if self.is_first_try { Duration::ZERO } else { RETRY_GATHERING })
     }
 
     fn is_offering(&self, payer: MemberId) -> bool {
@@ -328,7 +334,7 @@ impl Clerk {
     /// When the ward is silent altogether it is left to the payers to try again, at their slower pace.
     fn resend(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let is_worth_it =
-            self.is_first_try && !bustle.is_brisk(turn.now) || bustle.is_answering(turn.now, self.ward);
+            self.is_first_try && bustle.gathering(turn).is_zero() || bustle.is_answering(turn.now, self.ward);
         let (now, seats) = (turn.now, turn.charter.ward(self.ward).seats);
         self.sent.retain(|sent| sent.due > now || sent.resends <= RESENDS_MAX);
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
@@ -338,7 +344,7 @@ impl Clerk {
                 continue;
             }
             let any_seat = Address::Relay(seats[turn.dice.random_range(0..seats.len())]);
-            let to = if sent.resends == 1 && self.is_first_try { Address::Ward(self.ward) } else { any_seat };
+            let to = if self.is_first_try { Address::Ward(self.ward) } else { any_seat };
             turn.send(to, Urgency::Payment, &Message::Submit { submission: sent.submission.clone() });
             sent.due = turn.after_about(RESEND.after(sent.resends));
         }

@@ -25,10 +25,11 @@ use crate::turn::{Backoff, Turn};
 const PEERS_NEEDED: usize = QUORUM - 1;
 /// A stretch with more records than this is cut into parts rather than listed.
 const LIST_MAX: usize = 12;
+const RECORDS_PER_COMPARISON: usize = 6;
 const OPEN_PAPERS_MAX: usize = 300;
-const ANSWER_WAIT: Backoff = Backoff::secs(10, 300);
+const ANSWER_WAIT: Backoff = Backoff::secs(30, 240);
 /// Records follow an answer, and the next question should not ask for them again.
-const RECORDS_WAIT: Duration = Duration::from_secs(4);
+const RECORDS_WAIT: Duration = Duration::from_secs(6);
 /// After so many questions it is a whole log that is being fetched, and that must not crowd out texts.
 const BRISK_QUESTIONS: u32 = 60;
 const PATIENT_ANSWER_WAIT: Duration = Duration::from_secs(120);
@@ -37,11 +38,12 @@ const FRUITLESS_MAX: u32 = 16;
 const ROUTINE_GAP: Duration = Duration::from_secs(3600);
 const SUSPICION_GAP: Duration = Duration::from_secs(120);
 /// How long a peer is taken to be waking after it said so.
-const WAKING_MEMORY: Duration = Duration::from_secs(60);
+const WAKING_MEMORY: Duration = Duration::from_secs(120);
 
 type Stretch = (Position, Option<Position>);
 
 /// A comparison with one peer.
+#[derive(Default)]
 struct Comparison {
     /// What may still differ, the last first.
     stretches: Vec<Stretch>,
@@ -67,6 +69,8 @@ pub struct CatchUp {
 #[derive(Default)]
 struct Waking {
     done: Seats,
+    /// The latest question about the whole log, which any peer may have overheard.
+    aloud: Option<(Nonce, Holding)>,
     /// Genuine papers behind the peers' locks, and who holds each.
     papers: BTreeMap<Reference, (Paper, Seats)>,
 }
@@ -107,10 +111,8 @@ impl CatchUp {
         }
     }
 
-    pub fn note_waking(&mut self, now: Time, peer: Option<Seat>, is_waking: bool) {
-        if let Some(peer) = peer {
-            self.peers_waking_until[peer] = if is_waking { now + WAKING_MEMORY } else { Time::ZERO };
-        }
+    pub fn note_waking(&mut self, now: Time, peer: Seat, is_waking: bool) {
+        self.peers_waking_until[peer] = if is_waking { now + WAKING_MEMORY } else { Time::ZERO };
     }
 
     pub fn is_waking(&self, now: Time, peer: Seat) -> bool {
@@ -159,21 +161,57 @@ impl Witness {
         if is_first {
             state.last_began = turn.now;
         }
-        let comparison =
-            state.comparisons.entry(peer).or_insert(Comparison { stretches: Vec::new(), question: None });
+        let comparison = state.comparisons.entry(peer).or_default();
         let stretch = comparison.stretches.last().copied().unwrap_or((0, None));
         let nonce = Nonce(turn.dice.random());
         // Most routine comparisons find nothing, and one digest is enough to learn that.
         let holding = holding(&self.books, stretch, nonce, is_first && !is_waking);
         comparison.question = Some((nonce, holding.clone()));
         state.asked = Some(peer);
+        if let Some(waking) = state.waking.as_mut().filter(|_| holding.is_whole()) {
+            waking.aloud = Some((nonce, holding.clone()));
+        }
         state.questions += 1;
         let (urgency, wait) = match state.questions {
+            ..=BRISK_QUESTIONS if is_waking => (Urgency::Payment, ANSWER_WAIT.after(state.silences)),
             ..=BRISK_QUESTIONS => (Urgency::Text, ANSWER_WAIT.after(state.silences)),
             _ => (Urgency::Errand, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT)),
         };
         state.due = turn.after_about(if is_waking { wait } else { wait.max(PATIENT_ANSWER_WAIT) });
         turn.send(address, urgency, &Message::Compare { ward: self.ward, nonce, is_waking, holding });
+    }
+
+    /// A waking peer has little airtime to ask with. So whoever overhears its question, and has nothing
+    /// that it lacks, says so unasked.
+    pub(super) fn overhear_compare(
+        &mut self,
+        turn: &mut Turn,
+        peer: Seat,
+        nonce: Nonce,
+        is_waking: bool,
+        holding: &Holding,
+    ) {
+        self.catch_up.note_waking(turn.now, peer, is_waking);
+        if is_waking && holding.is_whole() && !self.differences(nonce, holding).0.contains(&true) {
+            self.answer_compare(turn, peer, nonce, is_waking, holding);
+        }
+    }
+
+    /// Which parts of a stretch hold something that the asker lacks, and where it is a list, the first such records.
+    fn differences(&self, nonce: Nonce, holding: &Holding) -> (Vec<bool>, Vec<RecordKey>) {
+        if self.is_lying {
+            Default::default()
+        } else if holding.is_list {
+            let is_lacking = |key: &&RecordKey| !holding.digests.contains(&digest([*key], nonce));
+            let stretch = self.books.stretch(holding.from, holding.until);
+            let lacking: Vec<_> = stretch.filter(is_lacking).take(RECORDS_PER_COMPARISON).copied().collect();
+            ([!lacking.is_empty()].into(), lacking)
+        } else {
+            let differs = |((from, until), theirs): (Stretch, &Reference)| {
+                digest(self.books.stretch(from, until), nonce) != *theirs
+            };
+            (parts(holding).zip(&holding.digests).map(differs).collect(), Vec::new())
+        }
     }
 
     pub(super) fn answer_compare(
@@ -184,35 +222,23 @@ impl Witness {
         is_waking: bool,
         holding: &Holding,
     ) {
-        self.catch_up.note_waking(turn.now, Some(peer), is_waking);
+        self.catch_up.note_waking(turn.now, peer, is_waking);
         if is_waking && !self.is_awake() && self.catch_up.silent.contains(peer) {
             // That peer is back, so there is no need to sit out a long wait.
             self.catch_up.silences = 0;
             self.catch_up.due = self.catch_up.due.min(turn.now + ANSWER_WAIT.first);
         }
-        let mut lacking = Vec::new();
-        let differing: Vec<bool> = if self.is_lying {
-            Vec::new()
-        } else if holding.is_list {
-            let is_lacking = |key: &&RecordKey| !holding.digests.contains(&digest([*key], nonce));
-            lacking.extend(
-                self.books.stretch(holding.from, holding.until).filter(is_lacking).take(RECORDS_PER_ANSWER),
-            );
-            [!lacking.is_empty()].into()
-        } else {
-            let differs = |((from, until), theirs): (Stretch, &Reference)| {
-                digest(self.books.stretch(from, until), nonce) != *theirs
-            };
-            parts(holding).zip(&holding.digests).map(differs).collect()
-        };
+        let (differing, lacking) = self.differences(nonce, holding);
         // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
-        let lists_open = is_waking && !self.is_lying && (holding.from, holding.until) == (0, None);
+        let lists_open = is_waking && !self.is_lying && holding.is_whole();
         let open: Vec<_> =
             self.locks.papers().keys().copied().take(if lists_open { OPEN_PAPERS_MAX } else { 0 }).collect();
         let tag = self.answer_tag(turn, peer, self.seat, (nonce, holding), &differing, &open);
         let to = self.address_of(peer);
-        self.send_records(turn, to, Urgency::Text, lacking);
-        turn.send(to, Urgency::Text, &Message::Compared { ward: self.ward, differing, open, tag });
+        // The answer follows the records, so that the next question is not asked before they have come.
+        let urgency = if is_waking && lacking.is_empty() { Urgency::Payment } else { Urgency::Text };
+        self.send_records(turn, to, urgency, lacking);
+        turn.send(to, urgency, &Message::Compared { ward: self.ward, differing, open, tag });
     }
 
     fn answer_tag(
@@ -244,31 +270,42 @@ impl Witness {
         open: Vec<Reference>,
         tag: Nonce,
     ) {
-        let question =
-            self.catch_up.comparisons.get(&peer).and_then(|comparison| comparison.question.clone());
-        let Some((nonce, holding)) = question else { return };
-        if tag != self.answer_tag(turn, peer, peer, (nonce, &holding), differing, &open) {
-            return;
-        }
+        let state = &self.catch_up;
+        let asked = state.comparisons.get(&peer).and_then(|comparison| comparison.question.clone());
+        let aloud = state
+            .waking
+            .as_ref()
+            .filter(|waking| !waking.done.contains(peer))
+            .and_then(|waking| waking.aloud.clone());
+        let is_answered = |(nonce, holding): &(Nonce, Holding)| {
+            tag == self.answer_tag(turn, peer, peer, (*nonce, holding), differing, &open)
+        };
+        let Some((_, holding)) = asked.into_iter().chain(aloud).find(is_answered) else { return };
         let lacks_papers = self.want_papers(turn, peer, open);
+
         let state = &mut self.catch_up;
-        let Some(comparison) = state.comparisons.get_mut(&peer) else { return };
+        let comparison = state.comparisons.entry(peer).or_default();
         comparison.question = None;
-        comparison.stretches.pop();
+        comparison.stretches.truncate(if holding.is_whole() {
+            0
+        } else {
+            comparison.stretches.len().saturating_sub(1)
+        });
         if !lacks_papers {
-            comparison.stretches.extend(
-                parts(&holding).zip(differing).filter(|(_, differs)| **differs).map(|(part, _)| part),
-            );
+            let differing = parts(&holding).zip(differing).filter(|(_, differs)| **differs);
+            comparison.stretches.extend(differing.map(|(part, _)| part));
         }
-        let expects_records = lacks_papers || holding.is_list && differing.contains(&true);
         let is_finished = comparison.stretches.is_empty() && !lacks_papers;
-        state.fruitless += 1;
-        state.silent = state.silent.iter().filter(|&seat| seat != peer).collect();
-        (state.asked, state.silences) = (None, 0);
+        state.silent = state.silent.without(peer);
+        if state.asked.is_none_or(|asked| asked == peer) {
+            (state.asked, state.silences, state.fruitless) = (None, 0, state.fruitless + 1);
+            // Records, or others' answers to the same question, may be on their way.
+            let expects_more = lacks_papers || is_finished || holding.is_list && differing.contains(&true);
+            state.due = turn.now + if expects_more { RECORDS_WAIT } else { Duration::ZERO };
+        }
         if state.fruitless > FRUITLESS_MAX {
             (state.silent, state.fruitless) = (state.silent.with(peer), 0);
         }
-        state.due = turn.now + if expects_records { RECORDS_WAIT } else { Duration::ZERO };
         if is_finished {
             self.finish_comparison(turn, peer);
         }
@@ -319,7 +356,8 @@ impl Witness {
             }
         }
         state.comparisons.clear();
-        (state.silent, state.questions, state.due) = (Seats::default(), 0, turn.after_about(ROUTINE_GAP));
+        (state.asked, state.silent, state.questions) = (None, Seats::default(), 0);
+        state.due = turn.after_about(ROUTINE_GAP);
         if let Some(waking) = state.waking.take() {
             self.take_peers_locks(turn, waking);
         }

@@ -4,18 +4,25 @@
 use harrow_charter::{Address, Urgency};
 
 use super::Witness;
-use crate::message::Message;
-use crate::papers::{Opening, Reports, Seats};
+use super::locks::Paper;
+use crate::message::{Message, Trip};
+use crate::papers::{Opening, Reports};
 use crate::rules::Lock;
 use crate::turn::Turn;
 
 impl Witness {
+    pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
+        if let Some(trip) = self.begin_trip(turn) {
+            self.inquire(turn, opening, asker, trip, None);
+        }
+    }
+
     pub(super) fn inquire(
         &mut self,
         turn: &mut Turn,
         opening: Opening,
         asker: Address,
-        visited: Seats,
+        trip: Trip,
         reports: Option<Reports>,
     ) {
         let Opening { payer, seq, round, .. } = opening;
@@ -50,7 +57,11 @@ impl Witness {
                 turn.charter,
             );
         }
-        self.pass_inquiry(turn, opening, asker, visited.with(self.seat), reports);
+        let (trip, signatures) =
+            (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.locks.len()));
+        if self.trips.is_ahead(turn.now, Paper::Opening(opening).reference(), trip, signatures) {
+            self.pass_inquiry(turn, opening, asker, trip, reports);
+        }
     }
 
     pub(super) fn pass_inquiry(
@@ -58,11 +69,11 @@ impl Witness {
         turn: &mut Turn,
         opening: Opening,
         asker: Address,
-        visited: Seats,
+        trip: Trip,
         reports: Option<Reports>,
     ) {
-        if let Some(next) = self.cheapest_peer(turn, visited) {
-            let inquiry = Message::Inquiry { opening, asker: Some(asker), visited, reports };
+        if let Some(next) = self.next_stop(turn, trip.visited, trip.visited.others().count()) {
+            let inquiry = Message::Inquiry { opening, asker, trip, reports };
             turn.send(self.address_of(next), Urgency::Payment, &inquiry);
         } else if let Some(reports) = reports {
             turn.send(asker, Urgency::Payment, &Message::Reported { reports });

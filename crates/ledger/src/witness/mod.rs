@@ -8,14 +8,14 @@ pub(crate) mod locks;
 mod nudges;
 mod statements;
 mod tour;
+mod trips;
 
 use alloc::collections::BTreeSet;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{Duration, Start, Time};
+use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
-use rand::Rng;
 
 use self::allowance::Allowances;
 use self::books::Books;
@@ -23,15 +23,14 @@ use self::catch_up::CatchUp;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::tour::Tours;
+use self::trips::Trips;
 use crate::message::{Message, is_device};
-use crate::papers::{Record, RecordKey, Seat, Seats};
+use crate::papers::{Record, RecordKey, Seat};
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
 const RECORDS_PER_ANSWER: usize = 3;
-/// Added to the cost of reaching a peer that is catching up, or seems down, so that it is tried last.
-const LAST_RESORT: Duration = Duration::from_secs(3600);
 
 pub struct Witness {
     ward: WardId,
@@ -41,6 +40,7 @@ pub struct Witness {
     books: Books,
     locks: Locks,
     tours: Tours,
+    trips: Trips,
     catch_up: CatchUp,
     nudges: Nudges,
     allowances: Allowances,
@@ -66,6 +66,7 @@ impl Witness {
             books,
             locks,
             tours: Tours::default(),
+            trips: Trips::new(turn.charter, ward),
             catch_up: CatchUp::new(turn, start),
             nudges: Nudges::default(),
             allowances: Allowances::default(),
@@ -108,7 +109,7 @@ impl Witness {
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
             Message::Submit { submission } => self.begin_tour(turn, submission, from),
-            Message::Inquiry { opening, .. } => self.inquire(turn, opening, from, Seats::default(), None),
+            Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
@@ -122,24 +123,24 @@ impl Witness {
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
         match message {
             Message::Call { submission, clerk } => self.hear_batch(turn, submission, clerk),
-            Message::Tour { batch, visited, tally, .. } => self.host_tour(turn, peer, batch, visited, tally),
+            Message::Tour { batch, trip, tally, .. } => self.host_tour(turn, peer, batch, trip, tally),
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, Some(peer), batch, tally),
             Message::Show { record } => _ = self.learn(turn, record),
-            Message::Inquiry { opening, asker: Some(asker), visited, reports } => {
-                self.inquire(turn, opening, asker, visited, reports);
+            Message::Inquiry { opening, asker, trip, reports } => {
+                self.inquire(turn, opening, asker, trip, reports);
             }
-            Message::Draft { statement, asker, visited, redrafts, is_urgent } => {
+            Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
                 self.review_statement(
                     turn,
                     statement,
-                    statements::Errand { asker, visited, redrafts, is_urgent },
+                    statements::Errand { asker, trip, redrafts, is_urgent },
                 );
             }
             Message::WantPaper { paper, .. } => self.send_paper(turn, peer, paper),
             Message::WantSeal { batch, .. } => self.send_seal(turn, peer, batch),
             Message::WantAccount { payer, next } => self.send_account(turn, peer, payer, next),
             Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
-            Message::Opened { opening } => self.hear_paper(turn, Paper::Opening(opening)),
+            Message::Open { opening } => self.hear_paper(turn, Paper::Opening(opening)),
             Message::Compare { nonce, is_waking, holding, .. } => {
                 self.answer_compare(turn, peer, nonce, is_waking, &holding)
             }
@@ -162,7 +163,9 @@ impl Witness {
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
             Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
-            Message::Compare { is_waking, .. } => self.catch_up.note_waking(turn.now, peer, is_waking),
+            Message::Compare { nonce, is_waking, holding, .. } => {
+                peer.inspect(|&peer| self.overhear_compare(turn, peer, nonce, is_waking, &holding));
+            }
             _ => {}
         }
     }
@@ -171,14 +174,12 @@ impl Witness {
     pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
         let Some(peer) = self.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
         match message.clone() {
-            Message::Tour { batch, visited, tally, .. } => {
-                self.pass_tour(turn, batch, visited.with(peer), tally)
+            Message::Tour { batch, trip, tally, .. } => self.pass_tour(turn, batch, trip.past(peer), tally),
+            Message::Inquiry { opening, asker, trip, reports } => {
+                self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
             }
-            Message::Inquiry { opening, asker: Some(asker), visited, reports } => {
-                self.pass_inquiry(turn, opening, asker, visited.with(peer), reports);
-            }
-            Message::Draft { statement, asker, visited, redrafts, is_urgent } => {
-                let errand = statements::Errand { asker, visited: visited.with(peer), redrafts, is_urgent };
+            Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
+                let errand = statements::Errand { asker, trip: trip.past(peer), redrafts, is_urgent };
                 self.pass_statement(turn, statement, errand);
             }
             _ => {}
@@ -206,7 +207,7 @@ impl Witness {
             | Message::Compare { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
-            Message::Inquiry { opening, .. } | Message::Opened { opening } => {
+            Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
             }
             Message::WantAccount { payer, .. } => turn.charter.member(*payer).ward,
@@ -265,15 +266,5 @@ impl Witness {
 
     fn address_of(&self, seat: Seat) -> Address {
         Address::Relay(self.seats[seat])
-    }
-
-    /// The peer that is cheapest to reach, leaving some out. A little chance keeps one bad peer from
-    /// standing in the way of every try.
-    fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
-        except.with(self.seat).others().iter().min_by_key(|&seat| {
-            let cost = turn.carrier.cost_to(self.seats[seat]).unwrap_or(2 * LAST_RESORT);
-            let penalty = if self.catch_up.is_waking(turn.now, seat) { LAST_RESORT } else { Duration::ZERO };
-            cost.saturating_add(penalty).as_micros() * turn.dice.random_range(100..130)
-        })
     }
 }

@@ -4,8 +4,8 @@
 use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Witness;
-use crate::message::Message;
-use crate::papers::{Figures, Record, Seats, Statement};
+use crate::message::{Message, Trip};
+use crate::papers::{Figures, Record, Reference, Seats, Statement};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
@@ -16,7 +16,7 @@ const INFLATION: i128 = 1_000_000;
 /// What travels with a draft.
 pub(super) struct Errand {
     pub asker: Address,
-    pub visited: Seats,
+    pub trip: Trip,
     pub redrafts: u32,
     pub is_urgent: bool,
 }
@@ -30,11 +30,12 @@ impl Witness {
         asker: Address,
         is_urgent: bool,
     ) {
+        let Some(trip) = self.begin_trip(turn) else { return };
         let mut figures = self.figures(member);
         if self.is_lying {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
         }
-        let errand = Errand { asker, visited: Seats::default(), redrafts: 0, is_urgent };
+        let errand = Errand { asker, trip, redrafts: 0, is_urgent };
         self.review_statement(turn, Statement::unsigned(self.ward, member, challenge, figures), errand);
     }
 
@@ -77,29 +78,32 @@ impl Witness {
                 if statement.signers.count() > 0 {
                     self.catch_up.suspect_gap(turn);
                     errand.redrafts = errand.redrafts.saturating_add(1);
-                    errand.visited =
-                        errand.visited.iter().filter(|&seat| !statement.signers.contains(seat)).collect();
+                    errand.trip.visited = statement.signers.iter().fold(errand.trip.visited, Seats::without);
                 }
                 statement = Statement::unsigned(self.ward, member, challenge, figures);
             }
             statement.sign(self.seat, &self.secret, turn.charter);
         }
-        errand.visited = errand.visited.with(self.seat);
-        self.pass_statement(turn, statement, errand);
+        errand.trip = errand.trip.past(self.seat);
+        let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
+        let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.signers.count();
+        if self.trips.is_ahead(turn.now, Reference([a, b, c]), errand.trip, signatures) {
+            self.pass_statement(turn, statement, errand);
+        }
     }
 
     pub(super) fn pass_statement(&mut self, turn: &mut Turn, statement: Statement, errand: Errand) {
-        let Errand { asker, visited, redrafts, is_urgent } = errand;
+        let Errand { asker, trip, redrafts, is_urgent } = errand;
         let urgency = if is_urgent { Urgency::Payment } else { Urgency::Errand };
-        let may_finish =
-            redrafts <= REDRAFTS_MAX && statement.signers.count() + visited.others().count() >= QUORUM;
+        let stops = QUORUM.saturating_sub(statement.signers.count());
+        let may_finish = redrafts <= REDRAFTS_MAX && stops <= trip.visited.others().count();
         if statement.has_quorum() {
             turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });
-        } else if let Some(next) = may_finish.then(|| self.cheapest_peer(turn, visited)).flatten() {
+        } else if let Some(next) = may_finish.then(|| self.next_stop(turn, trip.visited, stops)).flatten() {
             turn.send(
                 self.address_of(next),
                 urgency,
-                &Message::Draft { statement, asker, visited, redrafts, is_urgent },
+                &Message::Draft { statement, asker, trip, redrafts, is_urgent },
             );
         }
     }

@@ -7,9 +7,10 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM, Urgency};
 
+use super::books::Books;
 use super::locks::Paper;
 use super::{RECORDS_PER_ANSWER, Witness};
-use crate::message::Message;
+use crate::message::{Message, Trip};
 use crate::papers::{Certificate, Objections, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Objection;
 use crate::turn::{Turn, earliest};
@@ -20,7 +21,7 @@ const HOLD: Duration = Duration::from_secs(4);
 const CALL_LAG: Duration = Duration::from_millis(1500);
 /// How long after hearing a batch a witness that has not overheard its seal asks for it.
 const SEAL_PATIENCE: Duration = Duration::from_secs(18);
-const SEAL_ASKS_MAX: u8 = 2;
+
 const BATCHES_MAX: usize = 128;
 
 #[derive(Default)]
@@ -45,7 +46,7 @@ struct Heard {
 struct Guest {
     /// `None` where it began here.
     from: Option<Seat>,
-    visited: Seats,
+    trip: Trip,
     tally: Tally,
     due: Time,
     has_asked_for_batch: bool,
@@ -62,6 +63,12 @@ impl Tours {
         make_room(&mut self.sealed, |(at, _)| *at);
         self.sealed.insert(batch, (now, key));
         self.stop_asking(batch);
+    }
+
+    /// Whether the books hold a certificate for the whole of this batch.
+    fn has_ended(&self, batch: Reference, books: &Books) -> bool {
+        let record = self.sealed.get(&batch).and_then(|(_, key)| books.record(key));
+        matches!(record, Some(Record::Certificate(it)) if it.certified().count() == it.batch.orders.len())
     }
 
     fn stop_asking(&mut self, batch: Reference) {
@@ -96,7 +103,10 @@ impl Witness {
         if settled.len() == submission.batch.orders.len() && !self.is_lying {
             return self.tours.stop_asking(batch);
         }
-        self.receive_guest(turn, None, batch, Seats::default(), Tally::default());
+        match self.begin_trip(turn) {
+            Some(trip) => self.receive_guest(turn, None, batch, trip, Tally::default()),
+            None => self.tours.stop_asking(batch),
+        }
     }
 
     pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
@@ -129,10 +139,13 @@ impl Witness {
         turn: &mut Turn,
         from: Seat,
         batch: Reference,
-        visited: Seats,
+        trip: Trip,
         tally: Tally,
     ) {
-        self.receive_guest(turn, Some(from), batch, visited.with(from), tally);
+        if !tally.votes.contains_key(&from) {
+            self.catch_up.note_waking(turn.now, from, true);
+        }
+        self.receive_guest(turn, Some(from), batch, trip.past(from), tally);
     }
 
     fn receive_guest(
@@ -140,12 +153,12 @@ impl Witness {
         turn: &mut Turn,
         from: Option<Seat>,
         batch: Reference,
-        visited: Seats,
+        trip: Trip,
         tally: Tally,
     ) {
-        let due = turn.now + if visited.count() == 1 { CALL_LAG } else { Duration::ZERO };
+        let due = turn.now + if trip.visited.count() == 1 { CALL_LAG } else { Duration::ZERO };
         let guest =
-            Guest { from, visited, tally, due, has_asked_for_batch: false, has_asked_for_accounts: false };
+            Guest { from, trip, tally, due, has_asked_for_batch: false, has_asked_for_accounts: false };
         make_room(&mut self.tours.guests, |guest| guest.due);
         self.tours.guests.insert(batch, guest);
         self.entertain(turn, batch);
@@ -164,7 +177,11 @@ impl Witness {
         };
         if !guest.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
             guest.tally = Tally::default();
-            guest.visited = guest.from.into_iter().collect();
+            guest.trip.visited = guest.from.into_iter().collect();
+        }
+        // A branch that forked off a tour which has ended since.
+        if guest.from.is_some() && self.tours.has_ended(batch, &self.books) {
+            return;
         }
         if self.is_lying {
             guest.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
@@ -178,16 +195,26 @@ impl Witness {
             guest.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
             submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
-        self.pass_tour(turn, batch, guest.visited.with(self.seat), guest.tally);
+        let trip = guest.trip.past(self.seat);
+        if self.trips.is_ahead(turn.now, batch, trip, guest.tally.votes.len()) {
+            self.pass_tour(turn, batch, trip, guest.tally);
+        }
     }
 
     fn wait_for_batch(&mut self, turn: &mut Turn, batch: Reference, mut guest: Guest) {
         let Some(from) = guest.from.map(|from| self.address_of(from)) else { return };
+        if self.tours.has_ended(batch, &self.books) {
+            return;
+        }
         if turn.now >= guest.due && guest.has_asked_for_batch {
             // Handed back, unless it was itself handed back to this seat.
-            if !guest.visited.contains(self.seat) {
-                let Guest { visited, tally, .. } = guest;
-                let tour = Message::Tour { ward: self.ward, batch, visited: visited.with(self.seat), tally };
+            if !guest.trip.visited.contains(self.seat) {
+                let tour = Message::Tour {
+                    ward: self.ward,
+                    batch,
+                    trip: guest.trip.past(self.seat),
+                    tally: guest.tally,
+                };
                 turn.send(from, Urgency::Payment, &tour);
             }
             return;
@@ -227,14 +254,12 @@ impl Witness {
         turn.now < guest.due
     }
 
-    pub(super) fn pass_tour(&mut self, turn: &mut Turn, batch: Reference, visited: Seats, tally: Tally) {
+    pub(super) fn pass_tour(&mut self, turn: &mut Turn, batch: Reference, trip: Trip, tally: Tally) {
         let Some(Heard { submission, clerk, passed_to, .. }) = self.tours.heard.get(&batch) else { return };
-        let is_undecided = |place| {
-            let backers = tally.backers(place).count();
-            backers < QUORUM && backers + visited.others().count() >= QUORUM
-        };
-        let goes_on = (0..submission.batch.orders.len()).any(is_undecided);
-        let Some(next) = goes_on.then(|| self.cheapest_peer(turn, visited)).flatten() else {
+        let votes_wanted = (0..submission.batch.orders.len())
+            .map(|place| QUORUM.saturating_sub(tally.backers(place).count()));
+        let stops = votes_wanted.filter(|wanted| (1..=trip.visited.others().count()).contains(wanted)).max();
+        let Some(next) = stops.and_then(|stops| self.next_stop(turn, trip.visited, stops)) else {
             turn.send(
                 *clerk,
                 Urgency::Payment,
@@ -243,10 +268,10 @@ impl Witness {
             return self.hear_seal(turn, None, batch, tally);
         };
         let to = self.address_of(next);
-        if passed_to.is_none() && visited.count() == 1 {
+        if passed_to.is_none() && trip.visited.count() == 1 {
             turn.send(to, Urgency::Payment, &Message::Call { submission: submission.clone(), clerk: *clerk });
         }
-        turn.send(to, Urgency::Payment, &Message::Tour { ward: self.ward, batch, visited, tally });
+        turn.send(to, Urgency::Payment, &Message::Tour { ward: self.ward, batch, trip, tally });
         self.tours.heard.entry(batch).and_modify(|heard| heard.passed_to = Some(next));
     }
 
@@ -278,7 +303,7 @@ impl Witness {
         let is_waking = self.catch_up.is_waking(turn.now, peer);
         let sealed = self.tours.sealed.get(&paper).and_then(|(_, key)| self.books.record(key));
         let message = match (self.locks.papers().get(&paper), sealed, self.tours.heard.get(&paper)) {
-            (Some(Paper::Opening(opening)), ..) => Message::Opened { opening: *opening },
+            (Some(Paper::Opening(opening)), ..) => Message::Open { opening: *opening },
             (Some(Paper::Submission(submission)), _, heard) if is_waking || heard.is_none() => {
                 Message::Submit { submission: submission.clone() }
             }
@@ -300,7 +325,9 @@ impl Witness {
             let Some(heard) = self.tours.heard.get_mut(&batch) else { continue };
             let peer = heard.passed_to.filter(|_| heard.asks == 0).or(neighbour);
             heard.asks += 1;
-            heard.ask_for_seal_at = (heard.asks < SEAL_ASKS_MAX).then(|| turn.after_about(SEAL_PATIENCE));
+            // Only a witness that holds locks from the batch has reason to insist.
+            let insists = heard.asks == 1 && heard.passed_to.is_some();
+            heard.ask_for_seal_at = insists.then(|| turn.after_about(SEAL_PATIENCE * 4));
             if let Some(peer) = peer {
                 turn.send(
                     self.address_of(peer),

@@ -96,8 +96,12 @@ enum Machine {
 struct Network;
 
 impl Carrier for Network {
-    fn cost_to(&self, relay: RelayId) -> Option<Duration> {
-        Some(Duration::from_micros(1 << (relay.0 % 14)))
+    fn price_of(&self, relay: RelayId) -> Option<f32> {
+        Some(f32::from(1u16 << (relay.0 % 14)))
+    }
+
+    fn scarcity(&self) -> f32 {
+        0.0
     }
 
     fn piece_bytes(&self) -> usize {

@@ -76,11 +76,6 @@ impl Relay {
         }
     }
 
-    pub fn cost_to(&self, now: Time, relay: RelayId) -> Option<Duration> {
-        self.core.atlas.relay_at(relay.into())?;
-        Duration::try_from_secs_f32(self.sender(now).cost_ms(relay)? / 1000.0).ok()
-    }
-
     pub fn handle_timeout(&mut self, now: Time) {
         for flight in self.core.custody.take_unacked(now) {
             self.retry(now, flight);

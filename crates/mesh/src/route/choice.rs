@@ -82,14 +82,6 @@ impl Sender<'_> {
         Some(route)
     }
 
-    /// What a usual piece costs from this relay to another, and one more frame from there.
-    pub fn cost_ms(&self, to: RelayId) -> Option<f32> {
-        let (this, prices) = (self.atlas.relay_at(self.site)?, self.prices());
-        let dead: Vec<_> = self.atlas.relays().filter(|relay| prices[relay.index()].is_infinite()).collect();
-        let cost = self.slope(End::Relay(to), &dead, &prices).cost(this);
-        Some(cost + prices.get(to.index())? * airtime_ms(Sf7, USUAL_BYTES)).filter(|cost| cost.is_finite())
-    }
-
     /// The pieces of one parcel must all go to the same witness, so the sender picks it.
     pub fn nearest_seat(&self, ward: WardId) -> Option<RelayId> {
         let costs = self.atlas.charter().ward(ward).seats.into_iter().filter_map(|seat| {

@@ -30,10 +30,10 @@ fn a_payment_for_a_dead_relay_is_handed_back_and_the_relay_is_found_again() {
                 .iter()
                 .any(|(_, node, event)| *node == 0 && matches!(event, Event::Stranded { .. }))
         );
-        assert_eq!(valley.with(0, |mesh, now| mesh.cost_to(now, RelayId(1))), Some(None));
+        assert_eq!(valley.with(0, |mesh, now| mesh.price_of(now, RelayId(1))), Some(None));
         valley.switch_on(1);
         valley.run(30);
-        assert!(valley.with(0, |mesh, now| mesh.cost_to(now, RelayId(1))).unwrap().is_some());
+        assert!(valley.with(0, |mesh, now| mesh.price_of(now, RelayId(1))).unwrap().is_some());
     });
 }
 

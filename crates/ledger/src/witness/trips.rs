@@ -1,0 +1,153 @@
+//! What the three kinds of round trip through the ward have in common: a batch's tour, an inquiry and a
+//! draft statement. Each goes from seat to seat, and each costs every witness on the way a frame.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::radio::SpreadingFactor;
+use harrow_base::{Duration, Time};
+use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
+use rand::Rng;
+
+use super::Witness;
+use crate::message::Trip;
+use crate::papers::{Reference, Seat, Seats};
+use crate::turn::Turn;
+
+const REMEMBERED_MAX: usize = 256;
+/// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
+const PROBE_GAP: Duration = Duration::from_secs(90);
+/// The size of a frame with a sum of votes in it.
+const FRAME_BYTES: usize = 66;
+/// Makes a seat that is catching up, or seems down, the last to be tried.
+const LAST_RESORT: f32 = 1e6;
+/// What the last witness's frame is worth for each peer that cannot overhear it, and must be told.
+const TELLING_SHARE: f32 = 0.7;
+
+pub struct Trips {
+    /// How far each lap had got when it was last here.
+    progress: BTreeMap<(Reference, u8), (Time, usize)>,
+    probed_at: Time,
+    /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
+    hops: [[f32; SEATS]; SEATS],
+    /// How many of the others are expected to miss a frame from each seat.
+    unheard_by: [f32; SEATS],
+}
+
+impl Trips {
+    pub fn new(charter: &Charter, ward: WardId) -> Self {
+        let seats = charter.ward(ward).seats;
+        let chance = |from: RelayId, to: RelayId, sf| {
+            let link = charter.survey.link(SiteId::from(from), to.into());
+            link.map_or(0.0, |link| link.delivery(sf, charter.band.fading_db))
+        };
+        let hop = |from, to| {
+            let ms = |sf: SpreadingFactor| {
+                let both_ways = chance(from, to, sf) * chance(to, from, sf);
+                1000.0 * sf.time_on_air(FRAME_BYTES).as_secs_f32() / both_ways.max(0.01)
+            };
+            SpreadingFactor::ALL.map(ms).into_iter().fold(f32::MAX, f32::min)
+        };
+        let mut hops = seats.map(|from| seats.map(|to| hop(from, to)));
+        for via in 0..SEATS {
+            for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
+                hops[from][to] = hops[from][to].min(hops[from][via] + hops[via][to]);
+            }
+        }
+        let misses = |from, to| if from == to { 0.0 } else { 1.0 - chance(from, to, SpreadingFactor::Sf7) };
+        let unheard_by = seats.map(|from| seats.iter().map(|&to| misses(from, to)).sum());
+        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, unheard_by }
+    }
+
+    /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
+    /// branch that is ahead goes on from here. Left alone, forks multiply just when airtime is shortest.
+    pub fn is_ahead(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
+        let progress = signatures * (SEATS + 1) + trip.visited.count();
+        if self.progress.len() >= REMEMBERED_MAX {
+            let oldest = self.progress.iter().min_by_key(|(_, (at, _))| *at).map(|(lap, _)| *lap);
+            oldest.map(|lap| self.progress.remove(&lap));
+        }
+        let is_ahead = self.progress.get(&(subject, trip.lap)).is_none_or(|&(_, best)| progress > best);
+        if is_ahead {
+            self.progress.insert((subject, trip.lap), (now, progress));
+        }
+        is_ahead
+    }
+
+    /// The cheapest way to visit `stops` more seats from `from` and leave: its cost and first stop.
+    fn plan(&self, from: Seat, free: Seats, stops: usize, prices: &Prices) -> (f32, Option<Seat>) {
+        if stops == 0 || free.count() == 0 {
+            let frame_ms = 1000.0 * SpreadingFactor::Sf7.time_on_air(FRAME_BYTES).as_secs_f32();
+            return (
+                prices.leaving[from] + prices.usual * frame_ms * TELLING_SHARE * self.unheard_by[from],
+                None,
+            );
+        }
+        let through = |next: Seat| {
+            let (onward, _) = self.plan(next, free.without(next), stops - 1, prices);
+            (prices.sending[from] * self.hops[from][next] + onward, Some(next))
+        };
+        free.iter().map(through).min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default()
+    }
+}
+
+/// What a millisecond of each seat's airtime is worth just now.
+struct Prices {
+    sending: [f32; SEATS],
+    usual: f32,
+    /// What it costs to get from each seat back to where the trip began.
+    leaving: [f32; SEATS],
+}
+
+impl Witness {
+    /// A trip that starts here, unless it would most likely be wasted.
+    pub(super) fn begin_trip(&mut self, turn: &mut Turn) -> Option<Trip> {
+        let is_ready = |&seat: &Seat| {
+            if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
+        };
+        if (0..SEATS).filter(is_ready).count() < QUORUM {
+            if turn.now.since(self.trips.probed_at) < PROBE_GAP {
+                return None;
+            }
+            self.trips.probed_at = turn.now;
+        }
+        Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })
+    }
+
+    fn price_of(&self, turn: &Turn, seat: Seat) -> f32 {
+        match turn.carrier.price_of(self.seats[seat]) {
+            None => 2.0 * LAST_RESORT,
+            Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
+            Some(price) => price,
+        }
+    }
+
+    /// Where a trip goes next, if it has `stops` more to make. A little chance keeps one bad peer from
+    /// standing in the way of every try.
+    pub(super) fn next_stop(&self, turn: &mut Turn, visited: Seats, stops: usize) -> Option<Seat> {
+        let sending =
+            core::array::from_fn(|seat| self.price_of(turn, seat) * turn.dice.random_range(1.0..1.2));
+        let usual = sending.into_iter().fold(f32::MAX, f32::min);
+        // The seats are in order of their distance from the market, where most trips start.
+        let onward = |seat: Seat| if seat == 0 { 0.0 } else { usual * self.trips.hops[seat][0] / 2.0 };
+        let leaving = core::array::from_fn(|seat| {
+            sending[seat] * self.trips.hops[seat].into_iter().fold(f32::MAX, f32::min) + onward(seat)
+        });
+        self.trips
+            .plan(
+                self.seat,
+                visited.with(self.seat).others(),
+                stops.max(1),
+                &Prices { sending, usual, leaving },
+            )
+            .1
+    }
+
+    /// The peer that is cheapest to ask for something, leaving some out.
+    pub(super) fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
+        let cost = |&seat: &Seat| {
+            (self.price_of(turn, seat) * self.trips.hops[seat][self.seat] * turn.dice.random_range(1.0..1.3))
+                as u64
+        };
+        except.with(self.seat).others().iter().min_by_key(cost)
+    }
+}
