@@ -51,5 +51,23 @@ Lone acks for each text, from replaying the times of `ordinary-day`'s texts with
 |---|---|---|---|---|---|---|---|
 | lone acks | 1.00 | 0.93 | 0.85 | 0.72 | 0.63 | 0.52 | 0.41 |
 
-Longer is cheaper, but the first probe has to come after the hold, and a lost text should be repaired within five minutes.
-That leaves 120 s, with the probe at 200 s.
+We first chose 120 s, with the first probe at 200 s so that a lost text would be repaired within five minutes. **That was
+wrong.** The mesh loses about one text in 2,000, far too few to matter at p99, while each lone ack and probe costs a
+frame on every hop. And a probe that crosses a slow ack draws a report, which slows the next ack. The whole `ordinary-day` had a
+p99 of 845 s, and nearly half of the relays' airtime went on acks.
+
+Three hours of its evening (17:00 to 20:00, 22,214 texts) under `harrow sim`, with the first mesh that worked (edc0cca and
+the minutes after). One run each. These are settings of `src/pace.rs`; the first row is the code of 4740b78.
+
+| hold, first probe | lone acks | probes | relay airtime | text p99 | acknowledged p50, p90 |
+|---|---|---|---|---|---|
+| 120 s, 200 s | 15,964 | 9,262 | 6,885 s | 1,086 s | 121 s, 899 s |
+| 120 s, 600 s | 16,053 | 2,943 | 5,678 s | 638 s | 121 s, 444 s |
+| 300 s, 900 s | 11,868 | 1,615 | 5,048 s | 461 s | 300 s, 459 s |
+| 600 s, 1,800 s | 9,543 | 429 | 4,510 s | 301 s | 484 s, 696 s |
+| 1,800 s, 3,600 s | 8,259 | 9 | 4,198 s | 190 s | 555 s, 1,866 s |
+| the same, but 120 s and 840 s within a village | 13,106 | 36 | 4,291 s | 214 s | 121 s, 1,869 s |
+| **by scarcity: from 30 s and 200 s, up to 180 s and 1,200 s within a village, and 1,200 s and 3,000 s farther** | | | 4,353 s | 219 s | 180 s, 1,264 s |
+
+We chose the last. It gives up 4% of airtime against the cheapest row, so that a quiet valley shows "delivered" in half a minute
+and a busy one still repairs a loss within the hour. Such losses make the worst wait: 3,116 s in that run.

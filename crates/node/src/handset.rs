@@ -97,6 +97,7 @@ impl Handset {
 
     fn with_post<T>(&mut self, now: Time, act: impl FnOnce(&mut Post) -> T) -> Option<T> {
         let post = self.post.as_mut()?;
+        post.handle_scarcity(self.chassis.mesh.scarcity(now));
         let result = act(post);
         let effects = post.take_effects();
         self.chassis.take_on(now, Port::Post, effects.writes, effects.notices, effects.parcels);

@@ -2,9 +2,9 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
-use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
 
@@ -13,7 +13,7 @@ use crate::compress::{compress, expand};
 use crate::incoming::Incoming;
 use crate::lineage::Life;
 use crate::outgoing::Outgoing;
-use crate::pace::ACK_HOLD;
+use crate::pace::{Apart, Pace};
 use crate::seal::Seal;
 use crate::store::Pair;
 use crate::wire::{Context, Message, Unreadable};
@@ -23,6 +23,7 @@ pub struct Conversation {
     pub incoming: Incoming,
     /// Whether it holds anything that must not be forgotten: all but what unreadable parcels leave behind.
     pub is_real: bool,
+    apart: Apart,
     hearing: Seal,
     envelope: Envelope,
 }
@@ -52,7 +53,7 @@ impl Envelope {
 }
 
 impl Conversation {
-    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life) -> Self {
+    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, scarcity: f32) -> Self {
         let handset = |member: MemberId| charter.member(member).handset;
         let mut names = Writer::new();
         for member in [pair.own, pair.peer] {
@@ -60,14 +61,28 @@ impl Conversation {
             names.index(household.partition_point(|&other| other < member), household.len());
         }
         let (saying, hearing) = Seal::both_ways(charter, secret, pair);
-        let ack_hold = if handset(pair.own) == handset(pair.peer) { Duration::ZERO } else { ACK_HOLD };
+        let village = |member| &charter.survey.site(charter.handset(handset(member)).home).village;
+        let apart = if handset(pair.own) == handset(pair.peer) {
+            Apart::SameHandset
+        } else if village(pair.own) == village(pair.peer) {
+            Apart::SameVillage
+        } else {
+            Apart::Farther
+        };
+        let pace = Pace::new(apart, scarcity);
         Self {
-            outgoing: Outgoing::new(pair, life),
-            incoming: Incoming::new(pair, life == Life::FOUNDING, ack_hold),
+            outgoing: Outgoing::new(pair, life, pace),
+            incoming: Incoming::new(pair, life == Life::FOUNDING, pace),
             is_real: false,
+            apart,
             hearing,
             envelope: Envelope { to: Address::Handset(handset(pair.peer)), names, saying },
         }
+    }
+
+    pub fn handle_scarcity(&mut self, scarcity: f32) {
+        let pace = Pace::new(self.apart, scarcity);
+        (self.outgoing.pace, self.incoming.pace) = (pace, pace);
     }
 
     /// `input` has been read as far as the names.

@@ -10,12 +10,12 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::{Dice, Duration, Time};
+use harrow_base::{Dice, Time};
 use harrow_charter::Urgency;
 use rand::Rng;
 
 use crate::lineage::{Lineage, Reached};
-use crate::pace::{REORDER_WAIT, REPEAT_GAP};
+use crate::pace::{Pace, REORDER_WAIT, REPEAT_GAP};
 use crate::store::{INBOX, Pair, REACHED, Stored};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, INBOX_TEXTS_PER_SENDER_MAX, Notice, Text};
@@ -28,7 +28,7 @@ pub struct Incoming {
     nonce: Option<u32>,
     next_challenge: Time,
     next_report: Time,
-    ack_hold: Duration,
+    pub pace: Pace,
 }
 
 /// Where we have got to with the life that last proved itself.
@@ -83,7 +83,7 @@ impl Listening {
 
 impl Incoming {
     /// A handset in its founding life has heard nothing yet, so it can listen to a founding life unasked.
-    pub fn new(pair: Pair, is_founding: bool, ack_hold: Duration) -> Self {
+    pub fn new(pair: Pair, is_founding: bool, pace: Pace) -> Self {
         Self {
             pair,
             inbox: Vec::new(),
@@ -92,7 +92,7 @@ impl Incoming {
             nonce: None,
             next_challenge: Time::ZERO,
             next_report: Time::ZERO,
-            ack_hold,
+            pace,
         }
     }
 
@@ -178,7 +178,7 @@ impl Incoming {
         if self.inbox.len() > before {
             self.reached.note(&listening.lineage, listening.next);
             REACHED.put(&mut effects.writes, &self.pair, &self.reached);
-            let due = if listening.is_window_filling() { now } else { now + self.ack_hold };
+            let due = if listening.is_window_filling() { now } else { now + self.pace.ack_hold };
             listening.ack_due = Some(listening.ack_due.map_or(due, |earlier| earlier.min(due)));
         }
     }

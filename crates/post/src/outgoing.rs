@@ -9,7 +9,7 @@ use harrow_base::Time;
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{PROBE, RESEND, STRANDED};
+use crate::pace::{Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Notice};
@@ -17,6 +17,7 @@ use crate::{Effects, Notice};
 pub struct Outgoing {
     pair: Pair,
     life: Life,
+    pub pace: Pace,
     pub outbox: Vec<Written>,
     pub acked: u64,
     /// The texts from `acked` on that are inside the window.
@@ -45,10 +46,11 @@ pub struct Departure<'a> {
 }
 
 impl Outgoing {
-    pub fn new(pair: Pair, life: Life) -> Self {
+    pub fn new(pair: Pair, life: Life, pace: Pace) -> Self {
         Self {
             pair,
             life,
+            pace,
             outbox: Vec::new(),
             acked: 0,
             flights: VecDeque::new(),
@@ -74,7 +76,7 @@ impl Outgoing {
         self.outbox.push(written);
         self.fill_window(now);
         if self.written() == self.sent().position + 1 {
-            self.probe_by(now + PROBE.after(0));
+            self.probe_by(now + self.pace.probe_wait(0));
         }
     }
 
@@ -94,7 +96,7 @@ impl Outgoing {
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
         self.probes = 0;
-        self.probe_due = (!self.is_settled()).then(|| now + PROBE.after(0));
+        self.probe_due = (!self.is_settled()).then(|| now + self.pace.probe_wait(0));
     }
 
     pub fn handle_report(&mut self, now: Time, position: u64, wanted: u8, effects: &mut Effects) {
@@ -110,14 +112,14 @@ impl Outgoing {
             }
         }
         if wanted != 0 {
-            self.probe_by(now + PROBE.after(0));
+            self.probe_by(now + self.pace.probe_wait(0));
         }
     }
 
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
-        self.probe_by(now + PROBE.after(0));
+        self.probe_by(now + self.pace.probe_wait(0));
         let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
         Some(Message::Proof { nonce, lineage, unacked })
     }
@@ -131,7 +133,7 @@ impl Outgoing {
 
     pub fn poll_departure(&mut self, now: Time) -> Option<Departure<'_>> {
         let place = self.flights.iter().position(|flight| flight.due.is_some_and(|due| due <= now))?;
-        self.probe_by(now + PROBE.after(0));
+        self.probe_by(now + self.pace.probe_wait(0));
         let (flight, position) = (&mut self.flights[place], self.acked + place as u64);
         flight.due = None;
         Some(Departure {
@@ -146,7 +148,7 @@ impl Outgoing {
         self.probe_due.take_if(|due| *due <= now)?;
         let unacked = self.unacked()?;
         self.probes = self.probes.saturating_add(1);
-        self.probe_due = Some(now + PROBE.after(self.probes));
+        self.probe_due = Some(now + self.pace.probe_wait(self.probes));
         let pressing = self.sent().position < self.written();
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
         Some((Message::Probe { life: self.life, unacked, pressing }, urgency))

@@ -3,18 +3,26 @@
 
 use harrow_base::Duration;
 
-/// How long an ack waits for a reply to ride on, or for a further text to cover as well.
-pub const ACK_HOLD: Duration = Duration::from_secs(120);
+/// The scarcity at which the waits are at their longest. It is a mean over the relays in earshot, and the
+/// busiest relay on a text's way is nearly spent well before that mean is high.
+const SCARCITY_FULL: f32 = 0.25;
 
-/// How long a missing text may trail the parcel that revealed it before it is reported.
-pub const REORDER_WAIT: Duration = Duration::from_secs(20);
+/// With airtime free, "delivered" shows in half a minute, and a lost text is repaired within five.
+const IDLE: Pace = Pace::from_secs(30, 200);
+/// Within a village an ack seldom needs a relay: holding it for 2 minutes, not 30, cost them 2% more.
+const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 1200);
+/// Against 120 s and 200 s, waits like these cut the relays' airtime on a busy evening by 37%.
+const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
+/// Each wait for a probe is this many times the last, up to the most.
+const PROBE_FACTOR: u32 = 3;
+const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
+
+/// How long a missing text may trail the parcel that revealed it before it is reported. It outlasts one retry
+/// on a hop.
+pub const REORDER_WAIT: Duration = Duration::from_secs(60);
 
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
-
-/// From a text to the first probe, and from each probe to the next. The first wait outlasts [`ACK_HOLD`]
-/// and still repairs a loss within five minutes.
-pub const PROBE: Backoff = Backoff { first_s: 200, factor: 3, most_s: 1800 };
 
 /// From a text's second sending to its third, and so on, however often it is reported missing.
 pub const RESEND: Backoff = Backoff { first_s: 60, factor: 2, most_s: 900 };
@@ -31,5 +39,46 @@ pub struct Backoff {
 impl Backoff {
     pub fn after(&self, tries: u32) -> Duration {
         Duration::from_secs(self.first_s.saturating_mul(self.factor.saturating_pow(tries)).min(self.most_s))
+    }
+}
+
+/// How far apart two members live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Apart {
+    SameHandset,
+    SameVillage,
+    Farther,
+}
+
+/// The waits of one conversation that depend on what airtime is worth just now.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
+    pub ack_hold: Duration,
+    first_probe: Duration,
+}
+
+impl Pace {
+    const fn from_secs(ack_hold: u64, first_probe: u64) -> Self {
+        Self { ack_hold: Duration::from_secs(ack_hold), first_probe: Duration::from_secs(first_probe) }
+    }
+
+    pub fn new(apart: Apart, scarcity: f32) -> Self {
+        let busy = match apart {
+            Apart::SameHandset => return Self { ack_hold: Duration::ZERO, ..IDLE },
+            Apart::SameVillage => BUSY_IN_VILLAGE,
+            Apart::Farther => BUSY_FARTHER,
+        };
+        let percent = ((100.0 * scarcity / SCARCITY_FULL) as u32).min(100);
+        let between = |idle: Duration, busy: Duration| idle + (busy - idle) * percent / 100;
+        Self {
+            ack_hold: between(IDLE.ack_hold, busy.ack_hold),
+            first_probe: between(IDLE.first_probe, busy.first_probe),
+        }
+    }
+
+    /// From a text to the first probe, and from each probe to the next.
+    pub fn probe_wait(self, probes: u32) -> Duration {
+        self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes)).min(PROBE_WAIT_MAX)
     }
 }

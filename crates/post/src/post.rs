@@ -24,6 +24,7 @@ pub struct Post {
     conversations: BTreeMap<Pair, Conversation>,
     requests: BTreeSet<RequestId>,
     strangers: Strangers,
+    scarcity: f32,
     timeout: Option<Time>,
     effects: Effects,
 }
@@ -46,6 +47,7 @@ impl Post {
             conversations: BTreeMap::new(),
             requests: BTreeSet::new(),
             strangers: Strangers::default(),
+            scarcity: 0.0,
             timeout: None,
             effects: Effects::default(),
         };
@@ -156,6 +158,13 @@ impl Post {
         self.find_timeout();
     }
 
+    /// How much of their airtime the relays in earshot have spent, from 0 to about 1. The more it is,
+    /// the longer the acks and probes of later texts wait.
+    pub fn handle_scarcity(&mut self, scarcity: f32) {
+        self.scarcity = scarcity;
+        self.conversations.values_mut().for_each(|conversation| conversation.handle_scarcity(scarcity));
+    }
+
     pub fn handle_timeout(&mut self, now: Time) {
         for conversation in self.conversations.values_mut() {
             conversation.send_what_is_due(now, &mut self.effects);
@@ -221,7 +230,7 @@ impl Post {
     fn conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
         let secret = self.household.get(&pair.own)?;
         self.charter.members.get(pair.peer.index())?;
-        let open = || Conversation::new(&self.charter, secret, pair, self.life);
+        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.scarcity);
         Some(self.conversations.entry(pair).or_insert_with(open))
     }
 

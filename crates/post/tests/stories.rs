@@ -29,10 +29,23 @@ fn a_reply_carries_the_ack() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Coming?");
     valley.write(ANN, BOB, "Bring eggs");
-    valley.run(MINUTE);
+    valley.run(20);
     valley.write(BOB, ANN, "Yes");
     assert_eq!(purposes(&valley.run(1)), [Purpose::Texts]);
     assert!(valley.post(ANN).is_settled());
+}
+
+#[test]
+fn when_airtime_is_scarce_an_ack_that_must_go_far_waits_longest_and_draws_no_probe() {
+    let mut valley = Valley::new(0);
+    for member in [ANN, BOB, CAT] {
+        valley.post(member).handle_scarcity(0.5);
+    }
+    valley.write(ANN, BOB, "From the next village");
+    valley.write(CAT, BOB, "From next door");
+    valley.run(5 * MINUTE);
+    assert!(valley.post(CAT).is_settled() && !valley.post(ANN).is_settled());
+    assert_eq!(purposes(&valley.run(HOUR)), [Purpose::Acks]);
 }
 
 #[test]
@@ -62,7 +75,7 @@ fn a_later_text_reveals_a_lost_one_and_only_that_is_sent_again() {
     valley.write(ANN, BOB, "One");
     valley.take_air();
     valley.write(ANN, BOB, "Two");
-    assert_eq!(purposes(&valley.run(MINUTE)), [Purpose::Texts, Purpose::Acks, Purpose::Retries]);
+    assert_eq!(purposes(&valley.run(MINUTE + 1)), [Purpose::Texts, Purpose::Acks, Purpose::Retries]);
     assert_eq!(valley.inbox(BOB), ["One", "Two"]);
 }
 
@@ -171,7 +184,7 @@ fn a_blank_recipient_waits_for_an_unacked_text_and_not_for_an_acked_one() {
     valley.lose(BOB);
     valley.deliver(&recording[0]);
     valley.write(ANN, BOB, "Later");
-    valley.run(MINUTE);
+    valley.run(MINUTE + 1);
     assert_eq!(valley.inbox(BOB), ["Lost on the way", "Later"]);
 }
 

@@ -8,13 +8,15 @@ use harrow_base::disk::Disk;
 use harrow_base::radio::Band;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Amount, Charter, HandsetId, Member, MemberId, Parcel, SiteId, Survey, WardId};
+use harrow_charter::{
+    Address, Amount, Charter, HandsetId, Member, MemberId, Parcel, Site, SiteId, Survey, WardId,
+};
 use harrow_post::{Notice, Post, Text};
 use rand::{Rng, SeedableRng};
 
 pub const ANN: MemberId = MemberId(0);
 pub const BOB: MemberId = MemberId(1);
-/// Cat and Dan share a handset.
+/// Cat and Dan share a handset, in Bob's village.
 pub const CAT: MemberId = MemberId(2);
 pub const DAN: MemberId = MemberId(3);
 pub const MEMBERS: [MemberId; 4] = [ANN, BOB, CAT, DAN];
@@ -24,7 +26,7 @@ static SECRETS: LazyLock<[Secret; 4]> = LazyLock::new(|| [1, 2, 3, 4].map(|n| Se
 static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
     let handset = |members: &[MemberId]| harrow_charter::Handset {
         name: String::new(),
-        home: SiteId(0),
+        home: SiteId(u16::from(members != [ANN])),
         members: members.into(),
     };
     let member = |member: MemberId| Member {
@@ -33,6 +35,14 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         credit_limit: Amount::default(),
         ward: WardId(0),
         key: SECRETS[member.index()].enrol().key,
+    };
+    let village = |name: &str| Site {
+        name: name.into(),
+        village: name.into(),
+        x_km: 0.0,
+        y_km: 0.0,
+        is_market: false,
+        links: Vec::new(),
     };
     Arc::new(Charter {
         stewardship: Default::default(),
@@ -46,7 +56,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
             duty_window_s: 3600,
             fading_db: 3.0,
         },
-        survey: Survey::default(),
+        survey: Survey { sites: vec![village("Upper"), village("Lower")] },
         relays: Vec::new(),
         handsets: HOUSEHOLDS.map(handset).into(),
         members: MEMBERS.map(member).into(),
