@@ -57,6 +57,8 @@ impl TraceArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // A trace is often piped to `head`, and should then end quietly.
+    sigpipe::reset();
     let began = Instant::now();
     let bar = if args.trace.is_on() { ProgressBar::hidden() } else { progress_bar(1) };
     bar.set_message("making keys");

@@ -37,6 +37,7 @@ fn seeds(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    sigpipe::reset();
     if args.seeds.start() == args.seeds.end() {
         return replay(&args);
     }

@@ -1,6 +1,5 @@
 //! Tells the story of chosen nodes on standard output, one line for each thing that happens to them.
 
-use std::io::{self, Write};
 use std::ops::Range;
 
 use harrow_base::Time;
@@ -78,8 +77,7 @@ impl<'a> Trace<'a> {
                 format!("shows {:?} received from {:?} at {}", taking.amount, taking.payer, taking.seq)
             }
         };
-        // A reader such as `head` may stop listening, and that is no reason to stop the run.
-        _ = writeln!(io::stdout(), "{:>11.3} {:<6} {story}", now.as_secs_f64(), node.map_or("", name));
+        println!("{:>11.3} {:<6} {story}", now.as_secs_f64(), node.map_or("", name));
     }
 }
 

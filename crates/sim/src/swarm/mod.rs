@@ -5,6 +5,7 @@
 
 mod pranks;
 mod scrutineer;
+mod wakes;
 
 use std::panic::{self, AssertUnwindSafe};
 
@@ -16,6 +17,7 @@ use harrow_scenario::{Draft, Scenario, promises};
 use rand::{Rng, SeedableRng};
 
 use self::scrutineer::Scrutineer;
+use self::wakes::Wakes;
 use crate::mischief::Mischief;
 use crate::{Run, Simulation, Watcher};
 
@@ -76,8 +78,8 @@ impl Trial {
     }
 
     fn play_out(&self, watcher: impl Watcher) -> Verdict {
-        let scrutineer = Scrutineer::new(&self.scenario);
-        let mut simulation = Simulation::new(&self.scenario, self.mischief.clone(), (scrutineer, watcher));
+        let insiders = (Scrutineer::new(&self.scenario), Wakes::new(&self.scenario));
+        let mut simulation = Simulation::new(&self.scenario, self.mischief.clone(), (insiders, watcher));
         while simulation.now() + MARGIN < self.coin_at {
             simulation.advance();
         }
@@ -124,9 +126,9 @@ fn send_coin_round(draft: &mut Draft) {
     draft.settings.end_s += COIN_GRACE_S;
 }
 
-fn judge(scenario: &Scenario, run: &Run, scrutineer: &Scrutineer) -> Vec<String> {
+fn judge(scenario: &Scenario, run: &Run, (scrutineer, wakes): &(Scrutineer, Wakes)) -> Vec<String> {
     let mut failures = scrutineer.findings(&run.record);
-    failures.extend(run.troubles.iter().cloned());
+    failures.extend(wakes.findings.iter().chain(&run.troubles).cloned());
     failures.extend(promises::check(scenario, &run.record).iter().map(ToString::to_string));
     let unsettled = run.unsettled.iter().map(|&node| &scenario.node(node).name);
     failures.extend(unsettled.map(|name| format!("broken: every node settles ({name})")));

@@ -1,0 +1,90 @@
+//! Watches that a relay which comes back, with whatever disk, catches up before it votes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harrow_base::Time;
+use harrow_charter::{MemberId, QUORUM, SEATS};
+use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::rules::Seq;
+use harrow_scenario::{Action, NodeId, Scenario};
+
+use crate::mischief::Prank;
+use crate::{Happening, Watcher, watcher};
+
+/// A waking witness hears from all but two of its peers, so it cannot miss what this many hold.
+const HOLDERS: usize = SEATS - QUORUM + 1;
+
+type Numbers = BTreeSet<(MemberId, Seq)>;
+
+#[derive(Default)]
+struct Shelf {
+    /// The numbers whose certificates are on its disk.
+    held: Numbers,
+    backup: Numbers,
+    /// What it must hold before it next votes.
+    due: Numbers,
+    /// It has lied or forgotten, so what it holds is not counted on.
+    is_faulty: bool,
+}
+
+pub struct Wakes<'a> {
+    scenario: &'a Scenario,
+    shelves: BTreeMap<NodeId, Shelf>,
+    pub findings: Vec<String>,
+}
+
+impl<'a> Wakes<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let relays = scenario.node_ids().filter(|&node| scenario.is_relay(node));
+        let mut shelves: BTreeMap<_, _> = relays.map(|relay| (relay, Shelf::default())).collect();
+        for event in &scenario.events {
+            if let Action::Lie(node) | Action::Wipe(node) | Action::Restore(node) = event.action {
+                shelves.entry(node).and_modify(|shelf| shelf.is_faulty = true);
+            }
+        }
+        Self { scenario, shelves, findings: Vec::new() }
+    }
+
+    fn held_by_peers_of(&self, relay: NodeId) -> Numbers {
+        let is_safe_with_peers = |number: &(MemberId, Seq)| {
+            let peers = self.scenario.charter.witnesses(number.0).iter().map(|&seat| NodeId::from(seat));
+            let shelves = peers.filter(|&peer| peer != relay).map(|peer| &self.shelves[&peer]);
+            shelves.filter(|shelf| !shelf.is_faulty && shelf.held.contains(number)).count() >= HOLDERS
+        };
+        self.shelves.values().flat_map(|shelf| &shelf.held).copied().filter(is_safe_with_peers).collect()
+    }
+}
+
+impl Watcher for Wakes<'_> {
+    fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
+        let Some(relay) = node.filter(|&node| self.scenario.is_relay(node)) else { return };
+        let restarts =
+            matches!(happening, Happening::Played(Action::On(_)) | Happening::Pranked(Prank::Reboot));
+        let due = restarts.then(|| self.held_by_peers_of(relay));
+        let shelf = self.shelves.entry(relay).or_default();
+        if let Some(due) = due {
+            shelf.due = due;
+        }
+        match happening {
+            Happening::Played(Action::Backup(_)) => shelf.backup = shelf.held.clone(),
+            Happening::Played(Action::Restore(_)) => shelf.held = shelf.backup.clone(),
+            Happening::Played(Action::Wipe(_)) | Happening::Pranked(Prank::Damage) => shelf.held.clear(),
+            Happening::Saved(writes) => {
+                let (charter, written) = (&self.scenario.charter, watcher::rows(writes));
+                for certificate in certificates(&written).into_iter().flatten() {
+                    shelf.held.extend(certificate.certified().map(|(_, order)| (order.payer, order.seq)));
+                }
+                for (_, order) in open_votes(&written).into_iter().flatten() {
+                    let ward = charter.member(order.payer).ward;
+                    if shelf.due.difference(&shelf.held).any(|&(payer, _)| charter.member(payer).ward == ward)
+                    {
+                        let name = &self.scenario.node(relay).name;
+                        self.findings.push(format!("broken: a relay catches up before it votes ({name})"));
+                        shelf.due.clear();
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
