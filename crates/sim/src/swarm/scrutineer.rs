@@ -21,6 +21,8 @@ type Votes = BTreeMap<(Round, Order), BTreeSet<RelayId>>;
 pub struct Scrutineer<'a> {
     scenario: &'a Scenario,
     votes: BTreeMap<(MemberId, Seq), Votes>,
+    /// Who has written a certificate for which order.
+    holders: BTreeSet<(RelayId, Order)>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
     findings: Vec<String>,
@@ -31,6 +33,7 @@ impl<'a> Scrutineer<'a> {
         Self {
             scenario,
             votes: BTreeMap::new(),
+            holders: BTreeSet::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
             findings: Vec::new(),
@@ -88,16 +91,17 @@ impl<'a> Scrutineer<'a> {
         for (round, order) in open_votes(written)? {
             self.count(relay, round, order);
         }
-        // The last witness of a tour writes no lock: its vote is in the certificate that it writes instead.
-        for Certificate { batch, tally } in certificates(written)? {
-            for (place, &order) in batch.orders.iter().enumerate() {
-                let backers = tally.backers(place);
-                for seat in backers.iter().filter(|_| backers.count() >= QUORUM) {
-                    let voter = self.scenario.charter.ward(batch.ward).seats[seat];
-                    if self.count(voter, batch.round, order)
-                        && voter != relay
-                        && !self.liars.contains(&voter.into())
-                    {
+        // A witness that sees a number settled in the turn in which it votes writes the certificate, and no lock.
+        for certificate in certificates(written)? {
+            let Certificate { batch, tally } = &certificate;
+            for (place, &order) in certificate.certified() {
+                self.holders.insert((relay, order));
+                for voter in
+                    tally.backers(place).iter().map(|seat| self.scenario.charter.ward(batch.ward).seats[seat])
+                {
+                    let was_on_disk =
+                        !self.count(voter, batch.round, order) || self.holders.contains(&(voter, order));
+                    if !was_on_disk && !self.liars.contains(&voter.into()) {
                         self.findings.push(self.breach(
                             "a vote is on disk before it leaves",
                             order.payer,
