@@ -25,6 +25,9 @@ use crate::translate;
 const KNOCK_WAIT: Duration = Duration::from_millis(5);
 const START_WAIT_MAX: Duration = Duration::from_secs(120);
 const FEED_WAIT_S: u64 = 300;
+/// An event may be this much later than a frame may, in the scenario's time. Its lag is added to a wait
+/// once, while a frame's is added on every hop and can make an ack miss its turn.
+pub const EVENT_GRACE: Duration = Duration::from_millis(400);
 
 pub struct Keeper {
     stage: Arc<Stage>,
@@ -103,7 +106,7 @@ impl Keeper {
             })?;
             // What fell due while the whole machine was off says nothing of its pace.
             if at >= begun_at || !stage.layout.is_spread() {
-                self.lag.note(at, clock.now());
+                self.lag.note(at + EVENT_GRACE, clock.now());
             }
         }
         Ok(self.is_on())

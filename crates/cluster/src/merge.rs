@@ -13,6 +13,7 @@ use harrow_daemon::Lag;
 use harrow_scenario::{NodeId, Record, Scenario, Seen, Sent};
 
 use crate::diary::{Diary, Line};
+use crate::keeper::EVENT_GRACE;
 use crate::process::Usage;
 use crate::stage::AIR;
 
@@ -110,8 +111,12 @@ impl fmt::Display for Health {
             }
         }
         let [events, air, nodes] = [self.events, self.air, self.nodes].map(|lag| 100.0 * lag.late_share());
-        write!(out, "over {:?} of scenario time late: ", Lag::LATE)?;
-        write!(out, "{events:.1}% of events, {air:.1}% of deliveries, {nodes:.1}% of the nodes' turns")?;
+        write!(
+            out,
+            "late, in scenario time: {events:.1}% of events by over {:?}; ",
+            Lag::LATE + EVENT_GRACE
+        )?;
+        write!(out, "{air:.1}% of deliveries and {nodes:.1}% of the nodes' turns by over {:?}", Lag::LATE)?;
         if !self.kept_up() {
             write!(out, "\nTHE MACHINE DID NOT KEEP UP. The waits above include its lag, and not only the ")?;
             write!(out, "radio's delay: lower --speed, or use more machines.")?;
