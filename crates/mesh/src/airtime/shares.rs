@@ -7,15 +7,20 @@ use harrow_charter::Urgency;
 use super::{Duty, Scarcity};
 
 /// The share of the burst that texts leave for a rush of payments.
-const RESERVE_SHARE: f32 = 0.4;
+const RESERVE_SHARE: f32 = 0.5;
 /// The share of the burst that errands leave for the other two.
-const ERRAND_RESERVE_SHARE: f32 = 0.45;
+const ERRAND_RESERVE_SHARE: f32 = 0.51;
 /// The share of the budget that texts get however many payments there are.
 const TEXT_FLOOR_SHARE: f32 = 0.25;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 /// What payments leave for a text that is waiting on its floor: a full frame at SF7.
 const TEXT_TURN: Duration = Duration::from_millis(350);
+
+/// What texts always leave for acks. A relay that cannot ack is sent everything again.
+const ACK_RESERVE: Duration = Duration::from_millis(150);
+/// The pace of this last share of the window tells early that a relay is getting busy.
+const LATELY_SHARE: f32 = 0.2;
 
 pub struct Shares {
     duty: Duty,
@@ -45,7 +50,7 @@ impl Shares {
         let above = |share| headroom.saturating_sub(self.duty.burst().mul_f32(share));
         let credit = self.text_credit(now);
         let turn = if texts_wait && credit >= TEXT_TURN { TEXT_TURN } else { Duration::ZERO };
-        let text = above(RESERVE_SHARE).max(credit.min(headroom));
+        let text = above(RESERVE_SHARE).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance { headroom, by_urgency: [headroom.saturating_sub(turn), text, above(ERRAND_RESERVE_SHARE)] }
     }
 
@@ -58,18 +63,20 @@ impl Shares {
     /// `backlog` is the airtime that waiting payments and texts will take.
     pub fn scarcity(&self, now: Time, backlog: Duration) -> Scarcity {
         let burst = self.duty.burst();
-        let drained = 1.0 - self.duty.headroom(now).div_duration_f32(burst);
-        Scarcity::from_share(self.duty.spent_share(now).max(drained) + backlog.div_duration_f32(burst))
+        // This is 1 where the reserve begins, and 2 when that is gone too.
+        let drained = (1.0 - self.duty.headroom(now).div_duration_f32(burst)) / (1.0 - RESERVE_SHARE);
+        let pace = self.duty.pace(now, 1.0).max(self.duty.pace(now, LATELY_SHARE));
+        let busy = (0.9 * pace.max(drained)).min(0.9) + (backlog.div_duration_f32(burst) / 2.0).min(0.2);
+        Scarcity::from_share(busy + 0.5 * (drained - 1.0).max(0.0))
     }
 
     /// About how long it takes to earn this much airtime.
     pub fn time_to_earn(&self, airtime: Duration) -> Duration {
-        let each_second = self.duty.even_share(Duration::from_secs(1)).max(Duration::from_micros(1));
-        Duration::from_secs_f32(airtime.div_duration_f32(each_second))
+        airtime.div_f32(self.duty.even_share().max(1e-6))
     }
 
     fn text_credit(&self, now: Time) -> Duration {
         let (at, credit) = self.text_credit;
-        (credit + self.duty.even_share(now.since(at)).mul_f32(TEXT_FLOOR_SHARE)).min(TEXT_CREDIT_MAX)
+        (credit + now.since(at).mul_f32(self.duty.even_share() * TEXT_FLOOR_SHARE)).min(TEXT_CREDIT_MAX)
     }
 }

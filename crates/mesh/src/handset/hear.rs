@@ -44,7 +44,7 @@ impl Handset {
 
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
         let (speaker, before) = (frame.speaker, self.locator.place());
-        let mut is_news = !frame.body.hail
+        let is_news = !frame.body.hail
             && self.locator.heard(&self.core.atlas, now, speaker.who(), speaker.site(), heard.snr_db);
         if self.locator.place() != before {
             // The relays that did not answer were not down but out of earshot.
@@ -54,7 +54,7 @@ impl Handset {
             }
         }
         if let Speaker::Relay { id, scarcity } = speaker {
-            is_news |= self.core.neighbours.heard(now, id, scarcity);
+            self.core.neighbours.heard(now, id, scarcity);
             if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
                 self.core.neighbours.measure_weather(link, heard.snr_db);
             }
@@ -74,6 +74,7 @@ impl Handset {
             (Who::Relay(relay), _) => {
                 if is_acked {
                     self.core.neighbours.acked(now, relay);
+self.locator.acked();
                 }
                 let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
                 // A relay puts this handset's acks only into frames that it expects it to hear.

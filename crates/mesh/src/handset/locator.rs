@@ -11,12 +11,18 @@ use crate::Atlas;
 use crate::hop::Core;
 use crate::wire::{Place, Who};
 
-/// A frame this much stronger or weaker than the survey says is a reason to think again.
-const SURPRISE_DB: f32 = 8.0;
+/// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
+/// luckiest frames of faint links moved handsets about all night, and each move is told across the valley.
+const SURPRISE_DB: f32 = 12.5;
+/// What a link that the atlas does not have counts as.
+const UNHEARD_DB: f32 = -18.0;
 /// The spread of a frame's strength around the survey's figure.
 const SPREAD_DB: f32 = 4.0;
 /// Handsets can be wrong about where they are, or lie, so it takes this many to outweigh silence.
 const HANDSETS_TO_BELIEVE: usize = 3;
+const MISSES_TO_BE_LOST: u8 = 3;
+/// Relays that answer a hail and still do not ack are busy, and more hails would not help.
+const SEARCH_GAP: Duration = Duration::from_secs(300);
 const CLUES_MAX: usize = 6;
 const CLUE_LIFE: Duration = Duration::from_secs(300);
 /// How much likelier home or a market is than any other spot, as a logarithm.
@@ -57,6 +63,8 @@ pub struct Locator {
     /// Frames that do not fit `place`.
     clues: VecDeque<Clue>,
     relay_heard: Time,
+/// When a hail was last answered.
+found: Time,
     misses: u8,
     search: Option<Search>,
     /// Where the network thinks it is, and when to put that right.
@@ -71,7 +79,7 @@ impl Locator {
             place: home,
             home,
             clues,
-            relay_heard: now,
+            relay_heard: now, found: Time::ZERO,
             misses: 0,
             search: None,
             told: home,
@@ -92,31 +100,38 @@ impl Locator {
     }
 
     pub fn is_surprising(&self, atlas: &Atlas, site: SiteId, snr_db: f32) -> bool {
-        site != self.place.spot
-            && atlas.link(site, self.place.spot).is_none_or(|link| (snr_db - link.snr_db).abs() > SURPRISE_DB)
+        site != self.place.spot && off_db(atlas, site, self.place.spot, snr_db).abs() > SURPRISE_DB
     }
 
     /// A frame from another handset fits where this one thinks it is.
-    pub fn reassure(&mut self) {
-        self.clues.pop_front();
-    }
+    pub fn reassure(&mut self) { self.clues.pop_front(); }
+
+/// There is no need to hail in a crowd, and a crowd that hailed would drown the answer.
+pub fn call_off_search(&mut self, now: Time) {
+if self.search.take().is_some() { (self.misses, self.relay_heard) = (0, now); }
+}
 
     /// Takes in a sealed frame. Whether there is anything new to do.
     pub fn heard(&mut self, atlas: &Atlas, now: Time, who: Who, site: SiteId, snr_db: f32) -> bool {
         let (before, is_relay) = (self.place, matches!(who, Who::Relay(_)));
-        if self.is_surprising(atlas, site, snr_db) {
+        let was_lost = is_relay && self.awaits_answer(now);
+if was_lost {
+(self.search, self.misses, self.found) = (None, 0, now);
+} else if is_relay && self.misses < MISSES_TO_BE_LOST {
+self.search = None;
+}
+        if was_lost || self.is_surprising(atlas, site, snr_db) {
             self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
             self.clues.push_front(Clue { who, site, snr_db, at: now });
             self.clues.truncate(CLUES_MAX);
             if is_relay || self.clues.len() >= HANDSETS_TO_BELIEVE {
-                self.think_again(atlas, site);
+                self.think_again(atlas, site, was_lost);
             }
         } else if is_relay {
             self.clues.clear();
         }
-        let was_lost = is_relay && self.search.take().is_some();
         if is_relay {
-            (self.relay_heard, self.misses) = (now, 0);
+            self.relay_heard = now;
             self.choose_sf(atlas, site, was_lost);
         }
         if self.place != before {
@@ -136,16 +151,18 @@ impl Locator {
         }
     }
 
-    fn think_again(&mut self, atlas: &Atlas, latest: SiteId) {
-        let odds = |spot: SiteId| {
+    fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_answer: bool) {
+        // A hail is answered by the relay that hears it best, and the others have failed this handset.
+let kept_odds = if is_answer { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
+let odds = |spot: SiteId| {
             let is_haunt = spot == self.home.spot || atlas.markets.contains(&spot);
             let fit = self.clues.iter().map(|clue| {
-                let off_db = atlas.link(clue.site, spot).map_or(30.0, |link| clue.snr_db - link.snr_db);
+                let off_db = off_db(atlas, clue.site, spot, clue.snr_db);
                 -(off_db / SPREAD_DB * off_db / SPREAD_DB / 2.0).min(14.0)
             });
             // Among spots that fit alike, one that this relay keeps is sure to be reached.
             let is_kept = atlas.keeper(spot).is_some_and(|keeper| latest == keeper.into());
-            let priors = [(is_haunt, HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, 0.5)];
+            let priors = [(is_haunt, HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
             fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
         };
         let spots =
@@ -157,12 +174,14 @@ impl Locator {
         }
     }
 
-    /// A relay did not ack.
+    pub fn acked(&mut self) {
+(self.misses, self.search) = (0, None);
+}
+
+/// A relay did not ack.
     pub fn missed(&mut self, now: Time) {
         self.misses = self.misses.saturating_add(1);
-        if self.misses >= 3 {
-            self.lose_way(now);
-        }
+        if self.misses >= MISSES_TO_BE_LOST { self.lose_way(now.max(self.found + SEARCH_GAP)); }
     }
 
     pub fn lose_way(&mut self, now: Time) {
@@ -232,4 +251,9 @@ impl Locator {
         let answer = self.search.and_then(|search| search.listening).map(|(_, until)| until);
         [peek, Some(search), answer, self.tell_at].into_iter().flatten().filter(|&at| at > now).min()
     }
+}
+
+/// How much stronger a frame was than the survey says.
+fn off_db(atlas: &Atlas, from: SiteId, to: SiteId, snr_db: f32) -> f32 {
+    snr_db - atlas.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db)
 }

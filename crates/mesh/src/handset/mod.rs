@@ -23,6 +23,8 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
+/// The share of the time that the common channel is busy in the smallest crowd.
+const CROWD_LOAD: f32 = 0.04;
 
 #[derive(Clone, Copy)]
 enum Name {
@@ -110,6 +112,7 @@ impl Handset {
         }
         self.core.give_up_stale(now);
         self.locator.handle_timeout(&mut self.core, now);
+if self.access.load(now) > CROWD_LOAD && self.market().is_some() { self.locator.call_off_search(now); }
         for place in self.locator.poll_places_to_tell(now) {
             self.tell_move(now, place);
         }

@@ -10,8 +10,8 @@ use crate::hop::{Flight, Held};
 use crate::route::{Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
 
-/// What a handset's airtime is worth beside an idle relay's. It is not free, since it fills a channel.
-const PRICE: f32 = 0.05;
+/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it fills a channel.
+const PRICE: f32 = 0.07;
 /// People come and go at a market, so older word of a contact's place is not relied on.
 const CONTACT_LIFE: Duration = Duration::from_secs(1800);
 /// A direct try costs no relay anything, so it is worth making at long odds.
@@ -25,7 +25,7 @@ const PAYMENT_SENDINGS_MAX: u8 = 16;
 impl Handset {
     pub(super) fn sender(&self, now: Time) -> Sender<'_> {
         let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
-        let price = PRICE * self.core.shares.scarcity(now, Duration::ZERO).price();
+        let price = PRICE * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
         Sender { atlas, neighbours, now, site: place.spot, price, listening: Some(place.sf) }
     }
 
@@ -41,7 +41,7 @@ impl Handset {
     }
 
     /// The market that this handset can be heard in, if any.
-    fn market(&self) -> Option<Place> {
+    pub(super) fn market(&self) -> Option<Place> {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         atlas
             .markets
@@ -64,7 +64,7 @@ impl Handset {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
             Some(market) if is_payment && (heard.is_none() || chance > 0.5) => Some((market, 8)),
             _ if chance >= DIRECT_CHANCE_MIN => Some((place, if chance > 0.85 { 4 } else { 5 })),
-            Some(market) => Some((market, if heard.is_some() { 1 } else { 3 })),
+            Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
             None => None,
         }
     }
@@ -90,7 +90,7 @@ impl Handset {
     pub(super) fn retry(&mut self, now: Time, flight: Flight) {
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
-            self.locator.missed(now);
+            if chance > 0.5 { self.locator.missed(now); }
         }
         let load = self.access.load(now);
         let chance = self.core.jitter(Duration::from_secs(1)).as_secs_f32();
@@ -103,7 +103,7 @@ impl Handset {
             } else if is_payment {
                 0.2
             } else {
-                f32::from(1u16 << held.sendings.saturating_sub(held.pocket_misses + 2).min(8))
+                f32::from(1u16 << (2 * held.sendings.saturating_sub(held.pocket_misses + 1).min(5)))
             };
             held.put_off(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
             if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX {

@@ -27,8 +27,8 @@ const GUESTS_MAX: usize = 256;
 const PAYMENT_SENDINGS_MAX: u8 = 10;
 const SENDINGS_MAX: u8 = 40;
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
-const COMPANY_WAIT_MAX: Duration = Duration::from_secs(25);
-const ERRAND_WAIT_FACTOR: u32 = 4;
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(40);
+const ERRAND_WAIT_FACTOR: u32 = 8;
 
 pub struct Relay {
     pub core: Core,
@@ -107,7 +107,7 @@ impl Relay {
 
     fn company_wait(&mut self, urgency: Urgency) -> Duration {
         let share = self.scarcity.share().min(1.0);
-        let wait = COMPANY_WAIT_MAX.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
+        let wait = COMPANY_WAIT_MAX.mul_f32(share * libm::sqrtf(share)) + self.core.jitter(Duration::from_millis(600));
         match urgency {
             Urgency::Payment => Duration::ZERO,
             Urgency::Text => wait,
