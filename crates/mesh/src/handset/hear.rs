@@ -74,7 +74,7 @@ impl Handset {
             (Who::Relay(relay), _) => {
                 if is_acked {
                     self.core.neighbours.acked(now, relay);
-self.locator.acked();
+                    self.locator.acked();
                 }
                 let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
                 // A relay puts this handset's acks only into frames that it expects it to hear.

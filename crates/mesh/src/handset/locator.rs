@@ -63,8 +63,8 @@ pub struct Locator {
     /// Frames that do not fit `place`.
     clues: VecDeque<Clue>,
     relay_heard: Time,
-/// When a hail was last answered.
-found: Time,
+    /// When a hail was last answered.
+    found: Time,
     misses: u8,
     search: Option<Search>,
     /// Where the network thinks it is, and when to put that right.
@@ -79,7 +79,8 @@ impl Locator {
             place: home,
             home,
             clues,
-            relay_heard: now, found: Time::ZERO,
+            relay_heard: now,
+            found: Time::ZERO,
             misses: 0,
             search: None,
             told: home,
@@ -104,22 +105,26 @@ impl Locator {
     }
 
     /// A frame from another handset fits where this one thinks it is.
-    pub fn reassure(&mut self) { self.clues.pop_front(); }
+    pub fn reassure(&mut self) {
+        self.clues.pop_front();
+    }
 
-/// There is no need to hail in a crowd, and a crowd that hailed would drown the answer.
-pub fn call_off_search(&mut self, now: Time) {
-if self.search.take().is_some() { (self.misses, self.relay_heard) = (0, now); }
-}
+    /// There is no need to hail in a crowd, and a crowd that hailed would drown the answer.
+    pub fn call_off_search(&mut self, now: Time) {
+        if self.search.take().is_some() {
+            (self.misses, self.relay_heard) = (0, now);
+        }
+    }
 
     /// Takes in a sealed frame. Whether there is anything new to do.
     pub fn heard(&mut self, atlas: &Atlas, now: Time, who: Who, site: SiteId, snr_db: f32) -> bool {
         let (before, is_relay) = (self.place, matches!(who, Who::Relay(_)));
         let was_lost = is_relay && self.awaits_answer(now);
-if was_lost {
-(self.search, self.misses, self.found) = (None, 0, now);
-} else if is_relay && self.misses < MISSES_TO_BE_LOST {
-self.search = None;
-}
+        if was_lost {
+            (self.search, self.misses, self.found) = (None, 0, now);
+        } else if is_relay && self.misses < MISSES_TO_BE_LOST {
+            self.search = None;
+        }
         if was_lost || self.is_surprising(atlas, site, snr_db) {
             self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
             self.clues.push_front(Clue { who, site, snr_db, at: now });
@@ -153,8 +158,8 @@ self.search = None;
 
     fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_answer: bool) {
         // A hail is answered by the relay that hears it best, and the others have failed this handset.
-let kept_odds = if is_answer { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
-let odds = |spot: SiteId| {
+        let kept_odds = if is_answer { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
+        let odds = |spot: SiteId| {
             let is_haunt = spot == self.home.spot || atlas.markets.contains(&spot);
             let fit = self.clues.iter().map(|clue| {
                 let off_db = off_db(atlas, clue.site, spot, clue.snr_db);
@@ -175,13 +180,15 @@ let odds = |spot: SiteId| {
     }
 
     pub fn acked(&mut self) {
-(self.misses, self.search) = (0, None);
-}
+        (self.misses, self.search) = (0, None);
+    }
 
-/// A relay did not ack.
+    /// A relay did not ack.
     pub fn missed(&mut self, now: Time) {
         self.misses = self.misses.saturating_add(1);
-        if self.misses >= MISSES_TO_BE_LOST { self.lose_way(now.max(self.found + SEARCH_GAP)); }
+        if self.misses >= MISSES_TO_BE_LOST {
+            self.lose_way(now.max(self.found + SEARCH_GAP));
+        }
     }
 
     pub fn lose_way(&mut self, now: Time) {

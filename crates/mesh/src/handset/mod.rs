@@ -112,7 +112,9 @@ impl Handset {
         }
         self.core.give_up_stale(now);
         self.locator.handle_timeout(&mut self.core, now);
-if self.access.load(now) > CROWD_LOAD && self.market().is_some() { self.locator.call_off_search(now); }
+        if self.access.load(now) > CROWD_LOAD && self.market().is_some() {
+            self.locator.call_off_search(now);
+        }
         for place in self.locator.poll_places_to_tell(now) {
             self.tell_move(now, place);
         }

@@ -25,7 +25,8 @@ const PAYMENT_SENDINGS_MAX: u8 = 16;
 impl Handset {
     pub(super) fn sender(&self, now: Time) -> Sender<'_> {
         let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
-        let price = PRICE * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
+        let price = PRICE
+            * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
         Sender { atlas, neighbours, now, site: place.spot, price, listening: Some(place.sf) }
     }
 
@@ -90,7 +91,9 @@ impl Handset {
     pub(super) fn retry(&mut self, now: Time, flight: Flight) {
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
-            if chance > 0.5 { self.locator.missed(now); }
+            if chance > 0.5 {
+                self.locator.missed(now);
+            }
         }
         let load = self.access.load(now);
         let chance = self.core.jitter(Duration::from_secs(1)).as_secs_f32();

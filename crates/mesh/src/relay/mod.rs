@@ -107,7 +107,8 @@ impl Relay {
 
     fn company_wait(&mut self, urgency: Urgency) -> Duration {
         let share = self.scarcity.share().min(1.0);
-        let wait = COMPANY_WAIT_MAX.mul_f32(share * libm::sqrtf(share)) + self.core.jitter(Duration::from_millis(600));
+        let wait = COMPANY_WAIT_MAX.mul_f32(share * libm::sqrtf(share))
+            + self.core.jitter(Duration::from_millis(600));
         match urgency {
             Urgency::Payment => Duration::ZERO,
             Urgency::Text => wait,
