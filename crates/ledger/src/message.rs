@@ -2,6 +2,7 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SiteId, WardId};
@@ -50,12 +51,12 @@ macro_rules! messages {
 messages! {
     // A payment, from first to last.
 
-    /// A payer to whichever clerk is in the ward's room.
+    /// A clerk to the ward's room.
+    5 Roll Orders { call: RollCall }
+    /// A payer to whichever clerk is in the room.
     4 Offer Orders { order: SignedOrder }
-    /// A clerk to the room: it is gathering, and has this payer's order.
-    5 Gathering Orders { ward: WardId, clerk: Nonce, closes_in_s: u32, taken: Option<MemberId> }
-    /// A clerk to the room: this payer is to be the clerk instead.
-    6 YourTurn Orders { payer: MemberId, closes_in_s: u32 }
+    /// A clerk to those nearby, while trade is slow: a batch has left.
+    6 Departed Orders {}
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// The first witness to the second. The others overhear it.
@@ -101,6 +102,45 @@ messages! {
     19 Compare Upkeep { ward: WardId, nonce: Nonce, is_waking: bool, holding: Holding }
     /// The answer to `Compare`. `tag` authenticates it.
     20 Compared Upkeep { ward: WardId, differing: Vec<bool>, open: Vec<Reference>, tag: Nonce }
+}
+
+/// What a clerk says every second or two.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RollCall {
+    pub ward: WardId,
+    /// Picked by chance, to break a tie between two clerks.
+    pub clerk: u8,
+    /// The low bits of the second at which the batch leaves.
+    pub closes_at_s: u8,
+    pub is_last: bool,
+    pub taken: Vec<MemberId>,
+    /// A payer who is to be the clerk from now on.
+    pub successor: Option<MemberId>,
+}
+
+impl RollCall {
+    /// The nearest second to `now` that has those low bits.
+    pub fn closing_time(&self, now: Time) -> Time {
+        let ahead_s = self.closes_at_s.wrapping_sub(now.as_secs() as u8).cast_signed();
+        Time::from_secs(now.as_secs().saturating_add_signed(ahead_s.into()))
+    }
+}
+
+impl Wire for RollCall {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.ward.emit(to, charter);
+        to.bytes(&[self.clerk, self.closes_at_s]);
+        to.flag(self.is_last);
+        self.taken.emit(to, charter);
+        self.successor.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, [clerk, closes_at_s], is_last) =
+            (Wire::parse(from, charter)?, from.array()?, from.flag()?);
+        let (taken, successor) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { ward, clerk, closes_at_s, is_last, taken, successor })
+    }
 }
 
 /// How far something has got on its way round a ward.

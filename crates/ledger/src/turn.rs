@@ -26,6 +26,8 @@ pub trait Carrier {
     fn price_of(&self, relay: RelayId) -> Option<f32>;
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
+    /// The airtime that this node could spend on payments at once.
+    fn reserve(&self) -> Duration;
     /// The largest message that travels in one piece.
     fn piece_bytes(&self) -> usize;
 }

@@ -22,9 +22,9 @@ use alloc::vec::Vec;
 
 pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
-use harrow_base::{Dice, Start, Time};
+use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, WardId};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 
 use crate::handset::Handset;
 use crate::hop::Core;
@@ -160,6 +160,11 @@ impl Mesh {
     /// their hour, and up to 1.5 with a backlog.
     pub fn scarcity(&self, now: Time) -> f32 {
         self.core().neighbours.usual_scarcity(now).share()
+    }
+
+    /// The airtime that this node could spend on payments at once.
+    pub fn reserve(&self, now: Time) -> Duration {
+        self.core().shares.allowance(now, false).of(Urgency::Payment)
     }
 
     /// The largest parcel that crosses the mesh in one frame.

@@ -6,7 +6,7 @@ use alloc::sync::Arc;
 use core::mem;
 
 use harrow_base::disk::Writes;
-use harrow_base::{Dice, Time};
+use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Parcel, RelayId};
 use harrow_ledger::{Carrier, Effects, Turn};
@@ -36,6 +36,10 @@ impl Carrier for MeshAt<'_> {
 
     fn scarcity(&self) -> f32 {
         self.0.scarcity(self.1)
+    }
+
+    fn reserve(&self) -> Duration {
+        self.0.reserve(self.1)
     }
 
     fn piece_bytes(&self) -> usize {

@@ -2,8 +2,8 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::{Duration, Time};
 use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::{Charter, WardId};
 use serde::{Deserialize, Serialize};
@@ -17,14 +17,14 @@ use crate::rules::Round;
 pub struct Stamp(pub u32);
 
 impl Stamp {
-    const UNIT_S: u64 = 8;
+    pub const UNIT: Duration = Duration::from_secs(8);
 
     pub fn at(time: Time) -> Self {
-        Self((time.as_secs() / Self::UNIT_S).try_into().unwrap_or(u32::MAX))
+        Self((time.as_secs() / Self::UNIT.as_secs()).try_into().unwrap_or(u32::MAX))
     }
 
     pub fn time(self) -> Time {
-        Time::from_secs(u64::from(self.0) * Self::UNIT_S)
+        Time::from_secs(u64::from(self.0) * Self::UNIT.as_secs())
     }
 }
 

@@ -9,17 +9,17 @@ use rand::Rng;
 
 use super::Heard;
 use super::bustle::Bustle;
-use super::clerk::Manner;
+use super::clerk::{Handover, Manner};
 use super::purse::Purse;
 use crate::message::Message;
 use crate::papers::{Batch, Grounds, Opening, Reports, Stamp, Submission};
 use crate::rules::{self, Objection, Round, Thresholds};
 use crate::turn::{Backoff, Turn};
 
-/// From a batch's leaving to the next try. The clerk has sent it again by then.
-const ANSWER_WAIT: Duration = Duration::from_secs(45);
+/// From a batch's leaving to the next try, beside three round trips. The clerk has sent it again by then.
+const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
-const RETRY_GRID: Backoff = Backoff::secs(16, 128);
+const RETRY_GRID: Backoff = Backoff::secs(8, 128);
 const RETRY_SPREAD: Duration = Duration::from_secs(8);
 /// Once the ward has been silent for this many tries, it is asked only rarely.
 const PROMPT_TRIES: u32 = 16;
@@ -30,7 +30,7 @@ const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// Stands in for the wait while the order is still being handed to a clerk.
 const HANDOVER_WAIT: Duration = Duration::from_secs(180);
 /// A try that is this many after the first does not rely on other clerks, now and then.
-const WARY_FROM_TRY: u32 = 2;
+const WARY_FROM_TRY: u32 = 3;
 const WARY_CHANCE: f64 = 0.2;
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(15);
@@ -86,28 +86,34 @@ impl Purse {
             self.prove_funds(turn);
         }
         let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1;
-        let manner = if is_owed_haste && !bustle.is_pinched(turn) {
-            Manner::Alone
-        } else if tries > WARY_FROM_TRY
+        let is_wary = tries > WARY_FROM_TRY
             && bustle.is_answering(turn.now, self.ward)
-            && turn.dice.random_bool(WARY_CHANCE)
-        {
-            Manner::Wary
+            && turn.dice.random_bool(WARY_CHANCE);
+        let manner = if is_owed_haste && !bustle.is_pinched(turn) || is_wary {
+            Manner::Alone
         } else if self.till.is_trading(turn.now) {
             Manner::Stallholder
         } else {
             Manner::Sociable
         };
-        self.clerk.submit(turn, order.sign(&self.secret, turn.charter), manner, tries == 1, bustle);
+        self.handover = Some(Handover::Order {
+            order: order.sign(&self.secret, turn.charter),
+            manner,
+            is_first_try: tries == 1,
+        });
     }
 
     /// The wait for an answer runs from when the order leaves.
-    pub(super) fn follow_departure(&mut self, turn: &mut Turn) {
-        if let (Some(leaves_at), Some(attempt)) = (self.clerk.take_departure(), &mut self.attempt)
+    pub(super) fn follow_departure(&mut self, turn: &mut Turn, leaves_at: Time, bustle: &Bustle) {
+        if let Some(attempt) = &mut self.attempt
             && attempt.began.is_some()
         {
             let grid_s = attempt.wait(RETRY_GRID).as_secs();
-            let on_grid = Time::from_secs((leaves_at + ANSWER_WAIT).as_secs().next_multiple_of(grid_s));
+            let on_grid = Time::from_secs(
+                (leaves_at + ANSWER_WAIT + bustle.round_trip(turn.now, self.ward) * 3)
+                    .as_secs()
+                    .next_multiple_of(grid_s),
+            );
             attempt.due = on_grid + RETRY_SPREAD.mul_f32(turn.dice.random());
         }
     }
@@ -182,6 +188,6 @@ impl Purse {
             signature: self.secret.sign(&order.claim(round, admits_split, turn.charter).message),
             grounds: Some(Grounds { reports: reports.clone(), admits_split }),
         };
-        self.clerk.dispatch(turn, submission, Vec::new());
+        self.handover = Some(Handover::Ballot(submission));
     }
 }

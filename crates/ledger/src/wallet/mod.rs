@@ -8,8 +8,10 @@ mod deliveries;
 mod evidence;
 mod payments;
 mod purse;
+mod room;
 mod till;
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::cell::OnceCell;
 
@@ -19,6 +21,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Amount, MemberId, WardId};
 
 use self::bustle::Bustle;
+use self::clerk::Clerk;
 pub use self::client::{NOTE_BYTES_MAX, Notice, Outcome, PayError, Payment, Purchase, Taking, Waiting};
 use self::purse::Purse;
 use crate::message::Message;
@@ -27,6 +30,8 @@ use crate::turn::Turn;
 
 pub struct Wallet {
     purses: Vec<Purse>,
+    /// One for each ward that the household has a member in.
+    clerks: Vec<Clerk>,
     bustle: Bustle,
 }
 
@@ -56,8 +61,10 @@ impl Wallet {
         let purse = |(member, secret): &(MemberId, Secret)| {
             Purse::load(turn, *member, secret.clone(), is_guest, disk, start)
         };
+        let purses: Vec<_> = members.iter().map(purse).collect::<Result<_, _>>()?;
+        let wards: BTreeSet<_> = purses.iter().map(|purse| purse.ward).collect();
         let mut wallet =
-            Self { purses: members.iter().map(purse).collect::<Result<_, _>>()?, bustle: Bustle::default() };
+            Self { purses, clerks: wards.into_iter().map(Clerk::new).collect(), bustle: Bustle::default() };
         wallet.handle_timeout(turn);
         Ok(wallet)
     }
@@ -81,33 +88,35 @@ impl Wallet {
             return Err(PayError::NoteTooLong);
         }
         purse.pay(turn, request, purchase)?;
-        purse.advance(turn, &self.bustle);
+        self.handle_timeout(turn);
         Ok(())
     }
 
     /// Asks to cancel a payment. It may be too late, and a request that is not known is ignored.
     pub fn release(&mut self, turn: &mut Turn, request: RequestId) {
-        for purse in &mut self.purses {
-            purse.release(turn, request);
-            purse.advance(turn, &self.bustle);
-        }
+        self.purses.iter_mut().for_each(|purse| purse.release(turn, request));
+        self.handle_timeout(turn);
     }
 
     /// Says whether anything came of it. In a market most messages concern somebody else.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         let mut mattered = false;
-        for index in 0..self.purses.len() {
-            if let Some(certificate) =
-                self.purses[index].clerk.handle_message(turn, from, message, &self.bustle)
-            {
+        for index in 0..self.clerks.len() {
+            mattered |= self.clerks[index].due().is_some();
+            if let Some(certificate) = self.clerks[index].handle_message(turn, from, message, &self.bustle) {
                 self.hear_certificate(turn, from, &certificate);
             }
-            mattered |= self.purses[index].handle_message(turn, from, message);
         }
-        if let Message::Show { record: Record::Certificate(certificate) } = message {
-            mattered |= self.hear_certificate(turn, from, certificate);
+        for purse in &mut self.purses {
+            mattered |= purse.handle_message(turn, from, message);
         }
-        mattered |= self.purses.iter().any(|purse| purse.clerk.is_busy());
+        match message {
+            Message::Show { record: Record::Certificate(certificate) } => {
+                mattered |= self.hear_certificate(turn, from, certificate)
+            }
+            Message::Departed {} => self.bustle.count(turn.now, 1),
+            _ => {}
+        }
         if mattered {
             self.handle_timeout(turn);
         }
@@ -115,7 +124,7 @@ impl Wallet {
     }
 
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
-        self.bustle.hear(turn.now, &certificate.batch);
+        self.bustle.hear_batch(turn.now, &certificate.batch);
         let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
         let hear =
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
@@ -123,16 +132,32 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        self.purses.iter_mut().for_each(|purse| purse.advance(turn, &self.bustle));
+        for clerk in &mut self.clerks {
+            let ward = clerk.ward;
+            for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
+                purse.advance(turn, &self.bustle);
+                if let Some(handover) = purse.handover.take() {
+                    clerk.take(turn, handover, &self.bustle);
+                } else if purse.attempt.is_none() {
+                    clerk.room.withdraw(purse.member);
+                }
+            }
+            clerk.handle_timeout(turn, &self.bustle);
+            for (payer, leaves_at) in clerk.take_departures() {
+                if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == payer) {
+                    purse.follow_departure(turn, leaves_at, &self.bustle);
+                }
+            }
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.purses.iter().filter_map(Purse::due).min()
+        self.purses.iter().filter_map(Purse::due).chain(self.clerks.iter().filter_map(Clerk::due)).min()
     }
 
     /// The ward's room in which the handset should be listening, if any.
     pub fn room(&self) -> Option<WardId> {
-        self.purses.iter().find_map(|purse| purse.clerk.room())
+        self.clerks.iter().find(|clerk| clerk.room.is_inside()).map(|clerk| clerk.ward)
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::Heard;
 use super::attempt::Attempt;
 use super::bustle::Bustle;
-use super::clerk::Clerk;
+use super::clerk::Handover;
 use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
@@ -64,7 +64,8 @@ pub struct Purse {
     pub(super) account: Account,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
-    pub clerk: Clerk,
+    /// What is ready for the handset's clerk to take.
+    pub(super) handover: Option<Handover>,
     deliveries: Deliveries,
     pub till: Till,
     pub(super) evidence: Evidence,
@@ -100,7 +101,7 @@ impl Purse {
             first_fresh: payments.count(),
             payments,
             attempt: None,
-            clerk: Clerk::new(member, ward),
+            handover: None,
             deliveries: Deliveries::load(turn, member, &secret, disk)?,
             till: Till::load(turn, member, is_guest, disk, is_restart)?,
             evidence: Evidence::default(),
@@ -150,15 +151,14 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         if self.is_blank {
-            if !self.is_guest || self.payments.first_in_line().is_some() {
+            if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
             }
         } else if self.account.signed.is_none() {
             self.sign_next(turn);
         }
         self.tend_attempt(turn, bustle);
-        self.clerk.handle_timeout(turn, bustle);
-        self.follow_departure(turn);
+
         self.deliveries.handle_timeout(turn, bustle);
         self.till.handle_timeout(turn, &self.secret);
     }
@@ -167,13 +167,7 @@ impl Purse {
         let is_free =
             !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
         let attempt = self.attempt.as_ref().map(Attempt::due);
-        earliest([
-            self.fence_at.filter(|_| is_free),
-            attempt,
-            self.clerk.due(),
-            self.deliveries.due(),
-            self.till.due(),
-        ])
+        earliest([self.fence_at.filter(|_| is_free), attempt, self.deliveries.due(), self.till.due()])
     }
 
     pub fn is_settled(&self) -> bool {

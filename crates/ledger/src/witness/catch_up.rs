@@ -71,6 +71,8 @@ struct Waking {
     done: Seats,
     /// The latest question about the whole log, which any peer may have overheard.
     aloud: Option<(Nonce, Holding)>,
+    /// What each peer first listed as open, and still does.
+    listed: BTreeMap<Seat, Vec<Reference>>,
     /// Genuine papers behind the peers' locks, and who holds each.
     papers: BTreeMap<Reference, (Paper, Seats)>,
 }
@@ -192,7 +194,9 @@ impl Witness {
         holding: &Holding,
     ) {
         self.catch_up.note_waking(turn.now, peer, is_waking);
-        if is_waking && holding.is_whole() && !self.differences(nonce, holding).0.contains(&true) {
+        let is_short = self.locks.papers().len() <= RECORDS_PER_ANSWER;
+        if is_waking && is_short && holding.is_whole() && !self.differences(nonce, holding).0.contains(&true)
+        {
             self.answer_compare(turn, peer, nonce, is_waking, holding);
         }
     }
@@ -281,7 +285,7 @@ impl Witness {
             tag == self.answer_tag(turn, peer, peer, (*nonce, holding), differing, &open)
         };
         let Some((_, holding)) = asked.into_iter().chain(aloud).find(is_answered) else { return };
-        let lacks_papers = self.want_papers(turn, peer, open);
+        let lacks_papers = holding.is_whole() && self.want_papers(turn, peer, open);
 
         let state = &mut self.catch_up;
         let comparison = state.comparisons.entry(peer).or_default();
@@ -316,8 +320,11 @@ impl Witness {
     fn want_papers(&mut self, turn: &mut Turn, peer: Seat, open: Vec<Reference>) -> bool {
         let address = self.address_of(peer);
         let Some(waking) = &mut self.catch_up.waking else { return false };
+        // A paper that the peer has taken up since its first answer is newer than anything forgotten here.
+        let first = waking.listed.entry(peer).or_insert_with(|| open.clone());
+        first.retain(|paper| open.contains(paper));
         let mut wanted = 0;
-        for paper in open.into_iter().filter(|paper| !self.locks.papers().contains_key(paper)) {
+        for paper in first.iter().copied().filter(|paper| !self.locks.papers().contains_key(paper)) {
             if let Some(submission) = self.tours.submission(paper) {
                 waking
                     .papers
@@ -326,7 +333,7 @@ impl Witness {
             }
             if let Some((_, holders)) = waking.papers.get_mut(&paper) {
                 *holders = holders.with(peer);
-            } else if wanted < RECORDS_PER_ANSWER {
+            } else if wanted < RECORDS_PER_COMPARISON {
                 wanted += 1;
                 turn.send(address, Urgency::Text, &Message::WantPaper { ward: self.ward, paper });
             }

@@ -97,6 +97,7 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
+        self.note_trip(turn, message);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) {
                 self.handle_member(turn, from, message.clone());
@@ -156,6 +157,7 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
+        self.note_trip(turn, message);
         let peer = self.seat_of(from);
         match message.clone() {
             Message::Submit { submission } if is_device(from) => self.hear_batch(turn, submission, from),

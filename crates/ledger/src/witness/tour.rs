@@ -22,6 +22,7 @@ const CALL_LAG: Duration = Duration::from_millis(1500);
 /// How long after hearing a batch a witness that has not overheard its seal asks for it.
 const SEAL_PATIENCE: Duration = Duration::from_secs(18);
 
+const STALE_ORDER: Duration = Duration::from_secs(75);
 const BATCHES_MAX: usize = 128;
 
 #[derive(Default)]
@@ -98,8 +99,15 @@ impl Witness {
         let is_settled = |order: &&crate::papers::Order| order.seq < self.books.account(order.payer).next;
         let settled: Vec<_> = submission.batch.orders.iter().filter(is_settled).collect();
         let keys = settled.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
-        let keys: BTreeSet<_> = keys.collect();
-        self.send_records(turn, clerk, Urgency::Payment, keys.into_iter().take(RECORDS_PER_ANSWER));
+        let keys: Vec<_> = keys.collect();
+        // One settled order among fresh ones was most likely handed to two clerks, and its payer knows by now.
+        let is_wanted = |key: &&RecordKey| {
+            settled.len() == submission.batch.orders.len()
+                || keys.iter().filter(|other| other == key).count() > 1
+                || turn.now.since(key.stamp.time()) > STALE_ORDER
+        };
+        let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
+        self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(RECORDS_PER_ANSWER));
         if settled.len() == submission.batch.orders.len() && !self.is_lying {
             return self.tours.stop_asking(batch);
         }

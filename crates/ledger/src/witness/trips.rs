@@ -9,13 +9,17 @@ use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
 use rand::Rng;
 
 use super::Witness;
-use crate::message::Trip;
+use crate::message::{Message, Trip};
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
 
 const REMEMBERED_MAX: usize = 256;
 /// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
 const PROBE_GAP: Duration = Duration::from_secs(90);
+/// A witness with less airtime in hand than this is dry. The trips under way then need all that it earns,
+const DRY_RESERVE: Duration = Duration::from_millis(1200);
+/// so it starts another only if none has started for this long: about what a ward can keep up for good.
+const DRY_GAP: Duration = Duration::from_secs(30);
 /// The size of a frame with a sum of votes in it.
 const FRAME_BYTES: usize = 66;
 /// Makes a seat that is catching up, or seems down, the last to be tried.
@@ -27,6 +31,8 @@ pub struct Trips {
     /// How far each lap had got when it was last here.
     progress: BTreeMap<(Reference, u8), (Time, usize)>,
     probed_at: Time,
+    /// When any seat was last known to start a trip.
+    pub began_at: Time,
     /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
     hops: [[f32; SEATS]; SEATS],
     /// How many of the others are expected to miss a frame from each seat.
@@ -55,7 +61,7 @@ impl Trips {
         }
         let misses = |from, to| if from == to { 0.0 } else { 1.0 - chance(from, to, SpreadingFactor::Sf7) };
         let unheard_by = seats.map(|from| seats.iter().map(|&to| misses(from, to)).sum());
-        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, unheard_by }
+        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, began_at: Time::ZERO, hops, unheard_by }
     }
 
     /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
@@ -110,7 +116,21 @@ impl Witness {
             }
             self.trips.probed_at = turn.now;
         }
+        if turn.carrier.reserve() < DRY_RESERVE && turn.now.since(self.trips.began_at) < DRY_GAP {
+            return None;
+        }
+        self.trips.began_at = turn.now;
         Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })
+    }
+
+    pub(super) fn note_trip(&mut self, turn: &Turn, message: &Message) {
+        if let Message::Tour { trip, .. }
+        | Message::Inquiry { trip, .. }
+        | Message::Draft { trip, is_urgent: true, .. } = message
+            && trip.visited.count() <= 2
+        {
+            self.trips.began_at = turn.now;
+        }
     }
 
     fn price_of(&self, turn: &Turn, seat: Seat) -> f32 {

@@ -116,7 +116,7 @@ fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
     }
     exchange.wait_s(10);
     let request = exchange.pay(ANN, VENDOR, 100);
-    exchange.wait_s(5);
+    exchange.wait_until_said(|message| matches!(message, Message::Roll { .. }));
     let room = Address::Room(exchange.charter.member(ANN).ward);
     for order in [order(BEN, 0, CAT, 100), order(CAT, 0, BEN, LIMIT + 1)] {
         exchange.say(
@@ -125,7 +125,7 @@ fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
             Message::Offer { order: order.sign(&secret(CAT), &exchange.charter) },
         );
     }
-    exchange.wait_s(45);
+    exchange.wait_s(90);
     assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Spoiled { .. })));
     assert_eq!(exchange.outcome(request), Some(Completed));
     exchange.settle();

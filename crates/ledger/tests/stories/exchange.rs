@@ -104,6 +104,10 @@ impl Carrier for Network {
         0.0
     }
 
+    fn reserve(&self) -> Duration {
+        Duration::from_secs(10)
+    }
+
     fn piece_bytes(&self) -> usize {
         180
     }
@@ -274,6 +278,14 @@ impl Exchange {
             });
         }
         self.now = self.now.max(until);
+    }
+
+    pub fn wait_until_said(&mut self, is_awaited: impl Fn(&Message) -> bool) {
+        let (said, until) = (self.said.len(), self.now + Duration::from_secs(600));
+        while !self.said[said..].iter().any(|(.., message)| is_awaited(message)) {
+            assert!(self.now < until, "it was never said");
+            self.wait_s(1);
+        }
     }
 
     fn deliver(&mut self, from: Address, to: Address, message: &Message) {

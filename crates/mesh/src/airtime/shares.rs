@@ -17,7 +17,7 @@ const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 /// What payments leave for a text that is waiting on its floor: a full frame at SF7.
 const TEXT_TURN: Duration = Duration::from_millis(350);
 
-/// What texts always leave for acks. A relay that cannot ack is sent everything again.
+/// What is always left for acks. A relay that cannot ack is sent everything again.
 const ACK_RESERVE: Duration = Duration::from_millis(150);
 /// The pace of this last share of the window tells early that a relay is getting busy.
 const LATELY_SHARE: f32 = 0.2;
@@ -51,7 +51,10 @@ impl Shares {
         let credit = self.text_credit(now);
         let turn = if texts_wait && credit >= TEXT_TURN { TEXT_TURN } else { Duration::ZERO };
         let text = above(RESERVE_SHARE).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
-        Allowance { headroom, by_urgency: [headroom.saturating_sub(turn), text, above(ERRAND_RESERVE_SHARE)] }
+        Allowance {
+            headroom,
+            by_urgency: [headroom.saturating_sub(turn + ACK_RESERVE), text, above(ERRAND_RESERVE_SHARE)],
+        }
     }
 
     /// `on_texts` is the part of `airtime` that did not go on payments.

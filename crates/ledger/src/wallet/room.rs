@@ -1,0 +1,245 @@
+//! Gathering orders into a batch, on handsets' airtime.
+//!
+//! A payer goes to its ward's room and listens. A clerk there calls the roll every second or two: who it
+//! is, when it will close, and whose orders it has lately taken. The payer offers its order after a roll
+//! call, and leaves when it hears its name. If the room is silent, the payer becomes the clerk.
+//!
+//! Offers answer roll calls and never a timer, so a crowded room slows down rather than fills with repeats.
+//! A clerk is not trusted. It can only make a payer try again.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+use rand::Rng;
+
+use crate::message::{Message, RollCall};
+use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
+use crate::turn::Turn;
+
+const CALL_GAP: Duration = Duration::from_millis(1500);
+/// After an offer the next roll call comes sooner, and answers all that arrive meanwhile.
+const ANSWER_GAP: Duration = Duration::from_millis(700);
+/// A room that has been silent for two roll calls has no clerk.
+const SILENCE: Duration = Duration::from_millis(3400);
+/// A stallholder waits this much longer for somebody else to be the clerk.
+const RELUCTANCE: Duration = Duration::from_secs(3);
+/// Those who wait for a roll call must not all answer it at once.
+const OFFER_SPREAD: Duration = Duration::from_millis(700);
+/// An offer may still be waiting for a clear channel, and more so the more there have been.
+const OFFER_AGAIN: Duration = Duration::from_millis(1800);
+/// A clerk that has not taken an order after so many offers is given up on.
+const OFFERS_MAX: u32 = 8;
+/// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
+const SPARE_BYTES: usize = 10;
+
+#[derive(Clone)]
+enum Duty {
+    Away,
+    Waiting { take_over_at: Time, offer_at: Option<Time>, offers: u32, rested_at: Time },
+    Clerk { name: u8, closes_at: Time, call_at: Time, taken: [Vec<MemberId>; 2], is_stubborn: bool },
+}
+
+pub struct Room {
+    ward: WardId,
+    duty: Duty,
+    /// The orders that this handset answers for: its members' own, and as a clerk other people's.
+    tray: Vec<SignedOrder>,
+    /// How long to gather for, if it comes to that.
+    gathering: Duration,
+    /// In the room a stallholder is deaf to its customers, so it hands the clerk's duty on.
+    is_reluctant: bool,
+    /// When orders will leave that were handed to another clerk.
+    pub departures: Vec<(MemberId, Time)>,
+    /// A tray that is ready to go to the ward.
+    pub closed: Option<Vec<SignedOrder>>,
+}
+
+impl Room {
+    pub fn new(ward: WardId) -> Self {
+        let (tray, departures) = Default::default();
+        Self {
+            ward,
+            duty: Duty::Away,
+            tray,
+            gathering: Duration::ZERO,
+            is_reluctant: false,
+            departures,
+            closed: None,
+        }
+    }
+
+    pub fn is_inside(&self) -> bool {
+        !matches!(self.duty, Duty::Away)
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        match self.duty {
+            Duty::Away => None,
+            Duty::Waiting { take_over_at, offer_at, .. } => {
+                Some(offer_at.map_or(take_over_at, |at| at.min(take_over_at)))
+            }
+            Duty::Clerk { closes_at, call_at, .. } => Some(closes_at.min(call_at)),
+        }
+    }
+
+    pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, gathering: Duration, is_reluctant: bool) {
+        self.withdraw(order.order.payer);
+        self.tray.push(order);
+        (self.gathering, self.is_reluctant) = (gathering, is_reluctant);
+        if !self.is_inside() {
+            self.wait(turn);
+        }
+    }
+
+    /// Takes an order off the tray, because its number is settled or it is being replaced.
+    pub fn withdraw(&mut self, payer: MemberId) {
+        self.tray.retain(|held| held.order.payer != payer);
+        if self.tray.is_empty() && matches!(self.duty, Duty::Waiting { .. }) {
+            self.duty = Duty::Away;
+        }
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        match self.duty {
+            // The time spent listening counts towards the gathering.
+            Duty::Waiting { take_over_at, .. } if take_over_at <= now => {
+                self.take_over(turn, now + self.gathering.saturating_sub(SILENCE), false);
+            }
+            Duty::Waiting { offers: OFFERS_MAX.., offer_at: Some(_), .. } => self.take_over(turn, now, true),
+            Duty::Waiting { take_over_at, offer_at: Some(at), offers, .. } if at <= now => {
+                for &order in &self.tray {
+                    turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Offer { order });
+                }
+                let rested_at = now + OFFER_AGAIN * (offers + 1);
+                self.duty = Duty::Waiting { take_over_at, offer_at: None, offers: offers + 1, rested_at };
+            }
+            _ => {}
+        }
+        match self.duty {
+            Duty::Clerk { closes_at, .. } if closes_at <= now => self.close(turn, None),
+            Duty::Clerk { call_at, .. } if call_at <= now => self.call_roll(turn, None),
+            _ => {}
+        }
+    }
+
+    pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder) {
+        let payer = offer.order.payer;
+        let is_for_us =
+            matches!(self.duty, Duty::Clerk { .. }) && turn.charter.member(payer).ward == self.ward;
+        if !is_for_us || !offer.signature.is_point() {
+            return;
+        }
+        match self.tray.iter().find(|held| held.order.payer == payer) {
+            // Signatures are not checked here, so a forged offer must not be able to push out a true one.
+            Some(held) if *held != offer => return,
+            Some(_) => {}
+            None if self.is_reluctant && self.tray.len() == 1 => {
+                self.call_roll(turn, Some(payer));
+                return self.wait(turn);
+            }
+            None if self.is_full(turn) => return self.close(turn, Some(payer)),
+            None => self.tray.push(offer),
+        }
+        if let Duty::Clerk { call_at, taken: [latest, _], .. } = &mut self.duty {
+            latest.retain(|other| *other != payer);
+            latest.push(payer);
+            *call_at = (*call_at).min(turn.now + ANSWER_GAP);
+        }
+    }
+
+    pub fn hear_roll_call(&mut self, turn: &mut Turn, call: &RollCall) {
+        if call.ward != self.ward || !self.is_inside() {
+            return;
+        }
+        let other_closes_at = call.closing_time(turn.now);
+        for held in self.tray.extract_if(.., |held| {
+            call.taken.contains(&held.order.payer) && matches!(self.duty, Duty::Waiting { .. })
+        }) {
+            self.departures.push((held.order.payer, other_closes_at));
+        }
+        let is_open = other_closes_at > turn.now + CALL_GAP;
+        match self.duty {
+            Duty::Waiting { .. } if self.tray.is_empty() => self.duty = Duty::Away,
+            Duty::Waiting { .. } if self.tray.iter().any(|held| Some(held.order.payer) == call.successor) => {
+                self.take_over(
+                    turn,
+                    if is_open && !call.is_last { other_closes_at } else { turn.now + self.gathering },
+                    false,
+                );
+            }
+            Duty::Waiting { offer_at, offers, rested_at, .. } => {
+                let may_offer = rested_at <= turn.now && !call.is_last;
+                let offer_at =
+                    offer_at.or(may_offer.then(|| turn.now + OFFER_SPREAD.mul_f32(turn.dice.random())));
+                // After a last call with no successor, the room need not be listened to for long.
+                let is_vacant = call.is_last && call.successor.is_none();
+                let take_over_at =
+                    self.after_silence(turn) - if is_vacant { SILENCE } else { Duration::ZERO };
+                self.duty = Duty::Waiting { take_over_at, offer_at, offers, rested_at };
+            }
+            // Of two clerks in one room, the one that would close later hands its orders over.
+            Duty::Clerk { name, closes_at, is_stubborn: false, .. }
+                if is_open
+                    && !call.is_last
+                    && (other_closes_at.as_secs(), call.clerk) < (closes_at.as_secs(), name) =>
+            {
+                self.wait(turn);
+                self.hear_roll_call(turn, call);
+            }
+            _ => {}
+        }
+    }
+
+    fn after_silence(&self, turn: &mut Turn) -> Time {
+        turn.after_about(SILENCE) + if self.is_reluctant { RELUCTANCE } else { Duration::ZERO }
+    }
+
+    fn wait(&mut self, turn: &mut Turn) {
+        let take_over_at = self.after_silence(turn);
+        self.duty = Duty::Waiting { take_over_at, offer_at: None, offers: 0, rested_at: turn.now };
+    }
+
+    fn take_over(&mut self, turn: &mut Turn, closes_at: Time, is_stubborn: bool) {
+        let (name, call_at) = (turn.dice.random(), turn.now);
+        self.duty = Duty::Clerk { name, closes_at, call_at, taken: Default::default(), is_stubborn };
+    }
+
+    fn roll_call(&self, successor: Option<MemberId>, is_last: bool) -> Option<Message> {
+        let Duty::Clerk { name, closes_at, taken: [latest, before], .. } = &self.duty else { return None };
+        // Each name is in two calls, since one may be missed.
+        let taken =
+            latest.iter().chain(before.iter().filter(|payer| !latest.contains(payer))).copied().collect();
+        let closes_at_s = closes_at.as_secs() as u8;
+        Some(Message::Roll {
+            call: RollCall { ward: self.ward, clerk: *name, closes_at_s, is_last, taken, successor },
+        })
+    }
+
+    fn call_roll(&mut self, turn: &mut Turn, successor: Option<MemberId>) {
+        if let Some(call) = self.roll_call(successor, false) {
+            turn.send(Address::Room(self.ward), Urgency::Payment, &call);
+        }
+        if let Duty::Clerk { call_at, taken: [latest, before], .. } = &mut self.duty {
+            (*call_at, *before) = (turn.now + CALL_GAP, core::mem::take(latest));
+        }
+    }
+
+    fn close(&mut self, turn: &mut Turn, successor: Option<MemberId>) {
+        if let Duty::Clerk { closes_at, .. } = &mut self.duty {
+            *closes_at = turn.now;
+        }
+        if let Some(call) = self.roll_call(successor, true) {
+            turn.send(Address::Room(self.ward), Urgency::Payment, &call);
+        }
+        (self.duty, self.closed) = (Duty::Away, Some(core::mem::take(&mut self.tray)));
+    }
+
+    fn is_full(&self, turn: &Turn) -> bool {
+        let submission = Submission::unsigned(&self.tray, Stamp::at(turn.now), turn.charter);
+        let bytes =
+            submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
+        bytes + SPARE_BYTES > turn.carrier.piece_bytes() || self.tray.len() >= Batch::ORDERS_MAX
+    }
+}
