@@ -1,10 +1,11 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{bail, ensure};
-use harrow_sim::swarm::{Trial, replay_command};
+use harrow_sim::swarm::{Coverage, Trial, replay_command};
 use rayon::prelude::*;
 
 use crate::sim::{TraceArgs, progress_bar};
@@ -43,9 +44,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     ensure!(args.out.is_none() && !args.trace.is_on(), "--out and --trace go with one seed: give only one");
     let (began, count) = (Instant::now(), (args.seeds.end() - args.seeds.start()).saturating_add(1));
-    let bar = progress_bar(count);
+    let (bar, coverage) = (progress_bar(count), Mutex::new(Coverage::default()));
     let play = |seed| {
-        let failure = Trial::draw(seed).play(()).failures.into_iter().next();
+        let verdict = Trial::draw(seed).play(());
+        *coverage.lock().expect("adding does not panic") += verdict.coverage;
+        let failure = verdict.failures.into_iter().next();
         bar.inc(1);
         failure
             .inspect(|failure| bar.suspend(|| println!("seed {seed}: {failure}")))
@@ -57,6 +60,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     failed.sort();
     println!("{} of {count} seeds passed, in {:.0?}", count - failed.len() as u64, began.elapsed());
+    let Coverage { numbers, split, unlocked } = coverage.into_inner()?;
+    println!(
+        "witnesses voted on {numbers} numbers, split over {split}, and went to a later round on {unlocked}"
+    );
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     for (seed, failure) in &failed {
         kinds.entry(failure.split(" (").next().unwrap_or(failure)).or_default().push(seed);

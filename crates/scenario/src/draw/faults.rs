@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use harrow_charter::SEATS;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Drawer;
 use crate::draft::{Line, Verb};
@@ -23,13 +24,14 @@ enum Fault {
     HandsetLost,
     Rival,
     Release,
+    Split,
     Cut,
     Rain,
     Audit,
 }
 
 impl Fault {
-    const WEIGHTED: [(Self, u32); 13] = [
+    const WEIGHTED: [(Self, u32); 14] = [
         (Self::RelaysOff, 4),
         (Self::Blackout, 1),
         (Self::RelayPaused, 2),
@@ -40,6 +42,7 @@ impl Fault {
         (Self::HandsetLost, 3),
         (Self::Rival, 4),
         (Self::Release, 3),
+        (Self::Split, 4),
         (Self::Cut, 2),
         (Self::Rain, 1),
         (Self::Audit, 1),
@@ -115,7 +118,8 @@ impl Storm<'_> {
                 self.bracket(&span, Verb::Destroy { node: handset.clone() }, Verb::Recover { handset });
                 self.repeat(number, request, span.end);
             }
-            Fault::Rival => self.rival(number, request, &span),
+            Fault::Rival => self.rival(number, request, request.t, &span),
+            Fault::Split => self.split(number, request, &span),
             Fault::Release => {
                 if let Verb::Pay { id, .. } = &request.verb {
                     self.drawer.add(span.start, Verb::Release { id: id.clone() });
@@ -184,21 +188,48 @@ impl Storm<'_> {
         self.drawer.add(t, verb);
     }
 
-    /// A second handset with the payer's key signs for someone else at the same moment.
-    fn rival(&mut self, number: usize, request: &Line, span: &Range<f64>) {
+    /// A second handset with the payer's key signs for someone else at about that time.
+    fn rival(&mut self, number: usize, request: &Line, about: f64, span: &Range<f64>) {
         let Verb::Pay { payer, amount, .. } = request.verb.clone() else { return };
         let member = self.drawer.draft.members.iter().position(|row| row.member == payer);
         let payee = format!("m{}", self.drawer.any_member_but(member.expect("payments name members")));
         let (clone, spot) = (format!("clone{number}"), self.drawer.any_spot());
         let made = (request.t - self.drawer.dice.random_range(2.0..600.0)).max(0.0);
         self.drawer.add(made, Verb::Clone { member: payer.clone(), handset: clone.clone(), spot });
-        let t = (request.t + self.drawer.dice.random_range(-1.0..1.0)).clamp(made, span.start);
+        let t = (about + self.drawer.dice.random_range(-1.0..1.0)).clamp(made, span.start);
         self.drawer.add(
             t,
             Verb::Pay { id: format!("rival{number}"), payer, payee, amount, handset: Some(clone.clone()) },
         );
         if self.drawer.dice.random_bool(0.7) {
             self.drawer.add(span.end, Verb::Destroy { node: clone });
+        }
+    }
+
+    /// A payment finds too few witnesses awake. Then others are awake instead, as the payer has second
+    /// thoughts or a rival order comes. This is how votes come to be split.
+    fn split(&mut self, number: usize, request: &Line, span: &Range<f64>) {
+        let Verb::Pay { id, payer, .. } = &request.verb else { return };
+        let dice = &mut self.drawer.dice;
+        let turn = request.t + dice.random_range(20.0..200.0);
+        let (before, after) = ((request.t - 1.0).max(0.0)..turn, turn + 0.01..turn + span.end - span.start);
+        let mut seats: Vec<_> = (1..=SEATS).map(|seat| format!("{payer}.w{seat}")).collect();
+        seats.shuffle(dice);
+        let (first, second) = (dice.random_range(3..=4), dice.random_range(0..=3));
+        // Which relays these seats are is not known until the exchange is founded.
+        if !(0..self.drawer.recipe.relays)
+            .all(|relay| self.take(&format!("r{relay}"), &(before.start..after.end)))
+        {
+            return;
+        }
+        for (place, node) in seats.into_iter().take(first + second).enumerate() {
+            let asleep = if place < first { &before } else { &after };
+            self.bracket(asleep, Verb::Pause { node: node.clone() }, Verb::Resume { node });
+        }
+        if self.drawer.dice.random_bool(0.5) {
+            self.drawer.add(turn - 10.0, Verb::Release { id: id.clone() });
+        } else {
+            self.rival(number, request, turn, &after);
         }
     }
 

@@ -7,6 +7,7 @@ mod pranks;
 mod scrutineer;
 mod wakes;
 
+use std::ops::AddAssign;
 use std::panic::{self, AssertUnwindSafe};
 
 use harrow_base::{Dice, Duration, Time};
@@ -43,6 +44,26 @@ pub struct Verdict {
     pub failures: Vec<String>,
     /// `None` if something panicked.
     pub run: Option<Run>,
+    pub coverage: Coverage,
+}
+
+/// How often the storm reached the hard cases.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    /// Sequence numbers that were voted on.
+    pub numbers: usize,
+    /// Those at which witnesses voted for rival orders in the first round.
+    pub split: usize,
+    /// Those at which they voted in a later round.
+    pub unlocked: usize,
+}
+
+impl AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.numbers += other.numbers;
+        self.split += other.split;
+        self.unlocked += other.unlocked;
+    }
 }
 
 impl Trial {
@@ -73,7 +94,10 @@ impl Trial {
         panic::catch_unwind(AssertUnwindSafe(|| self.play_out(watcher))).unwrap_or_else(|panic| {
             let message =
                 (panic.downcast_ref::<String>().map(String::as_str)).or(panic.downcast_ref().copied());
-            Verdict { failures: vec![format!("panic: {}", message.unwrap_or("no message"))], run: None }
+            Verdict {
+                failures: vec![format!("panic: {}", message.unwrap_or("no message"))],
+                ..Verdict::default()
+            }
         })
     }
 
@@ -99,7 +123,8 @@ impl Trial {
             let payer = stuck.map(|coin| &self.scenario.charter.member(coin.what.payer).name);
             failures.extend(payer.map(|payer| format!("broken: every account can pay again ({payer})")));
         }
-        Verdict { failures, run: Some(run) }
+        let ((scrutineer, _), _) = simulation.watcher();
+        Verdict { failures, run: Some(run), coverage: scrutineer.coverage() }
     }
 }
 

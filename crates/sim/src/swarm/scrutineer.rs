@@ -12,6 +12,7 @@ use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
 use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
 
+use super::Coverage;
 use crate::mischief::Prank;
 use crate::{Happening, Watcher, watcher};
 
@@ -37,6 +38,15 @@ impl<'a> Scrutineer<'a> {
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
             findings: Vec::new(),
+        }
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        let count = |is_so: fn(&Votes) -> bool| self.votes.values().filter(|votes| is_so(votes)).count();
+        Coverage {
+            numbers: self.votes.len(),
+            split: count(|votes| votes.keys().filter(|(round, _)| *round == 0).count() > 1),
+            unlocked: count(|votes| votes.keys().any(|(round, _)| *round > 0)),
         }
     }
 
