@@ -8,6 +8,8 @@ use harrow_scenario::NodeId;
 pub struct Mischief {
     /// In time order.
     pub pranks: Vec<(Time, NodeId, Prank)>,
+    /// Handsets that have been doctored to take every limit as boundless, and so sign whatever they are asked.
+    pub cheats: Vec<NodeId>,
     /// The chance that a frame is played again later, to those who heard it and to one node anywhere.
     pub echo_chance: f64,
     pub echo_delay_max: Duration,

@@ -1,8 +1,11 @@
 //! What each of a scenario's events, and each prank, does to the world.
 
+use std::sync::Arc;
+
 use harrow_air::RadioId;
 use harrow_base::Start;
-use harrow_charter::RelayId;
+use harrow_charter::{Amount, Charter, RelayId};
+use harrow_node::Atlas;
 use harrow_scenario::{Action, NodeId, Seen};
 use rand::Rng;
 
@@ -73,13 +76,18 @@ impl<W: Watcher> Simulation<'_, W> {
 
     /// Starts a node that is off, or wakes one that is paused.
     pub(super) fn switch_on(&mut self, id: NodeId, start: Start) {
+        let atlas = if self.mischief.cheats.contains(&id) {
+            doctored(&self.scenario.charter)
+        } else {
+            self.atlas.clone()
+        };
         let station = &mut self.stations[id.index()];
         station.is_paused = false;
         if station.machine.is_none()
             && let Err(damaged) = station.boot(
                 self.scenario,
                 id,
-                (&self.atlas, &self.verifier),
+                (&atlas, &self.verifier),
                 (start, self.dice.random()),
                 self.now,
             )
@@ -109,4 +117,12 @@ impl<W: Watcher> Simulation<'_, W> {
         }
         Seen::Audit(audit.balances)
     }
+}
+
+fn doctored(charter: &Charter) -> Arc<Atlas> {
+    let mut charter = charter.clone();
+    for member in &mut charter.members {
+        member.credit_limit = Amount::try_from(1 << 52).expect("it is below 2^53");
+    }
+    Arc::new(Atlas::new(Arc::new(charter)))
 }

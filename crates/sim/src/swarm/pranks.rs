@@ -36,7 +36,17 @@ pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Mischief {
         echo_chance: *[0.0, 0.05, 0.3].choose(dice).expect("there are chances to choose from"),
         echo_delay_max: Duration::from_secs(3600),
         echoes_end: storm.last().map_or(Time::ZERO, |event| event.at + Duration::from_secs(600)),
+        cheats: cheats(scenario, storm),
     }
+}
+
+/// The clones that are destroyed in the end, since a cheat's own payment may well stay pending for ever.
+fn cheats(scenario: &Scenario, storm: &[Event]) -> Vec<NodeId> {
+    let is_cheat = |&node: &NodeId| {
+        matches!(scenario.node(node).part, Part::Clone(_))
+            && storm.iter().any(|event| event.action == Action::Destroy(node))
+    };
+    scenario.node_ids().filter(is_cheat).collect()
 }
 
 impl Prankster<'_> {

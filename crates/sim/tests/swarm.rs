@@ -1,0 +1,17 @@
+//! The first few hundred seeds of the swarm. `harrow swarm` plays any number.
+
+use harrow_sim::swarm::{Trial, replay_command};
+use rayon::prelude::*;
+
+#[test]
+fn the_promises_hold_through_every_storm() {
+    let failures: Vec<_> = (1..=200u64)
+        .into_par_iter()
+        .filter_map(|seed| {
+            let failures = Trial::draw(seed).play(()).failures;
+            (!failures.is_empty())
+                .then(|| format!("{}\n  replay: {}", failures.join("\n"), replay_command(seed)))
+        })
+        .collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
