@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 
 use crate::Folder;
+use crate::api::SESSION_HEADER;
 use crate::api::forms::{Balance, Feed, Incoming, NewPayment, NewText, Outgoing, Payment, Refusal, Status};
 
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +65,7 @@ impl Client {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        self.call(Method::GET, path, Vec::new()).await
+        self.visit().get(path).await
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -72,34 +73,63 @@ impl Client {
         path: &str,
         form: &impl Serialize,
     ) -> Result<T, ClientError> {
-        self.call(Method::POST, path, serde_json::to_vec(form).expect("a form is plain data")).await
+        self.visit().post(path, form).await
     }
 
-    async fn call<T: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        body: Vec<u8>,
-    ) -> Result<T, ClientError> {
-        let unreachable = || ClientError::Unreachable(self.0.path().display().to_string());
-        match self.exchange(method, path, body).await.ok_or_else(unreachable)? {
-            (200, bytes) => serde_json::from_slice(&bytes).map_err(|_| unreachable()),
-            // It is some other node that has the port now.
-            (401, _) => Err(unreachable()),
-            (status, bytes) => {
-                let Refusal { error } = serde_json::from_slice(&bytes).map_err(|_| unreachable())?;
-                Err(ClientError::Refused { status, sentence: error })
-            }
+    pub fn visit(&self) -> Visit {
+        Visit { folder: self.0.clone(), session: None }
+    }
+}
+
+/// Requests on behalf of one member, or with no session, of whoever has no PIN.
+#[derive(Clone, Debug)]
+pub struct Visit {
+    pub folder: Folder,
+    pub session: Option<String>,
+}
+
+impl Visit {
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.read(&self.download(path).await?)
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, form: &impl Serialize) -> Result<T, ClientError> {
+        self.upload(path, serde_json::to_vec(form).expect("a form is plain data")).await
+    }
+
+    pub async fn download(&self, path: &str) -> Result<Bytes, ClientError> {
+        self.call(Method::GET, path, Vec::new()).await
+    }
+
+    pub async fn upload<T: DeserializeOwned>(&self, path: &str, body: Vec<u8>) -> Result<T, ClientError> {
+        self.read(&self.call(Method::POST, path, body).await?)
+    }
+
+    fn read<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, ClientError> {
+        serde_json::from_slice(bytes).map_err(|_| self.unreachable())
+    }
+
+    fn unreachable(&self) -> ClientError {
+        ClientError::Unreachable(self.folder.path().display().to_string())
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, ClientError> {
+        match self.exchange(method, path, body).await {
+            Some((200, bytes)) => Ok(bytes),
+            // With 401, it is some other node that has the port now.
+            None | Some((401, _)) => Err(self.unreachable()),
+            Some((status, bytes)) => Err(ClientError::Refused { status, sentence: self.read::<Refusal>(&bytes)?.error }),
         }
     }
 
     async fn exchange(&self, method: Method, path: &str, body: Vec<u8>) -> Option<(u16, Bytes)> {
-        let address = self.0.address()?;
+        let address = self.folder.address()?;
         let request = (Request::builder().method(method).uri(path))
             .header(header::HOST, address.to_string())
-            .header(header::AUTHORIZATION, format!("Bearer {}", self.0.token().ok()?))
-            .header(header::CONTENT_TYPE, "application/json")
-            .body(Full::new(Bytes::from(body)));
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.folder.token().ok()?))
+            .header(header::CONTENT_TYPE, "application/json");
+        let request = self.session.iter().fold(request, |request, key| request.header(SESSION_HEADER, key));
+        let request = request.body(Full::new(Bytes::from(body)));
         let stream = TokioIo::new(TcpStream::connect(address).await.ok()?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await.ok()?;
         tokio::spawn(connection);

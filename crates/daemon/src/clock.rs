@@ -35,6 +35,12 @@ impl Clock {
         (self.start() + time.since(self.first_reading()).div_f64(self.speed)).saturating_sub(Self::unix_now())
     }
 
+    /// The machine's time at one of this clock's readings.
+    pub fn date(&self, reading_s: f64) -> SystemTime {
+        let since = Duration::try_from_secs_f64((reading_s - self.start_reading_s) / self.speed);
+        UNIX_EPOCH + self.start() + since.unwrap_or_default()
+    }
+
     fn first_reading(&self) -> Time {
         Time::from_micros((self.start_reading_s * 1e6).round() as u64)
     }

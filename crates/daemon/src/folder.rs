@@ -38,6 +38,10 @@ impl FromIterator<(String, [u8; 32])> for Keys {
 }
 
 impl Keys {
+    pub fn seeds(&self) -> impl Iterator<Item = [u8; 32]> {
+        self.0.values().map(|seed| seed.0)
+    }
+
     pub fn secrets(&self) -> impl Iterator<Item = (&str, Secret)> {
         self.0.iter().map(|(name, seed)| (name.as_str(), Secret::from_seed(&seed.0)))
     }
@@ -83,6 +87,23 @@ impl Folder {
 
     pub fn keys(&self) -> Result<Keys> {
         self.read_toml(KEYS)
+    }
+
+    /// Whether it has no keys yet.
+    pub fn is_blank(&self) -> Result<bool> {
+        Ok(!self.0.join(KEYS).exists() || self.keys()?.0.is_empty())
+    }
+
+    /// Gives a blank node keys that have been used before.
+    pub(crate) fn recover(&self, keys: &Keys) -> Result<()> {
+        self.take_start()?;
+        write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())
+    }
+
+    /// The address of the node's pages, with the token that lets a browser use them.
+    pub fn link(&self) -> Result<String> {
+        let address = self.address().with_context(|| format!("start {} first", self.0.display()))?;
+        Ok(format!("http://{address}/#token={}", self.token()?))
     }
 
     pub fn charter(&self) -> Result<Charter> {

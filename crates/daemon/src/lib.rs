@@ -4,15 +4,21 @@
 //! leave the [`driver`] to turn the state machine. A second thread serves the [`api`].
 
 pub mod api;
+pub mod backup;
 mod client;
 mod clock;
 pub mod driver;
 mod folder;
+pub mod money;
+pub mod pins;
 mod run;
 pub mod settings;
+pub mod statement;
 mod store;
+pub mod till;
+pub mod words;
 
-pub use client::{Client, ClientError};
+pub use client::{Client, ClientError, Visit};
 pub use clock::{Clock, Lag};
 pub use folder::{Folder, Keys, read_charter, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};

@@ -14,14 +14,18 @@ use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
 use harrow_radio::kiss::Modem;
 use harrow_radio::semtech::Concentrator;
+use tokio::sync::Notify;
 
 use crate::driver::{Driver, say};
 use crate::folder::entropy;
+use crate::pins::Pins;
 use crate::settings::{HandsetSettings, Settings};
 use crate::{Folder, api};
 
 /// How long a radio may take to answer, in the machine's time.
 const RADIO_PATIENCE: Duration = Duration::from_secs(1);
+/// For the last answer of a blank handset to leave. A browser may hold its connections open for ever.
+const LAST_ANSWER_WAIT: Duration = Duration::from_millis(100);
 
 pub fn run_relay(folder: &Folder) -> Result<()> {
     let (settings, charter) = read(folder)?;
@@ -48,6 +52,10 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let place = folder.path().display();
     let own =
         settings.handset.as_ref().with_context(|| format!("{place}: add [handset] to settings.toml"))?;
+    let listener = listen(folder, &settings)?;
+    if folder.is_blank()? {
+        await_keys(folder, &settings, &charter, listener.try_clone()?)?;
+    }
     let members = members_of(folder, &charter)?;
     let household = members.iter().map(|&(member, _)| member).collect();
     let owner = owner_of(members, own, &charter).with_context(|| format!("{place}: keys.toml"))?;
@@ -59,8 +67,25 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         move |disk, start, now| Handset::new(boot(&shared, disk, start, now), owner.clone()),
         |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), patience(&settings), signal)),
     )?;
-    serve(folder, &settings, api::handset::routes(api::Household { handle, charter, members: household }))?;
+    let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
+    let household = api::Household { handle, charter, members: household, folder: folder.clone(), clock, pins };
+    serve_on(listener, folder, api::handset::routes(household))?;
     driver.run().with_context(|| place.to_string())
+}
+
+/// Serves a blank handset's pages until its household has entered their recovery words.
+fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, listener: TcpListener) -> Result<()> {
+    say(&format!("this handset has no keys: run `harrow open --handset {}`", folder.path().display()));
+    let (finished, pins) = (Arc::new(Notify::new()), Pins::load(folder)?);
+    let routes = api::blank::routes(folder.clone(), charter.clone(), settings.clock, pins, finished.clone());
+    let routes = api::guarded(routes, listener.local_addr()?, &folder.token()?);
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let serving = axum::serve(tokio::net::TcpListener::from_std(listener)?, routes);
+        tokio::spawn(serving.into_future());
+        finished.notified().await;
+        tokio::time::sleep(LAST_ANSWER_WAIT).await;
+        Ok(())
+    })
 }
 
 fn read(folder: &Folder) -> Result<(Settings, Arc<Charter>)> {
@@ -119,15 +144,25 @@ fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &C
 }
 
 fn serve(folder: &Folder, settings: &Settings, routes: Router) -> Result<()> {
+    serve_on(listen(folder, settings)?, folder, routes)
+}
+
+fn listen(folder: &Folder, settings: &Settings) -> Result<TcpListener> {
     let (place, port) = (folder.path().display(), settings.api_port);
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
         .with_context(|| format!("{place}: cannot listen on port {port}: change api_port"))?;
     let address = listener.local_addr()?;
-    let routes = api::guarded(routes, address, &folder.token()?);
+    // A client that finds the address must find the token too, or it would make another.
+    folder.token()?;
     if folder.address() != Some(address) {
         folder.set_address(address)?;
     }
     listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+fn serve_on(listener: TcpListener, folder: &Folder, routes: Router) -> Result<()> {
+    let routes = api::guarded(routes, listener.local_addr()?, &folder.token()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::spawn(move || {
         let served = runtime

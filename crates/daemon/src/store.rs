@@ -8,7 +8,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Disk, Writes};
 use harrow_node::Notice;
 use redb::backends::InMemoryBackend;
-use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use redb::{Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
 use crate::Clock;
 
@@ -96,14 +96,34 @@ impl Store {
     }
 
     pub fn disk(&self) -> Result<Disk, StoreError> {
+        self.rows(..)
+    }
+
+    /// The rows whose keys start with this byte, which is below 0xff.
+    pub fn table(&self, prefix: u8) -> Result<Disk, StoreError> {
+        self.rows([prefix].as_slice()..[prefix + 1].as_slice())
+    }
+
+    fn rows(&self, keys: impl KeyRange<&'static [u8]>) -> Result<Disk, StoreError> {
         let table = self.database.begin_read()?.open_table(ROWS)?;
         let rows =
-            table.iter()?.map(|row| row.map(|(key, value)| (key.value().into(), value.value().into())));
+            table.range(keys)?.map(|row| row.map(|(key, value)| (key.value().into(), value.value().into())));
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
     /// One synced transaction, so that no crash can part a notice from what it tells of.
     pub fn save(&mut self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {
+        self.commit(writes, at, notices)?;
+        self.last_notice += notices.len() as u64;
+        Ok(())
+    }
+
+    /// Saves rows that are not the state machine's.
+    pub fn keep(&self, writes: &Writes) -> Result<(), StoreError> {
+        self.commit(writes, Time::ZERO, &[])
+    }
+
+    fn commit(&self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {
         let transaction = self.database.begin_write()?;
         {
             let (mut rows, mut feed) = (transaction.open_table(ROWS)?, transaction.open_table(FEED)?);
@@ -119,9 +139,7 @@ impl Store {
                 feed.remove(number.saturating_sub(FEED_NOTICES_MAX))?;
             }
         }
-        transaction.commit()?;
-        self.last_notice += notices.len() as u64;
-        Ok(())
+        Ok(transaction.commit()?)
     }
 
     pub fn last_notice(&self) -> u64 {

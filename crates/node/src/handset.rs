@@ -79,6 +79,10 @@ impl Handset {
         self.wallet.balance(member)
     }
 
+    pub fn is_balance_checked(&self, member: MemberId) -> bool {
+        self.wallet.is_balance_checked(member)
+    }
+
     pub fn payments(&self) -> Vec<Payment> {
         self.wallet.payments()
     }

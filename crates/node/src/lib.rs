@@ -20,7 +20,7 @@ use harrow_base::radio::{self, Answer, Heard};
 use harrow_base::{Start, Time};
 use harrow_charter::signature::Verifier;
 pub use harrow_ledger::audit::{Audit, audit};
-pub use harrow_ledger::wallet::{Outcome, Payment, Purchase, Taking, Waiting};
+pub use harrow_ledger::wallet::{NOTE_BYTES_MAX, Outcome, Payment, Purchase, Taking, Waiting};
 pub use harrow_mesh::Atlas;
 pub use harrow_post::{InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;

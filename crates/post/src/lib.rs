@@ -72,6 +72,8 @@ pub struct OutboxEntry {
     pub request: RequestId,
     pub text: Text,
     pub written_at: Time,
+    /// It has been handed to the mesh, and has not come back stranded or been reported missing.
+    pub on_its_way: bool,
     pub delivered: bool,
 }
 

@@ -67,6 +67,11 @@ impl Outgoing {
         self.acked == self.written()
     }
 
+    pub fn is_on_its_way(&self, position: u64) -> bool {
+        let flight = position.checked_sub(self.acked).and_then(|place| self.flights.get(place as usize));
+        flight.is_some_and(|flight| flight.due.is_none())
+    }
+
     fn written(&self) -> u64 {
         self.outbox.len() as u64
     }

@@ -196,10 +196,10 @@ impl Post {
         let conversations = self.conversations.iter().map(|(pair, Conversation { outgoing, .. })| {
             outgoing.outbox.iter().zip(0..).map(|(written, position)| {
                 let text = Text { sender: pair.own, recipient: pair.peer, body: written.body.clone() };
-                let delivered = position < outgoing.acked;
+                let (on_its_way, delivered) = (outgoing.is_on_its_way(position), position < outgoing.acked);
                 (
                     written.at,
-                    OutboxEntry { request: written.request, text, written_at: written.at, delivered },
+                    OutboxEntry { request: written.request, text, written_at: written.at, on_its_way, delivered },
                 )
             })
         });

@@ -1,9 +1,12 @@
 //! The JSON that the API takes and gives. Members and relays go by name, amounts are in hundredths, and
 //! times are seconds since the exchange was founded.
 
+mod till;
+
 use harrow_charter::{Charter, MemberId};
-use harrow_node::{InboxEntry, OutboxEntry, Outcome};
+use harrow_node::{InboxEntry, OutboxEntry, Outcome, Waiting};
 use serde::{Deserialize, Serialize};
+pub use till::{Code, NewRefund, NewSale, Receipt, Sale, SaleState, Till};
 
 use crate::{Dated, Lag};
 
@@ -91,13 +94,15 @@ pub struct Outgoing {
     #[serde(flatten)]
     pub text: Text,
     pub written_s: f64,
+    /// It has been handed to the radio, and has not come back.
+    pub on_its_way: bool,
     pub delivered: bool,
 }
 
 impl Outgoing {
     pub fn new(charter: &Charter, entry: OutboxEntry) -> Self {
         let (text, written_s) = (Text::new(charter, entry.text), entry.written_at.as_secs_f64());
-        Self { id: entry.request.0, text, written_s, delivered: entry.delivered }
+        Self { id: entry.request.0, text, written_s, on_its_way: entry.on_its_way, delivered: entry.delivered }
     }
 }
 
@@ -129,6 +134,8 @@ pub struct Payment {
     pub note: String,
     pub keyed_s: f64,
     pub state: State,
+    /// Why it is pending.
+    pub waiting: Option<Waiting>,
 }
 
 impl Payment {
@@ -141,6 +148,7 @@ impl Payment {
             note: payment.purchase.note,
             keyed_s: payment.keyed_at.as_secs_f64(),
             state: payment.outcome.map_or(State::Pending, State::from),
+            waiting: payment.waiting,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What a member can ask of a handset.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,17 +10,16 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
-use harrow_charter::Amount;
-use harrow_node::{Handset, Purchase, Request, Text};
+use harrow_charter::{Amount, MemberId};
+use harrow_node::{Handset, Notice, OutboxEntry, Payment, Purchase, Request, Text};
 use serde::Deserialize;
 
-use super::{Household, Problem, Reply, forms};
-use crate::driver::{Halted, Turn};
+use super::{Caller, Household, Problem, Reply, account, forms, locks, till};
+use crate::Dated;
+use crate::driver::Turn;
 
 const FEED_WAIT_MAX: Duration = Duration::from_secs(300);
 const FEED_PAGE_NOTICES: usize = 500;
-
-type Shared = State<Arc<Household>>;
 
 pub fn routes(household: Household) -> Router {
     Router::new()
@@ -32,95 +32,112 @@ pub fn routes(household: Household) -> Router {
         .route("/v1/payments/{id}/release", post(release))
         .route("/v1/takings", get(takings))
         .route("/v1/feed", get(feed))
+        .merge(account::routes())
+        .merge(locks::routes())
+        .merge(till::routes())
         .with_state(Arc::new(household))
+        .merge(harrow_pages::routes("member"))
 }
 
-async fn status(State(home): Shared) -> Reply<forms::Status> {
+async fn status(State(home): State<Arc<Household>>) -> Reply<forms::Status> {
     super::status(&home.handle).await
 }
 
-async fn directory(State(home): Shared) -> Json<Vec<String>> {
-    Json(home.charter.members.iter().map(|member| member.name.clone()).collect())
+async fn directory(caller: Caller) -> Json<Vec<String>> {
+    Json(caller.charter().members.iter().map(|member| member.name.clone()).collect())
 }
 
-async fn balances(State(home): Shared) -> Reply<Vec<forms::Balance>> {
-    let members = home.members.clone();
-    let ask = move |turn: Turn<Handset>| members.iter().map(|&own| (own, turn.node.balance(own))).collect();
-    let balances: Vec<_> = home.handle.ask(ask).await?;
-    Ok(Json(balances.into_iter().map(|(own, sum)| forms::Balance::new(&home.charter, own, sum)).collect()))
-}
-
-async fn inbox(State(home): Shared) -> Reply<Vec<forms::Incoming>> {
-    let entries = home.handle.ask(|turn| turn.node.inbox()).await?;
-    Ok(Json(entries.into_iter().map(|entry| forms::Incoming::new(&home.charter, entry)).collect()))
-}
-
-async fn texts(State(home): Shared) -> Reply<Vec<forms::Outgoing>> {
-    let entries = home.handle.ask(|turn| turn.node.outbox()).await?;
-    Ok(Json(entries.into_iter().map(|entry| forms::Outgoing::new(&home.charter, entry)).collect()))
-}
-
-async fn payments(State(home): Shared) -> Reply<Vec<forms::Payment>> {
-    let payments = home.handle.ask(|turn| turn.node.payments()).await?;
-    Ok(Json(payments.into_iter().map(|payment| forms::Payment::new(&home.charter, payment)).collect()))
-}
-
-async fn takings(State(home): Shared) -> Reply<Vec<forms::Taking>> {
-    let takings = home.handle.ask(|turn| turn.node.takings()).await?;
-    Ok(Json(takings.into_iter().map(|taking| forms::Taking::new(&home.charter, taking)).collect()))
-}
-
-async fn write(
-    State(home): Shared,
-    form: Result<Json<forms::NewText>, JsonRejection>,
-) -> Reply<forms::Outgoing> {
-    let Json(form) = form?;
-    let (id, sender) = (RequestId(form.id), home.own("sender", form.sender.as_deref())?);
-    let text = Text { sender, recipient: home.anyone("recipient", &form.recipient)?, body: form.body };
+async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
+    let (members, sees, charter) = (caller.members.clone(), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
-        let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
-        made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
-        let entry = turn.node.outbox().into_iter().find(|entry| entry.request == id);
-        entry.filter(|entry| entry.text == text).ok_or_else(|| taken(id))
+        let seen = members.into_iter().filter(|&own| sees(own));
+        seen.map(|own| forms::Balance::new(&charter, own, turn.node.balance(own))).collect()
     };
-    Ok(Json(forms::Outgoing::new(&home.charter, home.handle.ask(ask).await??)))
+    Ok(Json(caller.handle.ask(ask).await?))
 }
 
-async fn pay(
-    State(home): Shared,
-    form: Result<Json<forms::NewPayment>, JsonRejection>,
-) -> Reply<forms::Payment> {
+async fn inbox(caller: Caller) -> Reply<Vec<forms::Incoming>> {
+    let entries = caller.handle.ask(|turn| turn.node.inbox()).await?;
+    let (sees, charter) = (caller.sees(), caller.charter());
+    let seen = entries.into_iter().filter(|entry| sees(entry.text.recipient));
+    Ok(Json(seen.map(|entry| forms::Incoming::new(&charter, entry)).collect()))
+}
+
+async fn texts(caller: Caller) -> Reply<Vec<forms::Outgoing>> {
+    let entries = caller.handle.ask(|turn| turn.node.outbox()).await?;
+    let (sees, charter) = (caller.sees(), caller.charter());
+    let seen = entries.into_iter().filter(|entry| sees(entry.text.sender));
+    Ok(Json(seen.map(|entry| forms::Outgoing::new(&charter, entry)).collect()))
+}
+
+async fn payments(caller: Caller) -> Reply<Vec<forms::Payment>> {
+    let payments = caller.handle.ask(|turn| turn.node.payments()).await?;
+    let (sees, charter) = (caller.sees(), caller.charter());
+    let seen = payments.into_iter().filter(|payment| sees(payment.purchase.payer));
+    Ok(Json(seen.map(|payment| forms::Payment::new(&charter, payment)).collect()))
+}
+
+async fn takings(caller: Caller) -> Reply<Vec<forms::Taking>> {
+    let takings = caller.handle.ask(|turn| turn.node.takings()).await?;
+    let (sees, charter) = (caller.sees(), caller.charter());
+    let seen = takings.into_iter().filter(|taking| sees(taking.payee));
+    Ok(Json(seen.map(|taking| forms::Taking::new(&charter, taking)).collect()))
+}
+
+async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>) -> Reply<forms::Outgoing> {
     let Json(form) = form?;
-    let (id, payer) = (RequestId(form.id), home.own("payer", form.payer.as_deref())?);
-    let amount =
-        Amount::try_from(form.amount).map_err(|error| Problem::invalid(format!("amount: {error}")))?;
-    let purchase = Purchase { payer, payee: home.anyone("payee", &form.payee)?, amount, note: form.note };
-    let ask = move |turn: Turn<Handset>| {
+    let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
+    let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
+    let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
+    Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
+}
+
+pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {
+    let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
+    made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
+    let entry = turn.node.outbox().into_iter().find(|entry| entry.request == id);
+    entry.filter(|entry| entry.text == text).ok_or_else(|| taken(id))
+}
+
+async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection>) -> Reply<forms::Payment> {
+    let Json(form) = form?;
+    let (id, payer) = (RequestId(form.id), caller.own("payer", form.payer.as_deref())?);
+    let (payee, amount) = (caller.anyone("payee", &form.payee)?, amount(form.amount)?);
+    let purchase = Purchase { payer, payee, amount, note: form.note };
+    let payment = caller.handle.ask(move |turn| key_in_payment(turn, id, purchase)).await??;
+    Ok(Json(forms::Payment::new(&caller.charter(), payment)))
+}
+
+pub(super) fn amount(hundredths: u64) -> Result<Amount, Problem> {
+    Amount::try_from(hundredths).map_err(|error| Problem::invalid(format!("amount: {error}")))
+}
+
+pub(super) fn key_in_payment(turn: Turn<Handset>, id: RequestId, purchase: Purchase) -> Result<Payment, Problem> {
+    if payment(turn.node, id).is_none() {
         let made = turn.node.handle_request(turn.now, Request::Pay(id, purchase.clone()));
         made.map_err(|error| Problem::invalid(error.to_string()))?;
-        payment(turn.node, id).filter(|payment| payment.purchase == purchase).ok_or_else(|| taken(id))
-    };
-    Ok(Json(forms::Payment::new(&home.charter, home.handle.ask(ask).await??)))
+    }
+    payment(turn.node, id).filter(|payment| payment.purchase == purchase).ok_or_else(|| taken(id))
 }
 
-async fn release(State(home): Shared, id: Result<Path<u64>, PathRejection>) -> Reply<forms::Payment> {
-    let id = RequestId(id?.0);
+async fn release(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<forms::Payment> {
+    let (id, sees) = (RequestId(id?.0), caller.sees());
     let ask = move |turn: Turn<Handset>| {
-        let made = turn.node.handle_request(turn.now, Request::Release(id));
-        made.map_err(|error| Problem::invalid(error.to_string()))?;
-        let sentence =
-            format!("this handset has no payment {}: look its id up in the list of payments", id.0);
-        payment(turn.node, id).ok_or(Problem(StatusCode::NOT_FOUND, sentence))
+        payment(turn.node, id).filter(|payment| sees(payment.purchase.payer))?;
+        turn.node.handle_request(turn.now, Request::Release(id)).ok()?;
+        payment(turn.node, id)
     };
-    Ok(Json(forms::Payment::new(&home.charter, home.handle.ask(ask).await??)))
+    let sentence = format!("this handset has no payment {}: look its id up in the list of payments", id.0);
+    let payment = caller.handle.ask(ask).await?.ok_or(Problem(StatusCode::NOT_FOUND, sentence))?;
+    Ok(Json(forms::Payment::new(&caller.charter(), payment)))
 }
 
-fn payment(handset: &Handset, id: RequestId) -> Option<harrow_node::Payment> {
+fn payment(handset: &Handset, id: RequestId) -> Option<Payment> {
     handset.payments().into_iter().find(|payment| payment.request == id)
 }
 
-fn taken(id: RequestId) -> Problem {
-    Problem::invalid(format!("id: {} was used for something else: use a new one", id.0))
+pub(super) fn taken(id: RequestId) -> Problem {
+    Problem(StatusCode::CONFLICT, format!("id: {} was used for something else: pick a new one", id.0))
 }
 
 #[derive(Default, Deserialize)]
@@ -130,17 +147,33 @@ struct Cursor {
     wait_s: u64,
 }
 
-async fn feed(State(home): Shared, cursor: Result<Query<Cursor>, QueryRejection>) -> Reply<forms::Feed> {
+async fn feed(caller: Caller, cursor: Result<Query<Cursor>, QueryRejection>) -> Reply<forms::Feed> {
     let Query(Cursor { after, wait_s }) = cursor?;
     let wait = Duration::from_secs(wait_s).min(FEED_WAIT_MAX);
-    let _ = tokio::time::timeout(wait, home.handle.feed_moves_from(after)).await;
+    let _ = tokio::time::timeout(wait, caller.handle.feed_moves_from(after)).await;
+    let sees = caller.sees();
+    let sees_all = caller.members.iter().all(|&own| sees(own));
     let ask = move |turn: Turn<Handset>| {
-        (turn.store.last_notice(), turn.store.notices_after(after, FEED_PAGE_NOTICES))
+        let mut notices = turn.store.notices_after(after, if sees_all { FEED_PAGE_NOTICES } else { usize::MAX })?;
+        if !sees_all {
+            keep_seen(&mut notices, turn.node, sees);
+        }
+        Ok::<_, Problem>((turn.store.last_notice(), notices))
     };
-    let (last, notices) = home.handle.ask(ask).await?;
-    let notices = notices.map_err(|error| Halted(error.to_string()))?.into_iter();
-    Ok(Json(forms::Feed {
-        last,
-        notices: notices.map(|dated| forms::Entry::new(&home.charter, dated)).collect(),
-    }))
+    let (last, notices) = caller.handle.ask(ask).await??;
+    let (page, charter) = (notices.into_iter().take(FEED_PAGE_NOTICES), caller.charter());
+    Ok(Json(forms::Feed { last, notices: page.map(|dated| forms::Entry::new(&charter, dated)).collect() }))
+}
+
+fn keep_seen(notices: &mut Vec<Dated>, handset: &Handset, sees: impl Fn(MemberId) -> bool) {
+    let payments = handset.payments().into_iter().filter(|payment| sees(payment.purchase.payer));
+    let payments: BTreeSet<_> = payments.map(|payment| payment.request).collect();
+    let texts = handset.outbox().into_iter().filter(|entry| sees(entry.text.sender));
+    let texts: BTreeSet<_> = texts.map(|entry| entry.request).collect();
+    notices.retain(|dated| match &dated.notice {
+        Notice::Stored(text) => sees(text.recipient),
+        Notice::Acked(request) => texts.contains(request),
+        Notice::Received(taking) => sees(taking.payee),
+        Notice::Signed { request, .. } | Notice::Shown { request, .. } => payments.contains(request),
+    });
 }

@@ -1,9 +1,10 @@
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::rejection::{BytesRejection, JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 
 use super::forms::Refusal;
+use crate::StoreError;
 use crate::driver::Halted;
 
 /// Why a request was turned down, as a sentence that names the place and the cure.
@@ -28,6 +29,19 @@ impl From<Halted> for Problem {
     }
 }
 
+impl From<StoreError> for Problem {
+    fn from(error: StoreError) -> Self {
+        Halted(error.to_string()).into()
+    }
+}
+
+/// Whatever else can go wrong is the fault of the node's folder.
+impl From<anyhow::Error> for Problem {
+    fn from(error: anyhow::Error) -> Self {
+        Halted(format!("{error:#}")).into()
+    }
+}
+
 macro_rules! unreadable {
     ($($rejection:ty),*) => {$(
         impl From<$rejection> for Problem {
@@ -38,4 +52,4 @@ macro_rules! unreadable {
         }
     )*};
 }
-unreadable!(JsonRejection, PathRejection, QueryRejection);
+unreadable!(BytesRejection, JsonRejection, PathRejection, QueryRejection);

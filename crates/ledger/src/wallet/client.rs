@@ -47,6 +47,7 @@ pub enum Outcome {
 
 /// What a pending payment is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Waiting {
     /// An earlier payment of the same member's.
     InLine,

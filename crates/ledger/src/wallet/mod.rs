@@ -164,6 +164,11 @@ impl Wallet {
         self.purses.iter().find(|purse| purse.member == member).map(Purse::balance)
     }
 
+    /// Whether the witnesses have borne the balance out since the handset started.
+    pub fn is_balance_checked(&self, member: MemberId) -> bool {
+        self.purses.iter().any(|purse| purse.member == member && purse.is_checked())
+    }
+
     /// Oldest first for each member.
     pub fn payments(&self) -> Vec<Payment> {
         self.purses.iter().flat_map(Purse::list_payments).collect()

@@ -170,6 +170,10 @@ impl Purse {
         earliest([self.fence_at.filter(|_| is_free), attempt, self.deliveries.due(), self.till.due()])
     }
 
+    pub fn is_checked(&self) -> bool {
+        !self.is_blank && self.fence_at.is_none() && self.till.is_certain()
+    }
+
     pub fn is_settled(&self) -> bool {
         let is_idle = self.payments.first_in_line().is_none() && self.account.signed.is_none();
         is_idle && self.fence_at.is_none() && self.deliveries.is_empty() && self.till.is_certain()

@@ -1,0 +1,140 @@
+//! Where one member stands, and their statement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::routing::get;
+use axum::{Json, Router};
+use harrow_charter::MemberId;
+use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
+use serde::{Deserialize, Serialize};
+
+use super::forms::State;
+use super::till::{Listing, load_till};
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::statement::{Line, Statement};
+
+/// With less than one part in this many of the credit limit left, the member is warned.
+const NEAR_LIMIT_PARTS: i128 = 5;
+/// The usual wait is the middle one of this many payments, which must be among the newest notices.
+const RECENT_PAYMENTS: usize = 5;
+const RECENT_NOTICES: u64 = 200;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Account {
+    pub member: String,
+    pub balance: i128,
+    /// After a start the handset checks its balance with the witnesses. Until then it may be wrong either way.
+    pub checked: bool,
+    pub credit_limit: u64,
+    /// What pending payments would still take from the balance.
+    pub pending: i128,
+    pub room: i128,
+    pub near_limit: bool,
+    pub usual_wait_s: Option<f64>,
+    pub radio_answering: bool,
+    pub now_s: f64,
+    pub last_notice: u64,
+}
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/account", get(account))
+        .route("/v1/statement", get(async |caller, listing| statement(&caller, listing).await.map(Json)))
+        .route("/v1/statement.csv", get(csv))
+}
+
+async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Account> {
+    let own = caller.own("member", listing?.member.as_deref())?;
+    let (member, limit) = (caller.name(own), caller.charter().member(own).credit_limit);
+    let ask = move |turn: Turn<Handset>| {
+        let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
+        let pending = sum(payments.iter().filter(|payment| payment.outcome.is_none() && !is_spent(payment)));
+        let room = (balance + i128::from(limit) - pending).max(0);
+        Ok(Account {
+            member,
+            balance,
+            checked: turn.node.is_balance_checked(own),
+            credit_limit: limit.hundredths(),
+            pending,
+            room,
+            near_limit: room * NEAR_LIMIT_PARTS <= i128::from(limit),
+            usual_wait_s: usual_wait_s(&turn, &payments)?,
+            radio_answering: turn.is_radio_answering,
+            now_s: turn.now.as_secs_f64(),
+            last_notice: turn.store.last_notice(),
+        })
+    };
+    caller.handle.ask(ask).await?.map(Json)
+}
+
+fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64>, Problem> {
+    let keyed: BTreeMap<_, _> = payments.iter().map(|payment| (payment.request, payment.keyed_at)).collect();
+    let notices = turn.store.notices_after(turn.store.last_notice().saturating_sub(RECENT_NOTICES), usize::MAX)?;
+    let waits = notices.iter().rev().filter_map(|dated| match dated.notice {
+        Notice::Shown { request, outcome: Outcome::Completed } => Some(dated.at.since(*keyed.get(&request)?)),
+        _ => None,
+    });
+    let mut waits: Vec<_> = waits.take(RECENT_PAYMENTS).collect();
+    waits.sort();
+    Ok(waits.get(waits.len().saturating_sub(1) / 2).map(|wait| wait.as_secs_f64()))
+}
+
+async fn statement(caller: &Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<Statement, Problem> {
+    let Query(listing) = listing?;
+    let own = caller.own("member", listing.member.as_deref())?;
+    let ask = move |turn: Turn<Handset>| {
+        let balance = turn.node.balance(own).filter(|_| turn.node.is_balance_checked(own));
+        load_till(&turn, own).map(|till| (till, payments_of(turn.node, own), balance))
+    };
+    let (till, payments, balance) = caller.handle.ask(ask).await??;
+    let taken: i128 = till.paid.iter().map(|(taking, _)| i128::from(taking.amount)).sum();
+    let spent = sum(payments.iter().filter(|payment| is_spent(payment)));
+
+    let paid_in = till.paid.into_iter().map(|(taking, sale)| Line {
+        at_s: taking.received_at.as_secs_f64(),
+        with: caller.name(taking.payer),
+        amount: taking.amount.into(),
+        state: State::Completed,
+        note: sale.map(|sale| sale.note).unwrap_or_default(),
+        id: None,
+        seq: Some(taking.seq),
+    });
+    let paid_out = payments.into_iter().map(|payment| Line {
+        at_s: payment.keyed_at.as_secs_f64(),
+        with: caller.name(payment.purchase.payee),
+        amount: -i128::from(payment.purchase.amount),
+        state: payment.outcome.map_or(State::Pending, State::from),
+        note: payment.purchase.note,
+        id: Some(payment.request.0),
+        seq: None,
+    });
+    let is_wanted = |line: &Line| line.at_s >= listing.since_s.unwrap_or_default() && listing.finds(&line.with);
+    let mut lines: Vec<_> = paid_in.chain(paid_out).filter(is_wanted).collect();
+    lines.sort_by(|one, other| other.at_s.total_cmp(&one.at_s));
+    let count = lines.len();
+    lines.truncate(listing.limit.unwrap_or(usize::MAX));
+    let is_whole = listing.since_s.is_none() && listing.search.is_empty() && lines.len() == count;
+    let unlisted = balance.filter(|_| is_whole).map_or(0, |balance| balance - taken + spent);
+    Ok(Statement { lines, count, unlisted })
+}
+
+async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {
+    Ok(statement(&caller, listing).await?.to_csv(&caller.clock))
+}
+
+pub(super) fn payments_of(handset: &Handset, member: MemberId) -> Vec<Payment> {
+    handset.payments().into_iter().filter(|payment| payment.purchase.payer == member).collect()
+}
+
+/// The balance falls when the witnesses sign, which is a little before the payee's receipt comes.
+fn is_spent(payment: &Payment) -> bool {
+    payment.outcome == Some(Outcome::Completed) || payment.waiting == Some(Waiting::Receipt)
+}
+
+fn sum<'a>(payments: impl Iterator<Item = &'a Payment>) -> i128 {
+    payments.map(|payment| i128::from(payment.purchase.amount)).sum()
+}

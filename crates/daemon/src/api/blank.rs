@@ -1,0 +1,114 @@
+//! A handset with no keys, taking the place of a lost one. It gathers the household's recovery words and
+//! perhaps a backup. The wallet does the rest by itself, as it does after any restart.
+//!
+//! Only a blank handset takes a backup. On one in use, that would let a member throw away texts that
+//! another has received.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use axum::body::Bytes;
+use axum::extract::rejection::{BytesRejection, JsonRejection};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_base::disk::Writes;
+use harrow_charter::keys::Secret;
+use harrow_charter::{Charter, MemberId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::locks::{Door, Resident, pin_problem, read_words};
+use super::{Problem, Reply};
+use crate::pins::Pins;
+use crate::{Clock, Folder, Keys, Store, backup};
+
+/// Ten years at the busiest stall.
+const BACKUP_BYTES_MAX: usize = 512 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claim {
+    pub words: String,
+    pub new_pin: String,
+}
+
+struct Blank {
+    folder: Folder,
+    charter: Arc<Charter>,
+    clock: Clock,
+    pins: Pins,
+    seeds: BTreeMap<MemberId, [u8; 32]>,
+    finished: Arc<Notify>,
+}
+
+type Shared = State<Arc<Mutex<Blank>>>;
+
+/// `finished` is told once the keys are in the folder.
+pub fn routes(folder: Folder, charter: Arc<Charter>, clock: Clock, pins: Pins, finished: Arc<Notify>) -> Router {
+    Router::new()
+        .route("/v1/household", get(async |blank: Shared| Json(hold(&blank).door())))
+        .route("/v1/recovery/words", post(claim))
+        .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
+        .with_state(Arc::new(Mutex::new(Blank { folder, charter, clock, pins, seeds: BTreeMap::new(), finished })))
+        .merge(harrow_pages::routes("member"))
+}
+
+fn hold(blank: &Mutex<Blank>) -> MutexGuard<'_, Blank> {
+    blank.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Blank {
+    /// Empty until the first words say whose handset this is to be.
+    fn household(&self) -> &[MemberId] {
+        let first = self.seeds.keys().next();
+        first.map_or(&[], |&first| &self.charter.handset(self.charter.member(first).handset).members)
+    }
+
+    fn name(&self, member: MemberId) -> String {
+        self.charter.member(member).name.clone()
+    }
+
+    fn door(&self) -> Door {
+        let resident = |own| Resident { member: self.name(own), has_pin: self.seeds.contains_key(&own) };
+        let members = self.household().iter().copied().map(resident).collect();
+        Door { exchange: self.charter.name.clone(), blank: true, members, clock: self.clock }
+    }
+}
+
+async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply<Door> {
+    let (Json(Claim { words, new_pin }), mut blank) = (form?, hold(&blank));
+    let seed = read_words(&words)?;
+    let key = Secret::from_seed(&seed).enrol().key;
+    let member = blank.charter.members.iter().position(|member| member.key == key).map(MemberId::at);
+    let member = member.ok_or_else(|| {
+        Problem::invalid("words: those belong to no member of this exchange: check them with the steward")
+    })?;
+    if !blank.seeds.is_empty() && !blank.household().contains(&member) {
+        let name = blank.name(member);
+        return Err(Problem::invalid(format!("words: {name} is of another household, and needs another handset")));
+    }
+    blank.pins.set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
+    blank.seeds.insert(member, seed);
+    Ok(Json(blank.door()))
+}
+
+async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
+    let (file, blank) = (file?, hold(&blank));
+    if blank.seeds.is_empty() || blank.seeds.len() < blank.household().len() {
+        return Err(Problem::invalid("everyone who shared the handset must enter their recovery words first"));
+    }
+    let keys: Keys = blank.seeds.iter().map(|(&member, &seed)| (blank.name(member), seed)).collect();
+    if !file.is_empty() {
+        let disk = backup::open(&file, &keys).map_err(|error| Problem::invalid(format!("backup: {error}")))?;
+        let rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());
+        let path = blank.folder.database();
+        if path.exists() {
+            Store::set_aside(&path).map_err(anyhow::Error::from)?;
+        }
+        Store::open(&path)?.keep(&rows)?;
+    }
+    blank.folder.recover(&keys)?;
+    blank.finished.notify_one();
+    Ok(Json(Door { blank: false, ..blank.door() }))
+}

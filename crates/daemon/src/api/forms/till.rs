@@ -1,0 +1,112 @@
+//! The JSON of the till.
+
+use harrow_base::Time;
+use harrow_charter::Charter;
+use serde::{Deserialize, Serialize};
+
+use super::{Payment, Taking, name};
+use crate::till;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewSale {
+    pub id: u64,
+    pub seller: Option<String>,
+    pub amount: u64,
+    /// Whom to ask by radio.
+    pub customer: Option<String>,
+    #[serde(default)]
+    pub note: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewRefund {
+    pub payer: String,
+    pub seq: u32,
+    /// All of it, unless this says less.
+    pub amount: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SaleState {
+    Waiting,
+    Paid,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sale {
+    /// `None` for a payment that the till did not ask for.
+    pub id: Option<u64>,
+    pub amount: u64,
+    /// Who paid, or else who was asked.
+    pub customer: Option<String>,
+    pub note: String,
+    /// When it was paid, or else opened.
+    pub at_s: f64,
+    pub state: SaleState,
+    pub seq: Option<u32>,
+    pub refund: Option<Payment>,
+}
+
+impl Sale {
+    pub fn unpaid(charter: &Charter, sale: &till::Sale, now: Time) -> Self {
+        Self {
+            id: Some(sale.id.0),
+            amount: sale.amount.hundredths(),
+            customer: sale.customer.map(|customer| name(charter, customer)),
+            note: sale.note.clone(),
+            at_s: sale.opened_at.as_secs_f64(),
+            state: if sale.is_open(now) { SaleState::Waiting } else { SaleState::Cancelled },
+            seq: None,
+            refund: None,
+        }
+    }
+
+    pub fn paid(
+        charter: &Charter,
+        taking: &harrow_node::Taking,
+        sale: Option<&till::Sale>,
+        refund: Option<&harrow_node::Payment>,
+    ) -> Self {
+        Self {
+            id: sale.map(|sale| sale.id.0),
+            amount: taking.amount.hundredths(),
+            customer: Some(name(charter, taking.payer)),
+            note: sale.map(|sale| sale.note.clone()).unwrap_or_default(),
+            at_s: taking.received_at.as_secs_f64(),
+            state: SaleState::Paid,
+            seq: Some(taking.seq),
+            refund: refund.map(|refund| Payment::new(charter, refund.clone())),
+        }
+    }
+}
+
+/// The day's trade. Both lists are newest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Till {
+    pub since_s: f64,
+    pub count: usize,
+    pub total: i128,
+    pub refunded: i128,
+    pub waiting: Vec<Sale>,
+    pub paid: Vec<Sale>,
+}
+
+/// A QR code, with `#` for each dark square.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Code {
+    pub link: String,
+    pub rows: Vec<String>,
+}
+
+/// What `harrow verify` reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub exchange: String,
+    #[serde(flatten)]
+    pub taking: Taking,
+    pub refund: Option<Payment>,
+}

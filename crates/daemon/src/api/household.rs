@@ -1,0 +1,114 @@
+//! Who shares the handset, and which of them a request may read and spend for.
+
+use std::ops::Deref;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use harrow_charter::{Charter, MemberId};
+use harrow_node::Handset;
+
+use super::Problem;
+use crate::driver::Handle;
+use crate::pins::Pins;
+use crate::{Clock, Folder};
+
+pub const SESSION_HEADER: &str = "harrow-session";
+
+/// What a handset's handlers share.
+pub struct Household {
+    pub handle: Handle<Handset>,
+    pub charter: Arc<Charter>,
+    /// Those whose keys are on this handset.
+    pub members: Vec<MemberId>,
+    pub folder: Folder,
+    pub clock: Clock,
+    pub pins: Mutex<Pins>,
+}
+
+impl Household {
+    pub(super) fn charter(&self) -> Arc<Charter> {
+        self.charter.clone()
+    }
+
+    pub(super) fn pins(&self) -> MutexGuard<'_, Pins> {
+        self.pins.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn name(&self, member: MemberId) -> String {
+        self.charter().member(member).name.clone()
+    }
+
+    /// The member whom the request's `field` names.
+    pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
+        let found = self.charter().members.iter().position(|member| member.name == name);
+        found.map(MemberId::at).ok_or_else(|| {
+            Problem::invalid(format!(
+                "{field}: no member is called {name:?}: check the spelling in the directory"
+            ))
+        })
+    }
+
+    /// The member of this handset whom `field` names. A handset with one member needs no name.
+    pub(super) fn resident(&self, field: &str, name: Option<&str>) -> Result<MemberId, Problem> {
+        let named = name.map(|name| self.anyone(field, name)).transpose()?;
+        match (named, self.members.as_slice()) {
+            (Some(member), members) if members.contains(&member) => Ok(member),
+            (None, &[only]) => Ok(only),
+            (_, members) => {
+                let names: Vec<_> = members.iter().map(|&own| self.name(own)).collect();
+                Err(Problem::invalid(format!("{field}: name a member of this handset: {}", names.join(" or "))))
+            }
+        }
+    }
+}
+
+/// Whom a request acts for: the holder of its session or, without one, whoever has no PIN.
+pub struct Caller {
+    home: Arc<Household>,
+    unlocked: Vec<MemberId>,
+    session: Option<MemberId>,
+}
+
+impl Caller {
+    /// Whether a member's things may be shown. It can be sent to the node's thread.
+    pub fn sees(&self) -> impl Fn(MemberId) -> bool + Send + use<> {
+        let unlocked = self.unlocked.clone();
+        move |member| unlocked.contains(&member)
+    }
+
+    /// The member whom `field` names, or the only one that it can mean.
+    pub fn own(&self, field: &str, name: Option<&str>) -> Result<MemberId, Problem> {
+        let member = match (name, self.session) {
+            (None, Some(holder)) => holder,
+            _ => self.resident(field, name)?,
+        };
+        self.unlocked.contains(&member).then_some(member).ok_or_else(locked)
+    }
+}
+
+impl Deref for Caller {
+    type Target = Household;
+
+    fn deref(&self) -> &Household {
+        &self.home
+    }
+}
+
+impl FromRequestParts<Arc<Household>> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
+        let pins = home.pins();
+        let holder = |key: &[u8]| pins.holder(key, Clock::unix_now().as_secs()).ok_or_else(locked);
+        let session = request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?;
+        let is_unlocked = |&own: &MemberId| session.map_or(!pins.has(own), |holder| holder == own);
+        let unlocked: Vec<_> = home.members.iter().copied().filter(is_unlocked).collect();
+        if unlocked.is_empty() { Err(locked()) } else { Ok(Self { home: home.clone(), unlocked, session }) }
+    }
+}
+
+fn locked() -> Problem {
+    Problem(StatusCode::LOCKED, "the handset is locked: enter that member's PIN".into())
+}

@@ -1,0 +1,143 @@
+//! PINs, sessions, recovery words and backups.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_charter::MemberId;
+use harrow_charter::keys::Secret;
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Household, Problem, Reply, SESSION_HEADER};
+use crate::pins::PinError;
+use crate::{Clock, backup, words};
+
+/// All that a locked handset shows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Door {
+    pub exchange: String,
+    /// It is waiting for recovery words.
+    pub blank: bool,
+    pub members: Vec<Resident>,
+    pub clock: Clock,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resident {
+    pub member: String,
+    pub has_pin: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Knock {
+    pub member: Option<String>,
+    pub pin: String,
+}
+
+/// A PIN that is set is replaced only for whoever knows it, or the member's recovery words.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewPin {
+    pub member: Option<String>,
+    pub pin: String,
+    pub words: Option<String>,
+    pub new_pin: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub member: String,
+    pub session: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Words {
+    pub words: String,
+}
+
+type Home = State<Arc<Household>>;
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/household", get(door))
+        .route("/v1/unlock", post(unlock))
+        .route("/v1/lock", post(lock))
+        .route("/v1/pin", post(set_pin))
+        .route("/v1/words", post(show_words))
+        .route("/v1/backup", get(back_up))
+}
+
+async fn door(State(home): Home) -> Json<Door> {
+    let resident = |&own| Resident { member: home.name(own), has_pin: home.pins().has(own) };
+    let (exchange, members) = (home.charter().name.clone(), home.members.iter().map(resident).collect());
+    Json(Door { exchange, blank: false, members, clock: home.clock })
+}
+
+async fn unlock(State(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Session> {
+    let member = admit(&home, &form?.0)?;
+    Ok(open_session(&home, member))
+}
+
+async fn lock(State(home): Home, headers: HeaderMap) -> Json<()> {
+    headers.get(SESSION_HEADER).inspect(|key| home.pins().end_session(key.as_bytes()));
+    Json(())
+}
+
+async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -> Reply<Session> {
+    let Json(NewPin { member, pin, words, new_pin }) = form?;
+    let member = match words {
+        None => admit(&home, &Knock { member, pin })?,
+        Some(words) => {
+            let member = home.resident("member", member.as_deref())?;
+            if Secret::from_seed(&read_words(&words)?).enrol().key != home.charter().member(member).key {
+                let sentence = format!("words: those are not the recovery words of {}", home.name(member));
+                return Err(Problem(StatusCode::FORBIDDEN, sentence));
+            }
+            member
+        }
+    };
+    home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
+    Ok(open_session(&home, member))
+}
+
+/// It asks for the PIN even in a session, since the words are the account for ever.
+async fn show_words(State(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Words> {
+    let key = home.charter().member(admit(&home, &form?.0)?).key.clone();
+    let seed = home.folder.keys()?.seeds().find(|seed| Secret::from_seed(seed).enrol().key == key);
+    let seed = seed.ok_or_else(|| Problem::invalid("this handset no longer holds that member's key"))?;
+    Ok(Json(Words { words: words::of(&seed) }))
+}
+
+async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
+    let disk = caller.handle.ask(|turn| turn.store.disk()).await??;
+    Ok(backup::seal(&disk, &caller.folder.keys()?))
+}
+
+fn admit(home: &Household, knock: &Knock) -> Result<MemberId, Problem> {
+    let member = home.resident("member", knock.member.as_deref())?;
+    let checked = home.pins().check(member, &knock.pin, Clock::unix_now().as_secs());
+    checked.map(|()| member).map_err(|error| pin_problem("pin", &error))
+}
+
+fn open_session(home: &Household, member: MemberId) -> Json<Session> {
+    let session = home.pins().open_session(member, Clock::unix_now().as_secs());
+    Json(Session { member: home.name(member), session })
+}
+
+pub(super) fn read_words(typed: &str) -> Result<[u8; 32], Problem> {
+    words::read(typed).map_err(|error| Problem::invalid(format!("words: {error}")))
+}
+
+pub(super) fn pin_problem(field: &str, error: &PinError) -> Problem {
+    let status = match error {
+        PinError::Malformed => StatusCode::UNPROCESSABLE_ENTITY,
+        PinError::Wrong => StatusCode::FORBIDDEN,
+        PinError::Wait(_) => StatusCode::TOO_MANY_REQUESTS,
+        PinError::Disk(_) => StatusCode::INSUFFICIENT_STORAGE,
+    };
+    Problem(status, format!("{field}: {error}"))
+}

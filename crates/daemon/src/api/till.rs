@@ -1,0 +1,218 @@
+//! A stallholder's till: sales, their codes, refunds and receipts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_base::disk::Writes;
+use harrow_base::{RequestId, Time};
+use harrow_charter::{Amount, MemberId};
+use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, Purchase, Taking, Text};
+use serde::Deserialize;
+
+use super::account::payments_of;
+use super::forms::{self, NewRefund, NewSale, SaleState};
+use super::handset::{amount, key_in_payment, key_in_text, taken};
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::money;
+use crate::till::{SALES, SALES_MAX, Sale, TABLE, Till, refund_of};
+
+const DAY_S: u64 = 86_400;
+
+/// Whose lines to list, and which of them.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Listing {
+    pub member: Option<String>,
+    pub since_s: Option<f64>,
+    pub search: String,
+    pub limit: Option<usize>,
+}
+
+impl Listing {
+    pub fn finds(&self, name: &str) -> bool {
+        name.to_lowercase().contains(&self.search.to_lowercase())
+    }
+}
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/till", get(till))
+        .route("/v1/sales", post(sell))
+        .route("/v1/sales/{id}", get(async |caller, id| look_up(caller, id, false).await))
+        .route("/v1/sales/{id}/cancel", post(async |caller, id| look_up(caller, id, true).await))
+        .route("/v1/code", get(code))
+        .route("/v1/refunds", post(refund))
+        .route("/v1/receipt", get(receipt))
+}
+
+fn load_sales(turn: &Turn<Handset>) -> Result<BTreeMap<RequestId, Sale>, Problem> {
+    Ok(SALES.load(&turn.store.table(TABLE)?).map_err(anyhow::Error::from)?)
+}
+
+pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, Problem> {
+    let sales = load_sales(turn)?.into_values().filter(|sale| sale.seller == seller);
+    let takings = turn.node.takings().into_iter().filter(|taking| taking.payee == seller);
+    Ok(Till::pair(sales.collect(), takings.collect()))
+}
+
+async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<forms::Till> {
+    let Query(listing) = listing?;
+    let (own, charter) = (caller.own("member", listing.member.as_deref())?, caller.charter());
+    let ask = move |turn: Turn<Handset>| (load_till(&turn, own), payments_of(turn.node, own), turn.now);
+    let (till, payments, now) = caller.handle.ask(ask).await?;
+    let (till, payments) = (till?, payments.into_iter().map(|payment| (payment.request, payment)).collect());
+
+    let since_s = listing.since_s.unwrap_or((now.as_secs() / DAY_S * DAY_S) as f64);
+    let is_today = |at: Time| at.as_secs_f64() >= since_s;
+    let refunds = till.paid.iter().filter_map(|(taking, _)| refund_of(taking, &payments).ok());
+    let refunded = refunds.filter(|refund| refund.outcome == Some(Outcome::Completed) && is_today(refund.keyed_at));
+    let today = || till.paid.iter().rev().filter(|(taking, _)| is_today(taking.received_at));
+    let paid = today().filter(|(taking, _)| listing.finds(&charter.member(taking.payer).name));
+    let waiting = till.unpaid.iter().rev().filter(|sale| sale.is_open(now));
+    Ok(Json(forms::Till {
+        since_s,
+        count: today().count(),
+        total: today().map(|(taking, _)| i128::from(taking.amount)).sum(),
+        refunded: refunded.map(|refund| i128::from(refund.purchase.amount)).sum(),
+        waiting: waiting.map(|sale| forms::Sale::unpaid(&charter, sale, now)).collect(),
+        paid: (paid.take(listing.limit.unwrap_or(usize::MAX)))
+            .map(|(taking, sale)| forms::Sale::paid(&charter, taking, sale.as_ref(), refund_of(taking, &payments).ok()))
+            .collect(),
+    }))
+}
+
+async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Reply<forms::Sale> {
+    let Json(form) = form?;
+    let (id, seller) = (RequestId(form.id), caller.own("seller", form.seller.as_deref())?);
+    let customer = form.customer.map(|name| caller.anyone("customer", &name)).transpose()?;
+    let (amount, note) = (amount(form.amount)?, form.note);
+    if amount == Amount::ZERO {
+        return Err(Problem::invalid("amount: key in the price first"));
+    } else if customer == Some(seller) {
+        return Err(Problem::invalid("customer: members cannot pay themselves: pick another"));
+    } else if note.len() > NOTE_BYTES_MAX {
+        return Err(Problem::invalid(format!("note: a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")));
+    }
+    let ask = move |turn: Turn<Handset>| {
+        let request = customer.map(|recipient| Text { sender: seller, recipient, body: request(amount, &note) });
+        open(&turn, Sale { id, seller, amount, customer, note, opened_at: turn.now, cancelled_at: None })?;
+        request.map(|text| key_in_text(turn, id, text)).transpose()
+    };
+    caller.handle.ask(ask).await??;
+    look_up(caller, Ok(Path(id.0)), false).await
+}
+
+/// A request by radio is a text that anyone can read, and that a page knows to put a button on.
+fn request(amount: Amount, note: &str) -> String {
+    format!("Please pay {}{}{note}", money::show(amount), if note.is_empty() { "" } else { " for " })
+}
+
+fn open(turn: &Turn<Handset>, sale: Sale) -> Result<(), Problem> {
+    let (sales, mut writes) = (load_sales(turn)?, Writes::default());
+    if let Some(first) = sales.get(&sale.id) {
+        let again = Sale { opened_at: first.opened_at, cancelled_at: first.cancelled_at, ..sale };
+        return if again == *first { Ok(()) } else { Err(taken(first.id)) };
+    }
+    if let Some(oldest) = sales.values().min_by_key(|sale| sale.opened_at).filter(|_| sales.len() >= SALES_MAX) {
+        SALES.remove(&mut writes, &oldest.id);
+    }
+    SALES.put(&mut writes, &sale.id, &sale);
+    Ok(turn.store.keep(&writes)?)
+}
+
+async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: bool) -> Reply<forms::Sale> {
+    let (id, sees, charter) = (RequestId(id?.0), caller.sees(), caller.charter());
+    let ask = move |turn: Turn<Handset>| {
+        let sale = load_sales(&turn)?.remove(&id).filter(|sale| sees(sale.seller));
+        let mut sale = sale.ok_or(Problem(StatusCode::NOT_FOUND, format!("the till has no sale {}", id.0)))?;
+        let till = load_till(&turn, sale.seller)?;
+        if let Some((taking, _)) = till.paid.iter().find(|(_, settled)| settled.as_ref() == Some(&sale)) {
+            let payments = turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
+            return Ok(forms::Sale::paid(&charter, taking, Some(&sale), refund_of(taking, &payments).ok()));
+        }
+        if cancels && forms::Sale::unpaid(&charter, &sale, turn.now).state == SaleState::Waiting {
+            let mut writes = Writes::default();
+            sale.cancelled_at = Some(turn.now);
+            SALES.put(&mut writes, &id, &sale);
+            turn.store.keep(&writes)?;
+        }
+        Ok(forms::Sale::unpaid(&charter, &sale, turn.now))
+    };
+    caller.handle.ask(ask).await?.map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Price {
+    member: Option<String>,
+    amount: Option<u64>,
+    note: Option<String>,
+}
+
+/// The link opens the payer's own pages, since every handset of an exchange serves them at one address.
+async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Reply<forms::Code> {
+    let Query(Price { member, amount, note }) = price?;
+    let payee = Some(caller.name(caller.own("member", member.as_deref())?));
+    let values = [("payee", payee), ("amount", amount.map(money::show)), ("note", note)];
+    let given = values.into_iter().filter_map(|(name, value)| Some((name, value.filter(|it| !it.is_empty())?)));
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
+    let address = caller.folder.address().ok_or_else(|| anyhow::anyhow!("the folder has lost its address"))?;
+    let link = format!("http://{address}/#/pay?{query}");
+    let code = qrcode::QrCode::new(&link).map_err(|_| Problem::invalid("note: it does not fit a code: shorten it"))?;
+    let squares = code.to_colors();
+    let rows = squares.chunks(code.width()).map(|row| row.iter().map(|square| square.select('#', ' ')).collect());
+    Ok(Json(forms::Code { link, rows: rows.collect() }))
+}
+
+async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) -> Reply<forms::Payment> {
+    let Json(form) = form?;
+    let taking = find_taking(&caller, &form.payer, form.seq).await?;
+    let amount = form.amount.map_or(Ok(taking.amount), amount)?;
+    if amount > taking.amount {
+        let paid = money::show(taking.amount);
+        return Err(Problem::invalid(format!("amount: they paid {paid}: refund that much or less")));
+    }
+    let ask = move |turn: Turn<Handset>| {
+        let payments = turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
+        match refund_of(&taking, &payments) {
+            Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
+            Ok(_) => Err(Problem(StatusCode::CONFLICT, "that has a refund already: pay any more by name".into())),
+            Err(id) => {
+                let (payer, payee) = (taking.payee, taking.payer);
+                key_in_payment(turn, id, Purchase { payer, payee, amount, note: "Refund".into() })
+            }
+        }
+    };
+    let refund = caller.handle.ask(ask).await??;
+    Ok(Json(forms::Payment::new(&caller.charter(), refund)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Which {
+    payer: String,
+    seq: u32,
+}
+
+async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) -> Reply<forms::Receipt> {
+    let Query(Which { payer, seq }) = which?;
+    let (taking, charter) = (find_taking(&caller, &payer, seq).await?, caller.charter());
+    let payments = caller.handle.ask(|turn| turn.node.payments()).await?;
+    let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
+    let refund = refund_of(&taking, &payments).ok().map(|refund| forms::Payment::new(&charter, refund.clone()));
+    Ok(Json(forms::Receipt { exchange: charter.name.clone(), taking: forms::Taking::new(&charter, taking), refund }))
+}
+
+async fn find_taking(caller: &Caller, payer: &str, seq: u32) -> Result<Taking, Problem> {
+    let (from, sees) = (caller.anyone("payer", payer)?, caller.sees());
+    let mut takings = caller.handle.ask(|turn| turn.node.takings()).await?.into_iter();
+    takings.find(|taking| (taking.payer, taking.seq) == (from, seq) && sees(taking.payee)).ok_or_else(|| {
+        Problem(StatusCode::NOT_FOUND, format!("no payment number {seq} of {payer} came here: see the takings"))
+    })
+}

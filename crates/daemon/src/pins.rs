@@ -1,0 +1,146 @@
+//! Each member's PIN, and the sessions that it opens.
+//!
+//! A PIN guards the API and not the disk. The keys stay usable without it, since a locked handset must
+//! still store texts, send receipts and finish what was signed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::ErrorKind;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use argon2::{Algorithm, Argon2, Params, Version};
+use harrow_charter::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::entropy;
+use crate::{Folder, write_durably};
+
+const FILE: &str = "pins.json";
+const DIGITS: RangeInclusive<usize> = 4..=12;
+/// The leanest of OWASP's equally strong settings, which keeps a handset under 16 MiB.
+const HASH_MEMORY_KIB: u32 = 7 << 10;
+const HASH_PASSES: u32 = 5;
+/// After this many wrong PINs in a row there is a wait, which doubles with each further one. That allows
+/// 16 guesses on the first day, and about one a day from then on.
+const FREE_GUESSES: u32 = 5;
+const FIRST_WAIT_S: u64 = 30;
+const WAIT_S_MAX: u64 = 86_400;
+/// A long day at a stall.
+const SESSION_S: u64 = 12 * 3600;
+const SESSIONS_PER_MEMBER_MAX: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PinError {
+    #[error("a PIN has 4 to 12 digits and nothing else")]
+    Malformed,
+    #[error("that is not the PIN: try again")]
+    Wrong,
+    #[error("too many wrong PINs: try again in {} min, or use the recovery words", .0.div_ceil(60))]
+    Wait(u64),
+    #[error("{0:#}: free some space on the disk")]
+    Disk(#[from] anyhow::Error),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Pin {
+    #[serde(with = "hex")]
+    salt: [u8; 32],
+    #[serde(with = "hex")]
+    hash: [u8; 32],
+    misses: u32,
+    missed_unix_s: u64,
+}
+
+struct Session {
+    /// Hashes compare in constant time.
+    key: blake3::Hash,
+    ends_unix_s: u64,
+}
+
+pub struct Pins {
+    path: PathBuf,
+    pins: BTreeMap<MemberId, Pin>,
+    sessions: BTreeMap<MemberId, VecDeque<Session>>,
+}
+
+impl Pins {
+    pub fn load(folder: &Folder) -> anyhow::Result<Self> {
+        let path = folder.path().join(FILE);
+        let cure = || format!("cannot read {}: remove it, and have everyone choose a PIN", path.display());
+        let pins = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
+            bytes => serde_json::from_slice(&bytes.with_context(cure)?).with_context(cure)?,
+        };
+        Ok(Self { path, pins, sessions: BTreeMap::new() })
+    }
+
+    pub fn has(&self, member: MemberId) -> bool {
+        self.pins.contains_key(&member)
+    }
+
+    /// Ends the member's sessions too.
+    pub fn set(&mut self, member: MemberId, pin: &str) -> Result<(), PinError> {
+        if !DIGITS.contains(&pin.len()) || !pin.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(PinError::Malformed);
+        }
+        let salt = entropy();
+        self.save(member, Pin { salt, hash: hash(pin, &salt), misses: 0, missed_unix_s: 0 })?;
+        self.sessions.remove(&member);
+        Ok(())
+    }
+
+    /// Any PIN will do for a member who has none.
+    pub fn check(&mut self, member: MemberId, guess: &str, unix_s: u64) -> Result<(), PinError> {
+        let Some(pin) = self.pins.get(&member).cloned() else { return Ok(()) };
+        if let Some(beyond) = pin.misses.checked_sub(FREE_GUESSES) {
+            let wait_s = FIRST_WAIT_S.saturating_mul(2_u64.saturating_pow(beyond)).min(WAIT_S_MAX);
+            let left_s = (pin.missed_unix_s + wait_s).saturating_sub(unix_s);
+            if left_s > 0 {
+                return Err(PinError::Wait(left_s));
+            }
+        }
+        // The miss is on the disk before the guess is looked at, so that pulling the battery gains nothing.
+        self.save(member, Pin { misses: pin.misses.saturating_add(1), missed_unix_s: unix_s, ..pin })?;
+        if blake3::Hash::from(hash(guess, &pin.salt)) != pin.hash {
+            return Err(PinError::Wrong);
+        }
+        self.save(member, Pin { misses: 0, ..pin })
+    }
+
+    /// Returns the new session's key. Sessions end with the process.
+    pub fn open_session(&mut self, member: MemberId, unix_s: u64) -> String {
+        let (key, sessions) = (hex::encode(entropy()), self.sessions.entry(member).or_default());
+        sessions.truncate(SESSIONS_PER_MEMBER_MAX - 1);
+        sessions.push_front(Session { key: blake3::hash(key.as_bytes()), ends_unix_s: unix_s + SESSION_S });
+        key
+    }
+
+    pub fn holder(&self, key: &[u8], unix_s: u64) -> Option<MemberId> {
+        let key = blake3::hash(key);
+        let is_it = |session: &Session| session.key == key && unix_s < session.ends_unix_s;
+        self.sessions.iter().find(|(_, sessions)| sessions.iter().any(is_it)).map(|(&member, _)| member)
+    }
+
+    pub fn end_session(&mut self, key: &[u8]) {
+        let key = blake3::hash(key);
+        self.sessions.values_mut().for_each(|sessions| sessions.retain(|session| session.key != key));
+    }
+
+    fn save(&mut self, member: MemberId, pin: Pin) -> Result<(), PinError> {
+        let mut pins = self.pins.clone();
+        pins.insert(member, pin);
+        write_durably(&self.path, &serde_json::to_vec(&pins).expect("PINs are plain data"))?;
+        self.pins = pins;
+        Ok(())
+    }
+}
+
+fn hash(pin: &str, salt: &[u8; 32]) -> [u8; 32] {
+    let params = Params::new(HASH_MEMORY_KIB, HASH_PASSES, 1, None).expect("these are within Argon2's bounds");
+    let mut hash = [0; 32];
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into(pin.as_bytes(), salt, &mut hash)
+        .expect("a request is too short to exceed Argon2's bounds");
+    hash
+}

@@ -1,0 +1,63 @@
+//! A member's payments in and out, for the page and for a spreadsheet.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::forms::State;
+use crate::{Clock, money};
+
+const COLUMNS: [&str; 7] = ["time", "member", "note", "state", "paid in", "paid out", "not paid"];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    /// Newest first.
+    pub lines: Vec<Line>,
+    /// How many there are without a limit.
+    pub count: usize,
+    /// In a whole statement, the part of the balance that only a lost handset, or a second one, had lines for.
+    pub unlisted: i128,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub at_s: f64,
+    pub with: String,
+    /// Below zero for a payment out.
+    pub amount: i128,
+    pub state: State,
+    pub note: String,
+    /// Of a payment out.
+    pub id: Option<u64>,
+    /// Of a payment in.
+    pub seq: Option<u32>,
+}
+
+impl Statement {
+    /// Oldest first. Whatever is not completed has a column of its own, so that no sum can take it for paid.
+    pub fn to_csv(&self, clock: &Clock) -> String {
+        let sums = |amount: i128, state| {
+            let column = if state == State::Completed { usize::from(amount < 0) } else { 2 };
+            [0, 1, 2].map(|place| if place == column { money::show(amount.abs()) } else { String::new() })
+        };
+        let unlisted = (self.unlisted != 0).then(|| {
+            let words = ["", "", "payments that this handset has no record of", "completed"];
+            (words.map(String::from), sums(self.unlisted, State::Completed))
+        });
+        let lines = self.lines.iter().rev().map(|line| {
+            let time = humantime::format_rfc3339_seconds(clock.date(line.at_s)).to_string();
+            let state = format!("{:?}", line.state).to_lowercase();
+            ([time, inert(&line.with), inert(&line.note), state], sums(line.amount, line.state))
+        });
+        let mut table = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(Vec::new());
+        table.write_record(COLUMNS).expect("memory takes any write");
+        for (words, sums) in unlisted.into_iter().chain(lines) {
+            table.write_record(words.iter().chain(&sums)).expect("memory takes any write");
+        }
+        String::from_utf8_lossy(&table.into_inner().expect("memory takes any write")).into()
+    }
+}
+
+/// A spreadsheet would run a cell that begins like a formula, and names are other people's doing.
+fn inert(words: &str) -> String {
+    let words = words.replace(char::is_control, " ");
+    if words.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{words}") } else { words }
+}
