@@ -7,7 +7,7 @@ use harrow_charter::signature::Pairings;
 use harrow_daemon::{Folder, Snapshot, relay_of};
 use serde_json::json;
 
-use crate::money;
+use harrow_daemon::money;
 
 /// Verify the certificates on the relays' disks, and list every balance and their sum
 #[derive(clap::Args)]

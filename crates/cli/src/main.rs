@@ -8,13 +8,13 @@ mod demo;
 mod draw;
 mod join;
 mod member;
-mod money;
 mod node;
 mod plan;
 mod scale;
 mod sim;
 mod summary;
 mod swarm;
+mod verify;
 mod wards;
 
 use std::process::ExitCode;
@@ -28,6 +28,7 @@ enum Command {
     Demo(demo::Args),
     #[command(flatten)]
     Member(member::Command),
+    Verify(verify::Args),
     /// Run a relay, behind a Semtech packet forwarder
     Relay(node::Args),
     /// Run a handset, behind a KISS modem
@@ -49,6 +50,7 @@ fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Demo(args) => demo::run(args),
         Command::Member(command) => member::run(command),
+        Command::Verify(args) => verify::run(args),
         Command::Relay(args) => node::relay(args),
         Command::Handset(args) => node::handset(args),
         Command::Audit(args) => audit::run(args),

@@ -15,7 +15,7 @@ use harrow_air::{RadioId, Refusal};
 use harrow_base::Time;
 use harrow_base::radio::{Answer, Command, Frame};
 use harrow_daemon::{Clock, Lag};
-use harrow_scenario::Scenario;
+use harrow_scenario::{Action, NodeId, Scenario};
 
 use crate::diary::{Diary, Line};
 use crate::{Layout, layout, process};
@@ -26,7 +26,21 @@ const DELIVERIES_MAX: usize = 256;
 /// From a radio to the ether.
 enum Input {
     Command(Time, RadioId, Command),
+    Befall(Time, Action),
     Stop,
+}
+
+/// Told of each frame: who sent it, who heard it, and its length.
+pub(crate) type Onlooker = Box<dyn FnMut(NodeId, Vec<NodeId>, usize)>;
+
+/// Does to the radios what a scenario's events would.
+pub(crate) struct Remote(Clock, mpsc::SyncSender<Input>);
+
+impl Remote {
+    pub fn befall(&self, action: Action) {
+        // It fails only once the ether has stopped.
+        let _ = self.1.send(Input::Befall(self.0.now(), action));
+    }
 }
 
 /// From the ether to a radio.
@@ -61,6 +75,17 @@ impl Antenna {
 
 /// Runs until it is interrupted.
 pub fn run(scenario: &Scenario, layout: &Layout, diary: &Path) -> Result<()> {
+    let ready = |_| println!("{} radios are ready", scenario.nodes.len());
+    run_watched(scenario, layout, diary, ready, None)
+}
+
+pub(crate) fn run_watched(
+    scenario: &Scenario,
+    layout: &Layout,
+    diary: &Path,
+    ready: impl FnOnce(Remote),
+    onlooker: Option<Onlooker>,
+) -> Result<()> {
     layout.check(scenario)?;
     let (runtime, plan) = (process::runtime()?, layout::plan(scenario));
     let (commands, inputs) = mpsc::sync_channel(DELIVERIES_MAX * scenario.nodes.len());
@@ -85,6 +110,7 @@ pub fn run(scenario: &Scenario, layout: &Layout, diary: &Path) -> Result<()> {
             format!("the radio of {}: check --port and --machines", scenario.node(node).name)
         })?;
     }
+    let remote = Remote(layout.clock(), commands.clone());
     let interrupted = runtime.block_on(async { process::interruption().map(Box::pin) })?;
     runtime.spawn(async move {
         interrupted.await;
@@ -92,8 +118,8 @@ pub fn run(scenario: &Scenario, layout: &Layout, diary: &Path) -> Result<()> {
     });
 
     let (mut diary, _) = Diary::open(diary, false)?;
-    println!("{} radios are ready", radios.len());
-    ether::Ether::new(scenario, layout.clock(), radios, &mut diary).run(&inputs)?;
+    ready(remote);
+    ether::Ether::new(scenario, layout.clock(), radios, &mut diary, onlooker).run(&inputs)?;
     let mut own_lag = Lag::default();
     lags.iter().filter_map(|lag| lag.lock().ok()).for_each(|lag| own_lag += *lag);
     diary.write(&Line::Closed { own_lag, node_lag: Lag::default() })

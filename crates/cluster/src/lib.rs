@@ -10,6 +10,7 @@ mod cluster;
 pub mod diary;
 mod keeper;
 mod layout;
+mod live;
 mod merge;
 pub mod process;
 pub mod script;
@@ -18,4 +19,5 @@ mod translate;
 
 pub use cluster::Cluster;
 pub use layout::Layout;
+pub use live::{Live, Sighting};
 pub use merge::{Health, merge};

@@ -93,7 +93,11 @@ impl Visit {
         self.read(&self.download(path).await?)
     }
 
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, form: &impl Serialize) -> Result<T, ClientError> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        form: &impl Serialize,
+    ) -> Result<T, ClientError> {
         self.upload(path, serde_json::to_vec(form).expect("a form is plain data")).await
     }
 
@@ -118,7 +122,9 @@ impl Visit {
             Some((200, bytes)) => Ok(bytes),
             // With 401, it is some other node that has the port now.
             None | Some((401, _)) => Err(self.unreachable()),
-            Some((status, bytes)) => Err(ClientError::Refused { status, sentence: self.read::<Refusal>(&bytes)?.error }),
+            Some((status, bytes)) => {
+                Err(ClientError::Refused { status, sentence: self.read::<Refusal>(&bytes)?.error })
+            }
         }
     }
 

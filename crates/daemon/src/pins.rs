@@ -137,7 +137,8 @@ impl Pins {
 }
 
 fn hash(pin: &str, salt: &[u8; 32]) -> [u8; 32] {
-    let params = Params::new(HASH_MEMORY_KIB, HASH_PASSES, 1, None).expect("these are within Argon2's bounds");
+    let params =
+        Params::new(HASH_MEMORY_KIB, HASH_PASSES, 1, None).expect("these are within Argon2's bounds");
     let mut hash = [0; 32];
     Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
         .hash_password_into(pin.as_bytes(), salt, &mut hash)

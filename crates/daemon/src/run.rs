@@ -68,13 +68,19 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), patience(&settings), signal)),
     )?;
     let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
-    let household = api::Household { handle, charter, members: household, folder: folder.clone(), clock, pins };
+    let household =
+        api::Household { handle, charter, members: household, folder: folder.clone(), clock, pins };
     serve_on(listener, folder, api::handset::routes(household))?;
     driver.run().with_context(|| place.to_string())
 }
 
 /// Serves a blank handset's pages until its household has entered their recovery words.
-fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, listener: TcpListener) -> Result<()> {
+fn await_keys(
+    folder: &Folder,
+    settings: &Settings,
+    charter: &Arc<Charter>,
+    listener: TcpListener,
+) -> Result<()> {
     say(&format!("this handset has no keys: run `harrow open --handset {}`", folder.path().display()));
     let (finished, pins) = (Arc::new(Notify::new()), Pins::load(folder)?);
     let routes = api::blank::routes(folder.clone(), charter.clone(), settings.clock, pins, finished.clone());

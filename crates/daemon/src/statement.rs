@@ -47,7 +47,8 @@ impl Statement {
             let state = format!("{:?}", line.state).to_lowercase();
             ([time, inert(&line.with), inert(&line.note), state], sums(line.amount, line.state))
         });
-        let mut table = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(Vec::new());
+        let mut table =
+            csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(Vec::new());
         table.write_record(COLUMNS).expect("memory takes any write");
         for (words, sums) in unlisted.into_iter().chain(lines) {
             table.write_record(words.iter().chain(&sums)).expect("memory takes any write");

@@ -57,7 +57,9 @@ impl Till {
             }
             let alike = unpaid.entry(taking.amount).or_default();
             let best = (alike.iter().enumerate())
-                .filter(|(_, sale)| sale.is_open(at) && sale.customer.is_none_or(|asked| asked == taking.payer))
+                .filter(|(_, sale)| {
+                    sale.is_open(at) && sale.customer.is_none_or(|asked| asked == taking.payer)
+                })
                 .min_by_key(|(_, sale)| (sale.customer.is_none(), at.since(sale.opened_at) > FRESH));
             let sale = best.map(|(place, _)| place).map(|place| alike.remove(place));
             (taking, sale)

@@ -199,7 +199,13 @@ impl Post {
                 let (on_its_way, delivered) = (outgoing.is_on_its_way(position), position < outgoing.acked);
                 (
                     written.at,
-                    OutboxEntry { request: written.request, text, written_at: written.at, on_its_way, delivered },
+                    OutboxEntry {
+                        request: written.request,
+                        text,
+                        written_at: written.at,
+                        on_its_way,
+                        delivered,
+                    },
                 )
             })
         });

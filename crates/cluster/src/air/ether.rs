@@ -8,10 +8,10 @@ use harrow_air::{Event, Kind, Medium, RadioId, Refusal};
 use harrow_base::radio::{Command, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_daemon::Clock;
-use harrow_scenario::{Action, Part, Scenario};
+use harrow_scenario::{Action, NodeId, Part, Scenario};
 use tokio::sync::mpsc::Sender;
 
-use super::{Delivery, Input};
+use super::{Delivery, Input, Onlooker};
 use crate::diary::{Diary, Line};
 
 pub struct Ether<'a> {
@@ -23,6 +23,7 @@ pub struct Ether<'a> {
     /// What each modem was last told, which may have been while the medium had it down.
     tunings: Vec<Option<Tuning>>,
     diary: &'a mut Diary,
+    onlooker: Option<Onlooker>,
 }
 
 impl<'a> Ether<'a> {
@@ -31,6 +32,7 @@ impl<'a> Ether<'a> {
         clock: Clock,
         radios: Vec<Sender<(Time, Delivery)>>,
         diary: &'a mut Diary,
+        onlooker: Option<Onlooker>,
     ) -> Self {
         let mut medium = Medium::new(&scenario.charter.survey, scenario.charter.band, scenario.seed);
         for node in &scenario.nodes {
@@ -41,7 +43,7 @@ impl<'a> Ether<'a> {
             }
         }
         let tunings = vec![None; radios.len()];
-        Self { medium, clock, now: Time::ZERO, events: &scenario.events, radios, tunings, diary }
+        Self { medium, clock, now: Time::ZERO, events: &scenario.events, radios, tunings, diary, onlooker }
     }
 
     pub fn run(mut self, inputs: &Receiver<Input>) -> Result<()> {
@@ -52,6 +54,10 @@ impl<'a> Ether<'a> {
                 Ok(Input::Command(at, radio, command)) => {
                     self.advance(at)?;
                     self.handle_command(radio, command)?;
+                }
+                Ok(Input::Befall(at, action)) => {
+                    self.advance(at)?;
+                    self.befall(&action);
                 }
                 Err(RecvTimeoutError::Timeout) => self.advance(self.clock.now())?,
                 Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -79,7 +85,11 @@ impl<'a> Ether<'a> {
                     let bytes = frame.bytes.len() as u16;
                     self.diary.write(&Line::Sent { at, node: sender.0, tuning: frame.tuning, bytes })?;
                 }
-                Event::Ended { frame, receptions, .. } => {
+                Event::Ended { sender, frame, receptions } => {
+                    if let Some(onlooker) = &mut self.onlooker {
+                        let hearers = receptions.iter().map(|reception| NodeId(reception.radio.0));
+                        onlooker(NodeId(sender.0), hearers.collect(), frame.bytes.len());
+                    }
                     let frame = Arc::new(frame);
                     for reception in receptions {
                         self.deliver(at, reception.radio, Delivery::Heard(frame.clone(), reception.snr_db));

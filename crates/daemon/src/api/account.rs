@@ -73,7 +73,8 @@ async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>
 
 fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64>, Problem> {
     let keyed: BTreeMap<_, _> = payments.iter().map(|payment| (payment.request, payment.keyed_at)).collect();
-    let notices = turn.store.notices_after(turn.store.last_notice().saturating_sub(RECENT_NOTICES), usize::MAX)?;
+    let notices =
+        turn.store.notices_after(turn.store.last_notice().saturating_sub(RECENT_NOTICES), usize::MAX)?;
     let waits = notices.iter().rev().filter_map(|dated| match dated.notice {
         Notice::Shown { request, outcome: Outcome::Completed } => Some(dated.at.since(*keyed.get(&request)?)),
         _ => None,
@@ -83,7 +84,10 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     Ok(waits.get(waits.len().saturating_sub(1) / 2).map(|wait| wait.as_secs_f64()))
 }
 
-async fn statement(caller: &Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<Statement, Problem> {
+async fn statement(
+    caller: &Caller,
+    listing: Result<Query<Listing>, QueryRejection>,
+) -> Result<Statement, Problem> {
     let Query(listing) = listing?;
     let own = caller.own("member", listing.member.as_deref())?;
     let ask = move |turn: Turn<Handset>| {
@@ -112,7 +116,8 @@ async fn statement(caller: &Caller, listing: Result<Query<Listing>, QueryRejecti
         id: Some(payment.request.0),
         seq: None,
     });
-    let is_wanted = |line: &Line| line.at_s >= listing.since_s.unwrap_or_default() && listing.finds(&line.with);
+    let is_wanted =
+        |line: &Line| line.at_s >= listing.since_s.unwrap_or_default() && listing.finds(&line.with);
     let mut lines: Vec<_> = paid_in.chain(paid_out).filter(is_wanted).collect();
     lines.sort_by(|one, other| other.at_s.total_cmp(&one.at_s));
     let count = lines.len();

@@ -45,12 +45,25 @@ struct Blank {
 type Shared = State<Arc<Mutex<Blank>>>;
 
 /// `finished` is told once the keys are in the folder.
-pub fn routes(folder: Folder, charter: Arc<Charter>, clock: Clock, pins: Pins, finished: Arc<Notify>) -> Router {
+pub fn routes(
+    folder: Folder,
+    charter: Arc<Charter>,
+    clock: Clock,
+    pins: Pins,
+    finished: Arc<Notify>,
+) -> Router {
     Router::new()
         .route("/v1/household", get(async |blank: Shared| Json(hold(&blank).door())))
         .route("/v1/recovery/words", post(claim))
         .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
-        .with_state(Arc::new(Mutex::new(Blank { folder, charter, clock, pins, seeds: BTreeMap::new(), finished })))
+        .with_state(Arc::new(Mutex::new(Blank {
+            folder,
+            charter,
+            clock,
+            pins,
+            seeds: BTreeMap::new(),
+            finished,
+        })))
         .merge(harrow_pages::routes("member"))
 }
 
@@ -86,7 +99,9 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
     })?;
     if !blank.seeds.is_empty() && !blank.household().contains(&member) {
         let name = blank.name(member);
-        return Err(Problem::invalid(format!("words: {name} is of another household, and needs another handset")));
+        return Err(Problem::invalid(format!(
+            "words: {name} is of another household, and needs another handset"
+        )));
     }
     blank.pins.set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     blank.seeds.insert(member, seed);
@@ -96,11 +111,14 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
 async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
     let (file, blank) = (file?, hold(&blank));
     if blank.seeds.is_empty() || blank.seeds.len() < blank.household().len() {
-        return Err(Problem::invalid("everyone who shared the handset must enter their recovery words first"));
+        return Err(Problem::invalid(
+            "everyone who shared the handset must enter their recovery words first",
+        ));
     }
     let keys: Keys = blank.seeds.iter().map(|(&member, &seed)| (blank.name(member), seed)).collect();
     if !file.is_empty() {
-        let disk = backup::open(&file, &keys).map_err(|error| Problem::invalid(format!("backup: {error}")))?;
+        let disk =
+            backup::open(&file, &keys).map_err(|error| Problem::invalid(format!("backup: {error}")))?;
         let rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());
         let path = blank.folder.database();
         if path.exists() {

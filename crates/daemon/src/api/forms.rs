@@ -102,7 +102,13 @@ pub struct Outgoing {
 impl Outgoing {
     pub fn new(charter: &Charter, entry: OutboxEntry) -> Self {
         let (text, written_s) = (Text::new(charter, entry.text), entry.written_at.as_secs_f64());
-        Self { id: entry.request.0, text, written_s, on_its_way: entry.on_its_way, delivered: entry.delivered }
+        Self {
+            id: entry.request.0,
+            text,
+            written_s,
+            on_its_way: entry.on_its_way,
+            delivered: entry.delivered,
+        }
     }
 }
 

@@ -112,7 +112,11 @@ pub(super) fn amount(hundredths: u64) -> Result<Amount, Problem> {
     Amount::try_from(hundredths).map_err(|error| Problem::invalid(format!("amount: {error}")))
 }
 
-pub(super) fn key_in_payment(turn: Turn<Handset>, id: RequestId, purchase: Purchase) -> Result<Payment, Problem> {
+pub(super) fn key_in_payment(
+    turn: Turn<Handset>,
+    id: RequestId,
+    purchase: Purchase,
+) -> Result<Payment, Problem> {
     if payment(turn.node, id).is_none() {
         let made = turn.node.handle_request(turn.now, Request::Pay(id, purchase.clone()));
         made.map_err(|error| Problem::invalid(error.to_string()))?;
@@ -137,7 +141,7 @@ fn payment(handset: &Handset, id: RequestId) -> Option<Payment> {
 }
 
 pub(super) fn taken(id: RequestId) -> Problem {
-    Problem(StatusCode::CONFLICT, format!("id: {} was used for something else: pick a new one", id.0))
+    Problem::invalid(format!("id: {} was used for something else: use a new one", id.0))
 }
 
 #[derive(Default, Deserialize)]
@@ -154,7 +158,8 @@ async fn feed(caller: Caller, cursor: Result<Query<Cursor>, QueryRejection>) -> 
     let sees = caller.sees();
     let sees_all = caller.members.iter().all(|&own| sees(own));
     let ask = move |turn: Turn<Handset>| {
-        let mut notices = turn.store.notices_after(after, if sees_all { FEED_PAGE_NOTICES } else { usize::MAX })?;
+        let mut notices =
+            turn.store.notices_after(after, if sees_all { FEED_PAGE_NOTICES } else { usize::MAX })?;
         if !sees_all {
             keep_seen(&mut notices, turn.node, sees);
         }

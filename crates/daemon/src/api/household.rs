@@ -58,7 +58,10 @@ impl Household {
             (None, &[only]) => Ok(only),
             (_, members) => {
                 let names: Vec<_> = members.iter().map(|&own| self.name(own)).collect();
-                Err(Problem::invalid(format!("{field}: name a member of this handset: {}", names.join(" or "))))
+                Err(Problem::invalid(format!(
+                    "{field}: name a member of this handset: {}",
+                    names.join(" or ")
+                )))
             }
         }
     }

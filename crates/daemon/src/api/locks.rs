@@ -1,4 +1,4 @@
-//! PINs, sessions, recovery words and backups.
+//! PINs, sessions and backups.
 
 use std::sync::Arc;
 
@@ -54,11 +54,6 @@ pub struct Session {
     pub session: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Words {
-    pub words: String,
-}
-
 type Home = State<Arc<Household>>;
 
 pub fn routes() -> Router<Arc<Household>> {
@@ -67,7 +62,6 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/unlock", post(unlock))
         .route("/v1/lock", post(lock))
         .route("/v1/pin", post(set_pin))
-        .route("/v1/words", post(show_words))
         .route("/v1/backup", get(back_up))
 }
 
@@ -102,14 +96,6 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
     };
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     Ok(open_session(&home, member))
-}
-
-/// It asks for the PIN even in a session, since the words are the account for ever.
-async fn show_words(State(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Words> {
-    let key = home.charter().member(admit(&home, &form?.0)?).key.clone();
-    let seed = home.folder.keys()?.seeds().find(|seed| Secret::from_seed(seed).enrol().key == key);
-    let seed = seed.ok_or_else(|| Problem::invalid("this handset no longer holds that member's key"))?;
-    Ok(Json(Words { words: words::of(&seed) }))
 }
 
 async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {

@@ -71,7 +71,8 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
     let since_s = listing.since_s.unwrap_or((now.as_secs() / DAY_S * DAY_S) as f64);
     let is_today = |at: Time| at.as_secs_f64() >= since_s;
     let refunds = till.paid.iter().filter_map(|(taking, _)| refund_of(taking, &payments).ok());
-    let refunded = refunds.filter(|refund| refund.outcome == Some(Outcome::Completed) && is_today(refund.keyed_at));
+    let refunded =
+        refunds.filter(|refund| refund.outcome == Some(Outcome::Completed) && is_today(refund.keyed_at));
     let today = || till.paid.iter().rev().filter(|(taking, _)| is_today(taking.received_at));
     let paid = today().filter(|(taking, _)| listing.finds(&charter.member(taking.payer).name));
     let waiting = till.unpaid.iter().rev().filter(|sale| sale.is_open(now));
@@ -82,7 +83,9 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
         refunded: refunded.map(|refund| i128::from(refund.purchase.amount)).sum(),
         waiting: waiting.map(|sale| forms::Sale::unpaid(&charter, sale, now)).collect(),
         paid: (paid.take(listing.limit.unwrap_or(usize::MAX)))
-            .map(|(taking, sale)| forms::Sale::paid(&charter, taking, sale.as_ref(), refund_of(taking, &payments).ok()))
+            .map(|(taking, sale)| {
+                forms::Sale::paid(&charter, taking, sale.as_ref(), refund_of(taking, &payments).ok())
+            })
             .collect(),
     }))
 }
@@ -100,7 +103,8 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         return Err(Problem::invalid(format!("note: a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")));
     }
     let ask = move |turn: Turn<Handset>| {
-        let request = customer.map(|recipient| Text { sender: seller, recipient, body: request(amount, &note) });
+        let request =
+            customer.map(|recipient| Text { sender: seller, recipient, body: request(amount, &note) });
         open(&turn, Sale { id, seller, amount, customer, note, opened_at: turn.now, cancelled_at: None })?;
         request.map(|text| key_in_text(turn, id, text)).transpose()
     };
@@ -119,7 +123,9 @@ fn open(turn: &Turn<Handset>, sale: Sale) -> Result<(), Problem> {
         let again = Sale { opened_at: first.opened_at, cancelled_at: first.cancelled_at, ..sale };
         return if again == *first { Ok(()) } else { Err(taken(first.id)) };
     }
-    if let Some(oldest) = sales.values().min_by_key(|sale| sale.opened_at).filter(|_| sales.len() >= SALES_MAX) {
+    if let Some(oldest) =
+        sales.values().min_by_key(|sale| sale.opened_at).filter(|_| sales.len() >= SALES_MAX)
+    {
         SALES.remove(&mut writes, &oldest.id);
     }
     SALES.put(&mut writes, &sale.id, &sale);
@@ -130,10 +136,12 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
     let (id, sees, charter) = (RequestId(id?.0), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
         let sale = load_sales(&turn)?.remove(&id).filter(|sale| sees(sale.seller));
-        let mut sale = sale.ok_or(Problem(StatusCode::NOT_FOUND, format!("the till has no sale {}", id.0)))?;
+        let mut sale =
+            sale.ok_or(Problem(StatusCode::NOT_FOUND, format!("the till has no sale {}", id.0)))?;
         let till = load_till(&turn, sale.seller)?;
         if let Some((taking, _)) = till.paid.iter().find(|(_, settled)| settled.as_ref() == Some(&sale)) {
-            let payments = turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
+            let payments =
+                turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
             return Ok(forms::Sale::paid(&charter, taking, Some(&sale), refund_of(taking, &payments).ok()));
         }
         if cancels && forms::Sale::unpaid(&charter, &sale, turn.now).state == SaleState::Waiting {
@@ -160,13 +168,17 @@ async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Re
     let Query(Price { member, amount, note }) = price?;
     let payee = Some(caller.name(caller.own("member", member.as_deref())?));
     let values = [("payee", payee), ("amount", amount.map(money::show)), ("note", note)];
-    let given = values.into_iter().filter_map(|(name, value)| Some((name, value.filter(|it| !it.is_empty())?)));
+    let given =
+        values.into_iter().filter_map(|(name, value)| Some((name, value.filter(|it| !it.is_empty())?)));
     let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
-    let address = caller.folder.address().ok_or_else(|| anyhow::anyhow!("the folder has lost its address"))?;
+    let address =
+        caller.folder.address().ok_or_else(|| anyhow::anyhow!("the folder has lost its address"))?;
     let link = format!("http://{address}/#/pay?{query}");
-    let code = qrcode::QrCode::new(&link).map_err(|_| Problem::invalid("note: it does not fit a code: shorten it"))?;
+    let code = qrcode::QrCode::new(&link)
+        .map_err(|_| Problem::invalid("note: it does not fit a code: shorten it"))?;
     let squares = code.to_colors();
-    let rows = squares.chunks(code.width()).map(|row| row.iter().map(|square| square.select('#', ' ')).collect());
+    let rows =
+        squares.chunks(code.width()).map(|row| row.iter().map(|square| square.select('#', ' ')).collect());
     Ok(Json(forms::Code { link, rows: rows.collect() }))
 }
 
@@ -182,7 +194,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
         let payments = turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
         match refund_of(&taking, &payments) {
             Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
-            Ok(_) => Err(Problem(StatusCode::CONFLICT, "that has a refund already: pay any more by name".into())),
+            Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
             Err(id) => {
                 let (payer, payee) = (taking.payee, taking.payer);
                 key_in_payment(turn, id, Purchase { payer, payee, amount, note: "Refund".into() })
@@ -205,14 +217,22 @@ async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) ->
     let (taking, charter) = (find_taking(&caller, &payer, seq).await?, caller.charter());
     let payments = caller.handle.ask(|turn| turn.node.payments()).await?;
     let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
-    let refund = refund_of(&taking, &payments).ok().map(|refund| forms::Payment::new(&charter, refund.clone()));
-    Ok(Json(forms::Receipt { exchange: charter.name.clone(), taking: forms::Taking::new(&charter, taking), refund }))
+    let refund =
+        refund_of(&taking, &payments).ok().map(|refund| forms::Payment::new(&charter, refund.clone()));
+    Ok(Json(forms::Receipt {
+        exchange: charter.name.clone(),
+        taking: forms::Taking::new(&charter, taking),
+        refund,
+    }))
 }
 
 async fn find_taking(caller: &Caller, payer: &str, seq: u32) -> Result<Taking, Problem> {
     let (from, sees) = (caller.anyone("payer", payer)?, caller.sees());
     let mut takings = caller.handle.ask(|turn| turn.node.takings()).await?.into_iter();
     takings.find(|taking| (taking.payer, taking.seq) == (from, seq) && sees(taking.payee)).ok_or_else(|| {
-        Problem(StatusCode::NOT_FOUND, format!("no payment number {seq} of {payer} came here: see the takings"))
+        Problem(
+            StatusCode::NOT_FOUND,
+            format!("no payment number {seq} of {payer} came here: see the takings"),
+        )
     })
 }

@@ -1,0 +1,120 @@
+//! The options that every member's command shares, and the session that it runs in.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use harrow_daemon::api::locks::{Door, Knock, Session};
+use harrow_daemon::{Client, Folder, Visit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(clap::Args)]
+pub struct Handset {
+    /// The folder of a running handset
+    #[arg(long, value_name = "FOLDER", env = "HARROW_HANDSET")]
+    handset: PathBuf,
+    /// Who does it, if the handset has several members. Their PIN is asked for, unless HARROW_PIN holds it
+    #[arg(long, visible_alias = "from")]
+    pub member: Option<String>,
+    /// Print the API's own answer
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Request {
+    /// The request's number. Asking twice under one number does it once
+    #[arg(long, default_value_t = Client::fresh_id(), hide_default_value = true)]
+    pub id: u64,
+    #[command(flatten)]
+    pub handset: Handset,
+}
+
+impl Handset {
+    /// For what needs no session.
+    pub fn door(&self) -> Visit {
+        Client(Folder::at(&self.handset)).visit()
+    }
+
+    /// The member with their PIN, or `None` if it is not clear who is meant.
+    pub async fn knock(&self) -> Result<Option<Knock>> {
+        let Door { members, .. } = self.door().get("/v1/household").await?;
+        let has_pin = match (&self.member, members.as_slice()) {
+            (Some(name), members) => members.iter().any(|own| own.member == *name && own.has_pin),
+            (None, [only]) => only.has_pin,
+            (None, _) => return Ok(None),
+        };
+        let pin = if has_pin { secret("HARROW_PIN", "PIN")? } else { String::new() };
+        Ok(Some(Knock { member: self.member.clone(), pin }))
+    }
+
+    /// Unlocks the handset for as long as `work` takes.
+    pub async fn visit<T, E: Into<anyhow::Error>>(
+        &self,
+        work: impl AsyncFnOnce(&Visit) -> Result<T, E>,
+    ) -> Result<T> {
+        let mut visit = self.door();
+        if let Some(knock) = self.knock().await? {
+            visit.session = Some(visit.post::<Session>("/v1/unlock", &knock).await?.session);
+        }
+        let done = work(&visit).await;
+        // If it fails, the handset has stopped and taken its sessions with it.
+        let _ = visit.post::<()>("/v1/lock", &()).await;
+        done.map_err(Into::into)
+    }
+
+    pub async fn get<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        words: impl Fn(&T) -> String,
+    ) -> Result<()> {
+        self.print(&self.visit(async |visit| visit.get(path).await).await?, words)
+    }
+
+    pub async fn post<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        form: &impl Serialize,
+        words: impl Fn(&T) -> String,
+    ) -> Result<()> {
+        self.print(&self.visit(async |visit| visit.post(path, form).await).await?, words)
+    }
+
+    pub async fn list<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        words: fn(&T) -> String,
+    ) -> Result<()> {
+        self.get(path, |list: &Vec<T>| lines(list, words)).await
+    }
+
+    pub fn print<T: Serialize>(&self, answer: &T, words: impl Fn(&T) -> String) -> Result<()> {
+        let words = if self.json { serde_json::to_string_pretty(answer)? } else { words(answer) };
+        println!("{}", words.split('\n').map(tame).collect::<Vec<_>>().join("\n"));
+        Ok(())
+    }
+}
+
+pub fn lines<T>(list: &[T], words: impl Fn(&T) -> String) -> String {
+    match list {
+        [] => "nothing yet".into(),
+        list => list.iter().map(|item| tame(&words(item))).collect::<Vec<_>>().join("\n"),
+    }
+}
+
+/// Names and texts are other members' doing, and must not be able to steer the terminal.
+fn tame(words: &str) -> String {
+    words.replace(char::is_control, " ")
+}
+
+/// Secrets are never arguments, which every user of the machine can see.
+pub fn secret(variable: &str, prompt: &str) -> Result<String> {
+    let typed = || rpassword::prompt_password(format!("{prompt}: "));
+    std::env::var(variable).or_else(|_| typed()).with_context(|| format!("cannot ask here: set {variable}"))
+}
+
+/// Leaves out the values that are not given.
+pub fn with_query<const N: usize>(path: &str, values: [(&str, Option<String>); N]) -> String {
+    let given = values.into_iter().filter_map(|(name, value)| Some((name, value?)));
+    format!("{path}?{}", form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish())
+}

@@ -1,0 +1,86 @@
+//! Keeping an account safe: its PIN, backups, and a new handset for a lost one.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use harrow_daemon::api::blank::Claim;
+use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
+use harrow_daemon::write_durably;
+use serde_json::json;
+
+use super::handset::{Handset, secret};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the link that opens a running handset's pages in a browser
+    Open(Handset),
+    /// Choose a PIN. It is asked for, unless HARROW_NEW_PIN holds it
+    Pin {
+        /// Give the recovery words (or HARROW_WORDS) in place of the old PIN
+        #[arg(long)]
+        forgotten: bool,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Save the household's texts and payments in a file that only all their recovery words together open
+    Backup {
+        file: PathBuf,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Put a lost handset's account on a blank one. Each of the household does so, with their recovery words
+    Recover {
+        /// A backup to start from. The last of the household gives it
+        #[arg(long, value_name = "FILE")]
+        backup: Option<PathBuf>,
+        #[command(flatten)]
+        handset: Handset,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    let (words, new_pin) =
+        (|| secret("HARROW_WORDS", "Recovery words"), || secret("HARROW_NEW_PIN", "New PIN"));
+    match command {
+        Command::Open(handset) => {
+            let door = handset.door();
+            door.get::<Door>("/v1/household").await?;
+            let link = door.folder.link()?;
+            handset.print(&json!({ "link": link }), |_| link.clone())
+        }
+        Command::Pin { forgotten, handset } => {
+            let knock = if forgotten { None } else { handset.knock().await? };
+            let (member, Knock { pin, .. }) = (handset.member.clone(), knock.unwrap_or_default());
+            let form = NewPin { member, pin, words: forgotten.then(words).transpose()?, new_pin: new_pin()? };
+            let session: Session = handset.door().post("/v1/pin", &form).await?;
+            handset.print(&session, |session| format!("{} has a new PIN", session.member))
+        }
+        Command::Backup { file, handset } => {
+            write_durably(&file, &handset.visit(async |visit| visit.download("/v1/backup").await).await?)?;
+            handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
+        }
+        Command::Recover { backup, handset } => {
+            let read =
+                |file| std::fs::read(&file).with_context(|| format!("cannot read the backup {file:?}"));
+            let (backup, visit) = (backup.map(read).transpose()?, handset.door());
+            let mut door: Door = visit.get("/v1/household").await?;
+            anyhow::ensure!(door.blank, "this handset is in use: recover onto one that has no keys.toml");
+            door = visit.post("/v1/recovery/words", &Claim { words: words()?, new_pin: new_pin()? }).await?;
+            if door.members.iter().all(|own| own.has_pin) {
+                door = visit.upload("/v1/recovery/finish", backup.unwrap_or_default()).await?;
+            }
+            handset.print(&door, progress)
+        }
+    }
+}
+
+fn progress(door: &Door) -> String {
+    let missing: Vec<_> =
+        door.members.iter().filter(|own| !own.has_pin).map(|own| own.member.as_str()).collect();
+    match missing.as_slice() {
+        [] => {
+            "the handset is finding the balance and ending any half-done payment: see `harrow account`".into()
+        }
+        names => format!("now the same for {}", names.join(" and ")),
+    }
+}

@@ -1,0 +1,32 @@
+//! What a member does from the command line, through the API of a running handset.
+
+mod handset;
+mod keeping;
+mod paying;
+mod selling;
+mod texting;
+
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Paying(paying::Command),
+    #[command(flatten)]
+    Texting(texting::Command),
+    #[command(flatten)]
+    Selling(selling::Command),
+    #[command(flatten)]
+    Keeping(keeping::Command),
+}
+
+pub fn run(command: Command) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        match command {
+            Command::Paying(command) => paying::run(command).await,
+            Command::Texting(command) => texting::run(command).await,
+            Command::Selling(command) => selling::run(command).await,
+            Command::Keeping(command) => keeping::run(command).await,
+        }
+    })
+}

@@ -1,0 +1,142 @@
+use anyhow::{Context, Result};
+use harrow_daemon::api::account::Account;
+use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Taking};
+use harrow_daemon::statement::{Line, Statement};
+use harrow_daemon::{Visit, money};
+use harrow_node::Waiting;
+
+use super::handset::{Handset, Request, lines, with_query};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Pay a member
+    Pay {
+        payee: String,
+        /// Like 12.50
+        #[arg(value_parser = money::parse, allow_negative_numbers = true)]
+        amount: u64,
+        /// Kept with the payment on this handset
+        #[arg(long, default_value = "")]
+        note: String,
+        /// Wait until it is completed, refused or released
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        request: Request,
+    },
+    /// Ask to cancel a pending payment. It may be too late
+    Release {
+        id: u64,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// List the payments made on this handset
+    Payments(Handset),
+    /// List the payments that this handset holds certificates for
+    Takings(Handset),
+    /// Show the household's balances
+    Balance(Handset),
+    /// Show one member's balance, what is pending and the room left to spend
+    Account(Handset),
+    /// List one member's payments in and out
+    Statement {
+        /// Print it for a spreadsheet
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
+        /// Only from this time on, as the API counts it
+        #[arg(long, value_name = "SECONDS")]
+        since: Option<String>,
+        #[command(flatten)]
+        handset: Handset,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Pay { payee, amount, note, wait, request: Request { id, handset } } => {
+            let pay = async |visit: &Visit| {
+                let made =
+                    visit.post("/v1/payments", &NewPayment { id, payer: None, payee, amount, note }).await;
+                let made = made.with_context(|| {
+                    format!("payment {id} (with --id {id}, a second try cannot pay twice)")
+                })?;
+                if wait { outcome(visit, id).await } else { Ok(made) }
+            };
+            handset.print(&handset.visit(pay).await?, payment)
+        }
+        Command::Release { id, handset } => {
+            handset.post(&format!("/v1/payments/{id}/release"), &(), payment).await
+        }
+        Command::Payments(handset) => handset.list("/v1/payments", payment).await,
+        Command::Takings(handset) => handset.list("/v1/takings", taking).await,
+        Command::Balance(handset) => handset.list("/v1/balances", balance).await,
+        Command::Account(handset) => handset.get("/v1/account", account).await,
+        Command::Statement { csv: false, since, handset } => {
+            let path = with_query("/v1/statement", [("since_s", since)]);
+            handset.get(&path, |statement: &Statement| lines(&statement.lines, line)).await
+        }
+        Command::Statement { csv: true, since, handset } => {
+            let path = with_query("/v1/statement.csv", [("since_s", since)]);
+            print!(
+                "{}",
+                String::from_utf8_lossy(&handset.visit(async |visit| visit.download(&path).await).await?)
+            );
+            Ok(())
+        }
+    }
+}
+
+async fn outcome(visit: &Visit, id: u64) -> Result<Payment> {
+    let mut last = 0;
+    loop {
+        let payment =
+            visit.get::<Vec<Payment>>("/v1/payments").await?.into_iter().find(|payment| payment.id == id);
+        match payment.with_context(|| format!("the handset has lost payment {id}: see `harrow balance`"))? {
+            Payment { state: State::Pending, .. } => {
+                last = visit.get::<Feed>(&format!("/v1/feed?after={last}&wait_s=60")).await?.last;
+            }
+            payment => return Ok(payment),
+        }
+    }
+}
+
+fn state(state: State) -> &'static str {
+    match state {
+        State::Pending => "pending, not yet paid",
+        State::Completed => "completed",
+        State::Refused => "refused, since it would go below the credit limit",
+        State::Released => "released",
+    }
+}
+
+pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> String {
+    let why = payment.waiting.map_or("", |waiting| match waiting {
+        Waiting::InLine => " (behind an earlier payment)",
+        Waiting::Funds => " (checking the balance with the witnesses)",
+        Waiting::Witnesses => " (waiting for five witnesses)",
+        Waiting::Unlocking => " (asking the witnesses to finish or release it)",
+        Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
+    });
+    format!("payment {id}: {} from {payer} to {payee}: {}{why}", money::show(*amount), state(payment.state))
+}
+
+fn taking(Taking { payer, seq, payee, amount, signers, .. }: &Taking) -> String {
+    let (amount, signers) = (money::show(*amount), signers.join(", "));
+    format!("{amount} from {payer} (number {seq}) to {payee}, signed by {signers}")
+}
+
+fn balance(Balance { member, amount, credit_limit }: &Balance) -> String {
+    let amount = amount.map_or("not known on this handset".into(), money::show);
+    format!("{member}: {amount} (may go down to {})", money::show(-i128::from(*credit_limit)))
+}
+
+fn account(account: &Account) -> String {
+    let [balance, pending, room] = [account.balance, account.pending, account.room].map(money::show);
+    let doubt = if account.checked { "" } else { " (still being checked with the witnesses)" };
+    let warning = if account.near_limit { ", which is close to the limit" } else { "" };
+    format!("{}: {balance}{doubt}, {pending} pending, {room} left to spend{warning}", account.member)
+}
+
+fn line(line @ Line { with, note, .. }: &Line) -> String {
+    format!("{:>10}  {with}: {}  {note}", money::show(line.amount), state(line.state))
+}

@@ -1,0 +1,108 @@
+use anyhow::Result;
+use harrow_daemon::api::forms::{Code, NewRefund, NewSale, Receipt, Sale, SaleState, Till};
+use harrow_daemon::money;
+
+use super::handset::{Handset, Request, lines, with_query};
+use super::paying::payment;
+
+/// A reader needs this many light squares all round a code.
+const CODE_MARGIN: usize = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Ring up a sale at the till
+    Sell {
+        /// Like 12.50
+        #[arg(value_parser = money::parse, allow_negative_numbers = true)]
+        amount: u64,
+        /// Ask this member to pay it, by radio
+        #[arg(long, value_name = "MEMBER")]
+        customer: Option<String>,
+        #[arg(long, default_value = "")]
+        note: String,
+        #[command(flatten)]
+        request: Request,
+    },
+    /// Stop waiting for a sale to be paid
+    CancelSale {
+        id: u64,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Show a QR code that asks for a payment
+    Code {
+        #[arg(value_parser = money::parse)]
+        amount: Option<u64>,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Show the day's total, and its sales
+    Till(Handset),
+    /// Pay a taking back, once
+    Refund {
+        #[command(flatten)]
+        taking: Taking,
+        /// If not all of it
+        #[arg(long, value_parser = money::parse)]
+        amount: Option<u64>,
+    },
+    /// Print a taking's receipt, to save in a file for `harrow verify`
+    Receipt(Taking),
+}
+
+#[derive(clap::Args)]
+pub struct Taking {
+    payer: String,
+    /// The payer's number for it, as `harrow takings` shows
+    seq: u32,
+    #[command(flatten)]
+    handset: Handset,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Sell { amount, customer, note, request: Request { id, handset } } => {
+            handset.post("/v1/sales", &NewSale { id, seller: None, amount, customer, note }, sale).await
+        }
+        Command::CancelSale { id, handset } => {
+            handset.post(&format!("/v1/sales/{id}/cancel"), &(), sale).await
+        }
+        Command::Code { amount, handset } => {
+            handset.get(&with_query("/v1/code", [("amount", amount.map(|sum| sum.to_string()))]), code).await
+        }
+        Command::Till(handset) => handset.get("/v1/till", till).await,
+        Command::Refund { taking: Taking { payer, seq, handset }, amount } => {
+            handset.post("/v1/refunds", &NewRefund { payer, seq, amount }, payment).await
+        }
+        Command::Receipt(Taking { payer, seq, handset }) => {
+            let path = with_query("/v1/receipt", [("payer", Some(payer)), ("seq", Some(seq.to_string()))]);
+            let file = |receipt: &Receipt| serde_json::to_string_pretty(receipt).expect("it is plain data");
+            handset.get(&path, file).await
+        }
+    }
+}
+
+fn sale(Sale { id, amount, customer, note, state, seq, .. }: &Sale) -> String {
+    let (customer, id) = (customer.as_deref().unwrap_or("anyone"), id.unwrap_or_default());
+    let state = match state {
+        SaleState::Waiting => format!("not paid: sale {id} is waiting for {customer}"),
+        SaleState::Paid => format!("paid by {customer} (number {})", seq.unwrap_or_default()),
+        SaleState::Cancelled => format!("not paid: sale {id} is cancelled"),
+    };
+    format!("{:>10}  {state}  {note}", money::show(*amount))
+}
+
+fn till(Till { count, total, refunded, waiting, paid, .. }: &Till) -> String {
+    let (sales, total, refunded) =
+        ([&waiting[..], paid].concat(), money::show(*total), money::show(*refunded));
+    format!("{}\ntoday: {total} from {count} payments, {refunded} refunded", lines(&sales, sale))
+}
+
+/// The light squares are the ones drawn, for a dark terminal.
+fn code(Code { link, rows }: &Code) -> String {
+    let (margin, edge) = (" ".repeat(CODE_MARGIN), vec![" ".repeat(rows.len()); CODE_MARGIN]);
+    let draw = |row: &String| {
+        [&margin, row, &margin].map(|part| part.replace(' ', "██").replace('#', "  ")).concat()
+    };
+    edge.iter().chain(rows).chain(&edge).map(|row| draw(row) + "\n").collect::<String>() + link
+}

@@ -1,0 +1,77 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use harrow_charter::Charter;
+use harrow_charter::signature::Pairings;
+use harrow_daemon::api::forms::{Receipt, Taking};
+use harrow_daemon::{Folder, money, read_charter};
+use harrow_ledger::papers::{Certificate, Wire};
+use serde_json::json;
+
+/// Check a saved receipt, with no radio and no running node
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file saved from the till, or from `harrow receipt`
+    receipt: PathBuf,
+    /// The exchange's charter, which holds the witnesses' keys
+    #[arg(long, value_name = "FILE", required_unless_present = "handset")]
+    charter: Option<PathBuf>,
+    /// Use the charter of the node with this folder
+    #[arg(long, value_name = "FOLDER", env = "HARROW_HANDSET")]
+    handset: Option<PathBuf>,
+    /// Print what the certificate proves as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let charter = match args.charter {
+        Some(path) => read_charter(&path)?,
+        None => Folder::at(args.handset.unwrap_or_default()).charter()?,
+    };
+    let place = args.receipt.display();
+    let file = std::fs::read(&args.receipt).with_context(|| format!("cannot read {place}"))?;
+    let Receipt { taking, .. } = serde_json::from_slice(&file)
+        .with_context(|| format!("{place} is not a receipt: save it from the till again"))?;
+    check(&taking, &charter).with_context(|| format!("{place} is NOT genuine"))?;
+
+    let Taking { payer, seq, payee, amount, signers, .. } = taking;
+    if args.json {
+        println!(
+            "{:#}",
+            json!({ "payer": payer, "seq": seq, "payee": payee, "amount": amount, "signers": signers })
+        );
+    } else {
+        let (amount, signers) = (money::show(amount), signers.join(", "));
+        println!(
+            "genuine: {payer:?} paid {payee:?} {amount}, as their payment number {seq}, signed by {signers}"
+        );
+    }
+    Ok(())
+}
+
+/// A reader believes the receipt's plain words, so each of them must be what the certificate says.
+fn check(taking: &Taking, charter: &Charter) -> Result<()> {
+    let certificate =
+        hex::decode(&taking.certificate).ok().and_then(|bytes| Certificate::from_bytes(&bytes, charter).ok());
+    let certificate = certificate.context("its certificate is damaged, or from another exchange")?;
+    ensure!(
+        certificate.is_genuine(charter, &Pairings),
+        "this exchange's witnesses did not sign its certificate"
+    );
+
+    let name = |member| &charter.member(member).name;
+    let (place, order) = (certificate.certified())
+        .find(|(_, order)| *name(order.payer) == taking.payer && order.seq == taking.seq)
+        .context("its certificate has no such payment with five votes")?;
+    let proven = order.payment().map(|(payee, amount)| (name(payee), amount.hundredths()));
+    ensure!(
+        proven == Some((&taking.payee, taking.amount)),
+        "its payee or amount is not the one that was signed"
+    );
+
+    let seats = charter.ward(certificate.batch.ward).seats;
+    let signers = certificate.tally.backers(place).iter().map(|seat| charter.relay_name(seats[seat]));
+    ensure!(signers.eq(&taking.signers), "it names other witnesses than those who signed");
+    Ok(())
+}

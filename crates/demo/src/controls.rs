@@ -1,0 +1,127 @@
+//! What the demo's page reads, and the mischief that it can do.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::extract::{Query, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_charter::{MemberId, RelayId, SiteId};
+use harrow_cluster::Live;
+use harrow_daemon::api::Problem;
+use harrow_daemon::words;
+use harrow_scenario::{NodeId, Part, Scenario};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::valley::{SHOPPER, STALLHOLDER};
+
+type Shared = State<Arc<Live>>;
+
+#[derive(Deserialize)]
+#[serde(tag = "do", rename_all = "lowercase")]
+enum Mischief {
+    Kill {
+        node: String,
+    },
+    Start {
+        node: String,
+    },
+    /// Puts a blank handset in its place.
+    Lose {
+        node: String,
+    },
+    /// Parts these villages from the rest.
+    Cut {
+        villages: Vec<String>,
+    },
+    /// Ends the cut, and starts whatever was killed.
+    Heal,
+}
+
+#[derive(Deserialize)]
+struct Cursor {
+    after: u64,
+}
+
+pub fn routes(live: Arc<Live>) -> Router {
+    Router::new()
+        .route("/v1/valley", get(valley))
+        .route("/v1/frames", get(frames))
+        .route("/v1/mischief", post(make))
+        .with_state(live)
+        .merge(harrow_pages::routes("demo"))
+}
+
+async fn valley(State(live): Shared) -> Json<Value> {
+    let (scenario, cut, on) = (live.scenario(), live.behind_cut(), live.running().await);
+    let charter = &scenario.charter;
+    let sites = charter.survey.sites.iter().enumerate().map(|(index, site)| {
+        let is_cut_off = cut.contains(&SiteId::at(index));
+        json!({ "name": site.name, "village": site.village, "x_km": site.x_km, "y_km": site.y_km, "cut_off": is_cut_off })
+    });
+    let member = |&member: &MemberId| json!({ "name": charter.member(member).name, "words": words::of(&scenario.member_seed(member)) });
+    let is_witness = |relay: RelayId| charter.wards.iter().any(|ward| ward.seats.contains(&relay));
+    let nodes = scenario.node_ids().map(|id| {
+        let (node, folder) = (scenario.node(id), live.folder(id));
+        let members = match node.part {
+            Part::Handset(handset) => charter.handset(handset).members.iter().map(member).collect(),
+            Part::Relay(_) | Part::Clone(_) => Vec::new(),
+        };
+        json!({
+            "name": node.name,
+            "site": node.site,
+            "on": on.contains(&id),
+            "witness": matches!(node.part, Part::Relay(relay) if is_witness(relay)),
+            "members": members,
+            "folder": folder.path(),
+            "link": folder.link().ok(),
+        })
+    });
+    let (sites, nodes): (Vec<_>, Vec<_>) = (sites.collect(), nodes.collect());
+    Json(json!({ "sites": sites, "nodes": nodes, "shopper": SHOPPER, "stallholder": STALLHOLDER }))
+}
+
+async fn frames(
+    State(live): Shared,
+    cursor: Result<Query<Cursor>, QueryRejection>,
+) -> Result<Json<Value>, Problem> {
+    let frames = live.frames_after(cursor?.after).into_iter().map(|frame| {
+        let hearers: Vec<_> = frame.hearers.iter().map(|node| node.0).collect();
+        json!({ "number": frame.number, "sender": frame.sender.0, "hearers": hearers, "bytes": frame.bytes })
+    });
+    Ok(Json(frames.collect()))
+}
+
+async fn make(
+    State(live): Shared,
+    form: Result<Json<Mischief>, JsonRejection>,
+) -> Result<Json<Value>, Problem> {
+    let scenario = live.scenario();
+    match form?.0 {
+        Mischief::Kill { node } => live.kill(find(scenario, &node)?).await?,
+        Mischief::Start { node } => live.switch_on(find(scenario, &node)?).await?,
+        Mischief::Lose { node } => live.lose(find(scenario, &node)?).await?,
+        Mischief::Cut { villages } => {
+            let sites = scenario.charter.survey.sites.iter().enumerate();
+            live.cut(
+                sites
+                    .filter(|(_, site)| villages.contains(&site.village))
+                    .map(|(at, _)| SiteId::at(at))
+                    .collect(),
+            );
+        }
+        Mischief::Heal => {
+            live.cut(Vec::new());
+            for node in scenario.node_ids() {
+                live.switch_on(node).await?;
+            }
+        }
+    }
+    Ok(valley(State(live)).await)
+}
+
+fn find(scenario: &Scenario, name: &str) -> Result<NodeId, Problem> {
+    let found = scenario.node_ids().find(|&node| scenario.node(node).name == name);
+    found.ok_or_else(|| Problem::invalid(format!("node: there is no {name:?}: pick one from /v1/valley")))
+}

@@ -1,0 +1,75 @@
+//! `harrow demo`: a made-up [`valley`] of real processes, some [`trade`] to keep it busy, and the
+//! [`controls`] behind the page that shows it. The browser tests run on it too.
+
+mod controls;
+mod trade;
+mod valley;
+
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use harrow_cluster::{Layout, Live};
+use harrow_daemon::{Client, Clock, Folder, api};
+use harrow_scenario::Scenario;
+use tokio::net::TcpListener;
+
+pub struct Options {
+    pub speed: f64,
+    pub is_quiet: bool,
+    pub visitors: Vec<String>,
+}
+
+/// Dropping it, and the runtime, kills every process that it started.
+pub struct Demo {
+    live: Arc<Live>,
+    listener: TcpListener,
+    token: String,
+    link: String,
+    is_quiet: bool,
+}
+
+impl Demo {
+    /// Returns once every node is answering.
+    pub async fn start(options: Options, folder: &Path) -> Result<Self> {
+        let scenario = Scenario::found(&valley::draft(&options.visitors))?;
+        let (start_unix_s, first_port) =
+            (Clock::unix_now().as_secs(), Layout::free_ports(scenario.nodes.len())?);
+        let layout = Layout { start_unix_s, speed: options.speed, machines: Vec::new(), first_port };
+        let live = Arc::new(Live::set(scenario, layout, folder)?);
+        for node in live.scenario().node_ids() {
+            live.switch_on(node).await?;
+        }
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let token = format!("{:032x}", rand::random::<u128>());
+        let link = format!("http://{}/#token={token}", listener.local_addr()?);
+        Ok(Self { live, listener, token, link, is_quiet: options.is_quiet })
+    }
+
+    pub fn link(&self) -> &str {
+        &self.link
+    }
+
+    pub fn shopper(&self) -> Folder {
+        handset(&self.live, valley::SHOPPER).0
+    }
+
+    /// Returns only if something has failed.
+    pub async fn run(self) -> Result<()> {
+        let routes =
+            api::guarded(controls::routes(self.live.clone()), self.listener.local_addr()?, &self.token);
+        tokio::select! {
+            served = axum::serve(self.listener, routes).into_future() => Ok(served?),
+            death = self.live.death() => Err(death),
+            () = trade::keep_up(&self.live), if !self.is_quiet => Ok(()),
+        }
+    }
+}
+
+fn handset(live: &Live, name: &str) -> Client {
+    let scenario = live.scenario();
+    let member = scenario.charter.members.iter().position(|member| member.name == name);
+    let member = harrow_charter::MemberId::at(member.expect("the demo's valley has that member"));
+    Client(live.folder(scenario.handset_of(member)))
+}
