@@ -1,10 +1,10 @@
 // The API of the node that served this page. `harrow open` prints a link that carries the node's token,
-// and the browser keeps it from then on.
+// and the browser keeps it from then on. A view may follow it, as in `#token=…/till`.
 
-const [, token] = location.hash.match(/^#token=(\w+)$/) ?? [];
+const [, token, view = ""] = location.hash.match(/^#token=(\w+)(\/.*)?$/) ?? [];
 if (token) {
   localStorage.token = token;
-  history.replaceState(null, "", "/");
+  history.replaceState(null, "", `/#${view}`);
 }
 
 /** `status` is 0 if the node did not answer. */

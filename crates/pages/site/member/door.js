@@ -1,0 +1,79 @@
+// A locked handset: who is it, and what is their PIN?
+
+import { post } from "../shared/api.js";
+import { field, form, h, theirs } from "../shared/dom.js";
+import { link } from "../shared/shell.js";
+import { avatar } from "./me.js";
+
+const IDLE_MS = 5 * 60_000;
+/** A stallholder's hands are busy, and the till must stay in sight. */
+const WATCHED = /^#\/(till|sale|code)\b/;
+
+export const pinField = (label, name, more = {}, hint = null) =>
+  field(label, { name, type: "password", inputmode: "numeric", maxlength: 12, ...more }, hint);
+
+export const wordsField = (label) =>
+  field(label, { name: "words", rows: 4, autocapitalize: "none", spellcheck: "false", autofocus: true },
+    "All 24, in order, from the paper that was written on joining.");
+
+export const newPinFields = () => [
+  pinField("New PIN", "new_pin", {}, "From 4 to 12 digits."),
+  pinField("New PIN again", "again"),
+];
+
+/** What was typed, without the second copy of the PIN. */
+export function withOnePin({ again, ...typed }) {
+  if (again !== typed.new_pin) throw new Error("again: the two PINs differ: type the same one twice");
+  return typed;
+}
+
+export async function enter(path, values, then = location.href) {
+  Object.assign(sessionStorage, await post(path, values));
+  history.replaceState(null, "", then);
+  location.reload();
+}
+
+export async function lock() {
+  await post("/v1/lock").catch(() => {});
+  sessionStorage.clear();
+  history.replaceState(null, "", "/");
+  location.reload();
+}
+
+export function lockWhenIdle() {
+  let touchedAt = Date.now();
+  for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => (touchedAt = Date.now()));
+  setInterval(() => Date.now() - touchedAt > IDLE_MS && !WATCHED.test(location.hash) && lock(), 1000);
+}
+
+/** The address is left alone, so that a stall's code still leads on to its payment. */
+export function door({ exchange, members }) {
+  const step = h("div.stack");
+  const turnTo = (...parts) => {
+    step.replaceChildren(...parts.filter(Boolean));
+    step.querySelector("input, textarea, button").focus({ preventScroll: true });
+  };
+  const greet = (member) => h("div.person", {}, avatar(member), h("h2", {}, theirs(member)));
+  const other = (label, onclick) => h("button.plain", { onclick }, label);
+  const someoneElse = () => members.length > 1 && other("Someone else", who);
+
+  const choosePin = (member, ...proof) => turnTo(greet(member),
+    form((typed) => enter("/v1/pin", { member, ...withOnePin(typed) }), proof, newPinFields(), h("button", {}, "Set PIN")),
+    someoneElse());
+
+  const askPin = (member) => turnTo(greet(member),
+    form(({ pin }) => enter("/v1/unlock", { member, pin }), pinField("PIN", "pin", { autofocus: true }), h("button", {}, "Unlock")),
+    other("I forgot my PIN", () => choosePin(member, wordsField("Your recovery words"))),
+    someoneElse());
+
+  const pick = ({ member, has_pin }) =>
+    has_pin ? askPin(member) : choosePin(member, h("p", {}, "Choose a PIN, so that only you can read your texts and spend your money."));
+
+  const who = () => turnTo(h("h2", {}, "Who is it?"),
+    ...members.map((own) => h("button.plain.who", { onclick: () => pick(own) }, avatar(own.member), theirs(own.member))));
+
+  if (members.length > 1) who();
+  else pick(members[0]);
+  const comfort = h("small", {}, "Texts and payments still arrive while the handset is locked.");
+  return { title: exchange, body: [step, comfort, h("a", { href: link("lost") }, "I lost my handset")] };
+}

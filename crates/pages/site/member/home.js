@@ -1,0 +1,76 @@
+// The balance, and the statement behind it.
+
+import { download, get } from "../shared/api.js";
+import { action, field, h, show, showEach, theirs } from "../shared/dom.js";
+import { money } from "../shared/format.js";
+import { link, wake } from "../shared/shell.js";
+import { me, personRow, stateBadge, time } from "./me.js";
+
+const LATEST_LINES = 6;
+const PAGE_LINES = 50;
+
+function line({ at_s, with: name, amount, state, note, id, seq }) {
+  const href = id == null ? link("receipt", { payer: name, seq }) : link("payment", { id });
+  const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", money(amount));
+  return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, stateBadge(state));
+}
+
+function standing({ balance, checked, credit_limit, pending, room, near_limit, radio_answering }) {
+  const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
+  return [
+    h("section.card", { "aria-label": "Balance" },
+      h("span.soft", {}, checked ? "Balance" : "Balance, not yet checked"),
+      h("p.figure", {}, money(balance)),
+      h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
+      h("small", {}, `Your balance may go down to ${money(-credit_limit)}.`, pending > 0 && ` ${money(pending)} is set aside for pending payments.`)),
+    !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in."),
+    !checked && h("p.note.waiting", {}, "The handset is checking this balance with the witnesses. You can pay meanwhile."),
+    checked && near_limit && h("p.note.waiting", {}, warning),
+  ];
+}
+
+export function home() {
+  const top = h("div.stack");
+  const lines = h("ul.rows", { "data-empty": "No payments yet." });
+  const buttons = h("div.pair", {},
+    h("a.button", { href: link("pay") }, "Pay"),
+    h("a.button.plain", { href: link("write") }, "Write a text"));
+  const heading = h("div.spread", {}, h("h2", {}, "Latest"), h("a", { href: link("statement") }, "Statement"));
+  return {
+    title: theirs(me.name),
+    body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, heading, lines)),
+    async refresh() {
+      show(top, { ...me.account, now_s: null }, standing);
+      showEach(lines, (await get("/v1/statement", { limit: LATEST_LINES })).lines, line);
+    },
+  };
+}
+
+export function statement() {
+  const wanted = { limit: PAGE_LINES, search: "" };
+  const want = (more) => {
+    Object.assign(wanted, more);
+    wake();
+  };
+  const lines = h("ul.rows", { "data-empty": "No payments." });
+  const unlisted = h("p.note");
+  const older = h("button.plain", { onclick: () => want({ limit: wanted.limit + PAGE_LINES }) }, "Show older");
+  return {
+    title: "Statement",
+    back: link("home"),
+    tab: "home",
+    body: [
+      action("Export as CSV", () => download("statement.csv", "/v1/statement.csv"), ".plain"),
+      field("Find a name", { type: "search", oninput: (event) => want({ search: event.target.value }) }),
+      lines,
+      older,
+      unlisted,
+    ],
+    async refresh() {
+      const found = await get("/v1/statement", wanted);
+      showEach(lines, found.lines, line);
+      older.hidden = found.lines.length === found.count;
+      show(unlisted, found.unlisted, (sum) => sum !== 0 && `Payments that this handset has no record of come to ${money(sum)}.`);
+    },
+  };
+}

@@ -1,0 +1,69 @@
+// A handset is blank, locked or open, and each has its own views. It reloads to go from one to another,
+// so nothing that one member saw is left in the page for the next.
+
+import { get, post } from "../shared/api.js";
+import { h, sentence } from "../shared/dom.js";
+import { rest, run } from "../shared/shell.js";
+import { door, lock, lockWhenIdle } from "./door.js";
+import { home, statement } from "./home.js";
+import { me } from "./me.js";
+import { more, pin } from "./more.js";
+import { confirm, pay } from "./pay.js";
+import { payment } from "./payment.js";
+import { receipt, refund } from "./receipt.js";
+import { blank, lost, recovering } from "./recovery.js";
+import { ask, code, sale } from "./sale.js";
+import { chat, texts, unreadCount, write } from "./texts.js";
+import { till } from "./till.js";
+
+const LOCKED = 423;
+/** Some things change without a notice, such as why a payment is pending. */
+const NEWS_WAIT_S = 2;
+/** In a rush there is always news, and this keeps the redrawing to a few times a second. */
+const BREATH_MS = 200;
+
+const TABS = [
+  { view: "home", label: "Home", icon: "M3 11l9-8 9 8M5 10v10h5v-6h4v6h5V10" },
+  { view: "texts", label: "Texts", icon: "M4 5h16v11H10l-6 4z" },
+  { view: "pay", label: "Pay", icon: "M3 6h18v12H3zM3 10h18M7 14.5h3" },
+  { view: "till", label: "Till", icon: "M3 9l2-5h14l2 5zM5 9v11h14V9M9 20v-6h6v6" },
+  { view: "more", label: "More", icon: "M4 6h16M4 12h16M4 18h16" },
+];
+
+async function refresh() {
+  const last = me.account?.last_notice;
+  me.account = await get("/v1/account");
+  if (me.account.last_notice !== last) me.inbox = await get("/v1/inbox");
+  document.querySelector("nav [data-view=texts]").dataset.count = unreadCount() || "";
+}
+
+async function pause(signal) {
+  await rest(signal, BREATH_MS);
+  await get("/v1/feed", { after: me.account.last_notice, wait_s: NEWS_WAIT_S }, signal);
+}
+
+function onRefusal({ status }) {
+  if (status !== LOCKED) return;
+  sessionStorage.clear();
+  location.reload();
+}
+
+async function start() {
+  const household = await get("/v1/household");
+  if (household.blank) return run({ views: { blank: () => blank(household) } });
+  const isOpen = household.members.length === 1 && !household.members[0].has_pin;
+  if (isOpen) Object.assign(sessionStorage, await post("/v1/unlock"));
+  const own = household.members.find(({ member }) => member === sessionStorage.member);
+  if (!own) return run({ views: { door: () => door(household), lost } });
+
+  Object.assign(me, { name: own.member, hasPin: own.has_pin, clock: household.clock });
+  if (own.has_pin) lockWhenIdle();
+  const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
+  const views = { home, statement, texts, write, chat, pay, confirm, payment, till, ask, sale, code, receipt, refund };
+  return run({ views: { ...views, more, pin, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
+}
+
+start().catch((error) => {
+  document.body.prepend(h("main", {}, h("div.view", {}, h("h1", {}, "Harrow"), h("p.problem", {}, sentence(error)))));
+  addEventListener("hashchange", () => location.reload());
+});

@@ -1,0 +1,29 @@
+// Keeping the account safe.
+
+import { download } from "../shared/api.js";
+import { action, form, h } from "../shared/dom.js";
+import { link } from "../shared/shell.js";
+import { enter, newPinFields, pinField, withOnePin } from "./door.js";
+import { me } from "./me.js";
+
+const card = (heading, words, control) => h("section.card", {}, h("h2", {}, heading), h("p.soft", {}, words), control);
+const way = (view, label) => h("a.button.plain", { href: link(view) }, label);
+
+export const more = () => ({
+  title: "More",
+  body: [
+    me.hasPin
+      ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
+      : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
+    card("Backup", "Your money needs no backup, but your texts, notes and receipts do. Only the household’s recovery words open the file.",
+      action("Save a backup", () => download(`backup-${new Date().toISOString().slice(0, 10)}.harrow`, "/v1/backup"), ".plain")),
+    card("Recovery words", "The 24 words that you wrote down on joining bring your account back. The handset does not keep them, so a thief cannot find them.",
+      way("lost", "I lost my handset")),
+  ],
+});
+
+export function pin() {
+  const submit = (typed) => enter("/v1/pin", { member: me.name, ...withOnePin(typed) }, link("more"));
+  const old = me.hasPin && pinField("Old PIN", "pin", { autofocus: true });
+  return { title: "PIN", back: link("more"), tab: "more", body: form(submit, old, newPinFields(), h("button", {}, "Set PIN")) };
+}

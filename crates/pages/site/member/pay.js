@@ -1,0 +1,72 @@
+// Paying, in three steps: who, how much, and are you sure. A stall's code leads straight to the last.
+
+import { freshId, get, post } from "../shared/api.js";
+import { field, form, h, theirs } from "../shared/dom.js";
+import { duration, money, readMoney } from "../shared/format.js";
+import { go, link } from "../shared/shell.js";
+import { avatar, directory, me } from "./me.js";
+
+const NOTE_LETTERS_MAX = 200;
+/** A payment like one made this lately is more likely a slip than a second purchase. */
+const REPEAT_S = 10 * 60;
+
+const greet = (payee) => h("div.person", {}, avatar(payee), h("h2", {}, theirs(payee)));
+
+/** The request's id is in the address, so neither a second tap nor a reload can pay again. */
+function toConfirm({ payee, amount, note }, options) {
+  const hundredths = readMoney(amount);
+  if (!hundredths) throw new Error("amount: enter what is to be paid");
+  go("confirm", { id: freshId(), payee, amount: hundredths, note }, options);
+}
+
+export async function pay({ payee, amount = "", note = "", changing }) {
+  if (!payee) {
+    const hint = h("small", {}, "At a stall, you can point the camera at its code instead.");
+    return { title: "Pay", body: [await directory("Who do you want to pay?", (name) => link("pay", { payee: name })), hint] };
+  }
+  try {
+    if (!changing) toConfirm({ payee, amount, note }, { replace: true });
+  } catch {
+    // No amount came with the link, or no sound one, so the member types it.
+  }
+  return {
+    title: "Pay",
+    back: link("pay"),
+    body: [greet(payee), form((typed) => toConfirm({ payee, ...typed }),
+      field("Amount", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
+        `You have ${money(me.account.room)} left to spend.`),
+      field("Note", { name: "note", value: note, maxlength: NOTE_LETTERS_MAX }, "Optional. Only you see it."),
+      h("button", {}, "Continue"))],
+  };
+}
+
+export async function confirm(values) {
+  const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "" };
+  const { id, payee, amount, note } = order;
+  const { room, now_s, checked } = me.account;
+  const earlier = (await get("/v1/payments")).reverse();
+  if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
+  const twin = earlier.find((made) => made.payee === payee && made.amount === amount &&
+    (made.state === "pending" || (made.state === "completed" && now_s - made.keyed_s < REPEAT_S)));
+
+  const submit = async () => {
+    await post("/v1/payments", order);
+    go("payment", { id }, { replace: true });
+  };
+  const back = link("pay", { payee, amount: money(amount), note, changing: 1 });
+  return {
+    title: "Check and pay",
+    back,
+    tab: "pay",
+    body: [
+      h("div.card.centred", {}, h("span.soft", {}, "You are paying"), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note))),
+      twin && h("p.note.waiting", {}, twin.state === "pending"
+        ? "The same payment is already pending. If you go on, you pay twice."
+        : `You paid them the same amount ${duration(now_s - twin.keyed_s)} ago. If you go on, you pay again.`),
+      checked && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
+      form(submit, h("button.large", {}, `Pay ${money(amount)}`)),
+      h("a.button.plain", { href: back }, "Change"),
+      h("small", {}, "Once it is paid, only they can give it back."),
+    ],
+  };
+}

@@ -1,0 +1,68 @@
+// How one payment stands. Only the payee's own receipt turns it green.
+
+import { get, post } from "../shared/api.js";
+import { action, h, show, theirs } from "../shared/dom.js";
+import { duration, money } from "../shared/format.js";
+import { link, wake } from "../shared/shell.js";
+import { me, time, verdict } from "./me.js";
+
+const WHY = {
+  in_line: "It is in line behind an earlier payment of yours.",
+  funds: "The handset is asking the witnesses how much you have.",
+  witnesses: "It is waiting for five of your seven witnesses to sign.",
+  unlocking: "The witnesses are being asked to finish it or release it.",
+  receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
+};
+
+const VERDICTS = {
+  pending: ["waiting", "Pending, not paid yet"],
+  completed: ["good", "Paid", "They have confirmed it."],
+  refused: ["bad", "Refused, not paid", "It would have taken your balance below your limit. No money has moved."],
+  released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
+};
+
+/** Past this, and past a few times the usual wait, something is probably in the way. */
+const OVERDUE_S = 120;
+const OVERDUE_TIMES = 3;
+
+function outlook(keyed_s) {
+  const { now_s, usual_wait_s, radio_answering } = me.account;
+  const waited = now_s - keyed_s;
+  const usual = usual_wait_s == null ? "It usually takes under two minutes." : `Lately it has taken about ${duration(usual_wait_s)}.`;
+  if (!radio_answering) return "The radio is not answering. Check that it is plugged in.";
+  if (waited < Math.max(OVERDUE_S, OVERDUE_TIMES * usual_wait_s)) return `${duration(waited)} so far. ${usual}`;
+  return `${duration(waited)} so far. ${usual} Part of the network may be out of reach. The handset keeps trying, so do not pay again.`;
+}
+
+export function payment({ id }) {
+  const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
+  let isReleasing = false;
+  const release = async () => {
+    await post(`/v1/payments/${id}/release`);
+    isReleasing = true;
+    wake();
+  };
+  const drawSign = ({ payee, amount, note, state, waiting }) => {
+    const [tone, heading, why = WHY[waiting]] = VERDICTS[state];
+    return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
+  };
+  const drawChoices = ([mayRelease]) => [
+    mayRelease && (isReleasing
+      ? h("p.note", {}, "You have asked to cancel. It stays pending until the witnesses answer, and may still be paid.")
+      : action("Try to cancel", release, ".danger")),
+    h("a.button.plain", { href: link("home") }, "Back to home"),
+  ];
+  return {
+    title: "Payment",
+    back: link("home"),
+    tab: "home",
+    body: [sign, clock, choices],
+    async refresh() {
+      const made = (await get("/v1/payments")).find((one) => String(one.id) === id);
+      if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
+      show(sign, made, drawSign);
+      clock.textContent = made.waiting ? outlook(made.keyed_s) : `Made at ${time(made.keyed_s)}`;
+      show(choices, [made.waiting && made.waiting !== "receipt", isReleasing], drawChoices);
+    },
+  };
+}

@@ -1,0 +1,45 @@
+// A payment that came in: its proof, and giving it back.
+
+import { download, get, post } from "../shared/api.js";
+import { action, field, form, h, show, theirs } from "../shared/dom.js";
+import { money, readMoney } from "../shared/format.js";
+import { go, link } from "../shared/shell.js";
+import { stateBadge, time, verdict } from "./me.js";
+
+export async function receipt(which) {
+  const { payer, seq, amount, signers, received_s } = await get("/v1/receipt", which);
+  const refunding = h("div.stack");
+  const drawRefund = (made) => made
+    ? h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, `Refund of ${money(made.amount)}`), stateBadge(made.state))
+    : h("a.button.danger", { href: link("refund", which) }, "Refund");
+  return {
+    title: "Receipt",
+    back: link("till"),
+    tab: "till",
+    body: [
+      verdict("good", "Paid to you", h("p.figure", {}, money(amount)), h("p", {}, "by ", h("strong", {}, theirs(payer)), ` · ${time(received_s)}`)),
+      h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),
+      action("Save the receipt", () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
+      h("small", {}, "Anyone can check the saved file with “harrow verify”, without a radio."),
+      refunding,
+    ],
+    refresh: async () => show(refunding, (await get("/v1/receipt", which)).refund, drawRefund),
+  };
+}
+
+export async function refund(which) {
+  const { payer, seq, amount } = await get("/v1/receipt", which);
+  const submit = async (typed) => {
+    const { id } = await post("/v1/refunds", { payer, seq, amount: readMoney(typed.amount) });
+    go("payment", { id }, { replace: true });
+  };
+  return {
+    title: "Refund",
+    back: link("receipt", which),
+    tab: "till",
+    body: form(submit,
+      h("p", {}, h("strong", {}, theirs(payer)), ` paid you ${money(amount)}. A refund is a payment back to them, and cannot be undone.`),
+      field("Amount to refund", { name: "amount", class: "figure", inputmode: "decimal", value: money(amount) }),
+      h("button.large", {}, "Pay the refund")),
+  };
+}

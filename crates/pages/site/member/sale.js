@@ -1,0 +1,79 @@
+// One sale: its code, or its request by radio, until it is paid.
+
+import { get, post } from "../shared/api.js";
+import { action, field, form, h, show, svg, theirs } from "../shared/dom.js";
+import { money } from "../shared/format.js";
+import { go, link, wake } from "../shared/shell.js";
+import { directory, me, verdict } from "./me.js";
+
+/** A reader needs this many light squares all round a code. */
+const MARGIN = 4;
+
+async function drawCode(price) {
+  const { link: address, rows } = await get("/v1/code", price);
+  const d = rows.flatMap((row, y) => [...row.matchAll(/#+/g)].map((run) => `M${run.index} ${y}h${run[0].length}v1h-${run[0].length}z`));
+  const viewBox = [-MARGIN, -MARGIN, rows.length + 2 * MARGIN, rows.length + 2 * MARGIN].join(" ");
+  // A page that frames this one, as the demo does, has no camera to read the code with.
+  if (parent !== window) parent.postMessage({ code: address }, "*");
+  return svg("svg", { class: "qr", viewBox, role: "img", "aria-label": "Code to scan" }, svg("path", { d: d.join("") }));
+}
+
+export const code = async () => ({
+  title: "My stall’s code",
+  back: link("till"),
+  tab: "till",
+  body: h("div.card.centred", {}, h("h2", {}, "Pay ", theirs(me.name)), await drawCode({}), h("p", {}, "Scan it, and type the amount yourself.")),
+});
+
+export async function ask({ id, amount, customer }) {
+  const price = money(Number(amount));
+  if (!customer) {
+    const body = await directory("Who is the customer?", (name) => link("ask", { id, amount, customer: name }));
+    return { title: `Ask for ${price}`, back: link("till"), tab: "till", body };
+  }
+  const send = async ({ note }) => {
+    await post("/v1/sales", { id: Number(id), amount: Number(amount), customer, note });
+    go("till");
+  };
+  return {
+    title: `Ask for ${price}`,
+    back: link("ask", { id, amount }),
+    tab: "till",
+    body: form(send,
+      h("p", {}, h("strong", {}, theirs(customer)), ` will get a text with a button to pay ${price}.`),
+      field("What is it for?", { name: "note", maxlength: 100, autofocus: true }, "Optional."),
+      h("button.large", {}, "Send the request")),
+  };
+}
+
+export async function sale({ id }) {
+  const { amount, note } = await get(`/v1/sales/${id}`);
+  const qr = await drawCode({ amount, note });
+  const isTwin = (other) => String(other.id) !== id && other.amount === amount && !other.customer;
+  const hasTwin = (await get("/v1/till", { limit: 0 })).waiting.some(isTwin);
+  const [sign, choices] = [h("div", { role: "status" }), h("div.stack")];
+  const figure = () => h("p.figure", {}, money(amount));
+  const draw = ({ state, customer }) => {
+    if (state === "paid") return verdict("good", "Paid", figure(), h("p", {}, "by ", h("strong", {}, theirs(customer))));
+    if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
+    return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), qr,
+      h("p", {}, customer ? ["Asked of ", theirs(customer), " by radio."] : "Scan this to pay."));
+  };
+  const cancel = () => post(`/v1/sales/${id}/cancel`).then(wake);
+  const drawChoices = ({ state, customer, seq }) => [
+    hasTwin && h("p.note.waiting", {}, "Another sale has the same price. Check the name when one turns green."),
+    state === "waiting" && action("Cancel this sale", cancel, ".danger"),
+    state === "paid" && h("a.button.plain", { href: link("receipt", { payer: customer, seq }) }, "Receipt"),
+  ];
+  return {
+    title: "Sale",
+    back: link("till"),
+    tab: "till",
+    body: [sign, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"), choices],
+    async refresh() {
+      const now = await get(`/v1/sales/${id}`);
+      show(sign, now, draw);
+      show(choices, now, drawChoices);
+    },
+  };
+}

@@ -1,0 +1,123 @@
+// Conversations. A stall's request for payment is a text too, which gets a button.
+
+import { freshId, get, post } from "../shared/api.js";
+import { form, h, icon, showEach, theirs } from "../shared/dom.js";
+import { money, readMoney } from "../shared/format.js";
+import { link, wake } from "../shared/shell.js";
+import { directory, me, personRow, stateBadge, time } from "./me.js";
+
+const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*))?$/s;
+const TEXTS_SHOWN = 200;
+const SEND = "M4 12l16-8-6 16-3-7z";
+
+// The browser outlives the session, so it keeps only a count, and not whom the member has heard from.
+const readKey = () => `read by ${me.name}`;
+const opened = new Map();
+const isUnread = (text, place) => place >= Math.max(localStorage[readKey()] ?? 0, opened.get(text.sender) ?? 0);
+
+export function unreadCount() {
+  const first = me.inbox.findIndex(isUnread);
+  localStorage[readKey()] = first < 0 ? me.inbox.length : first;
+  return me.inbox.filter(isUnread).length;
+}
+
+function progress({ delivered, on_its_way }) {
+  if (delivered) return "Delivered";
+  return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
+}
+
+/** Every text in or out, oldest first. */
+async function allTexts() {
+  const got = me.inbox.map((text, place) => ({ name: text.sender, body: text.body, at_s: text.stored_s, unread: isUnread(text, place) }));
+  const sent = (await get("/v1/texts")).map((text) => ({ name: text.recipient, body: text.body, at_s: text.written_s, progress: progress(text) }));
+  return [...got, ...sent].sort((one, other) => one.at_s - other.at_s);
+}
+
+export function texts() {
+  const rows = h("ul.rows", { "data-empty": "No texts yet." });
+  const row = ({ name, body, at_s, progress, unread }) =>
+    personRow(link("chat", { name }), name, [progress && "You: ", theirs(body)],
+      h("small", {}, time(at_s)), unread ? h("span.count", {}, `${unread} new`) : progress && h("small", {}, progress));
+  return {
+    title: "Texts",
+    body: [h("a.button", { href: link("write") }, "Write a text"), rows],
+    async refresh() {
+      const last = new Map();
+      for (const text of await allTexts()) last.set(text.name, { ...text, unread: (last.get(text.name)?.unread ?? 0) + !!text.unread });
+      showEach(rows, [...last.values()].sort((one, other) => other.at_s - one.at_s).slice(0, TEXTS_SHOWN), row);
+    },
+  };
+}
+
+export const write = async () => ({
+  title: "Write a text",
+  back: link("texts"),
+  tab: "texts",
+  body: await directory("Who is it for?", (name) => link("chat", { name })),
+});
+
+/** Gives each request the first later payment of its amount. The newest request has first call. */
+function markRequests(conversation, payments) {
+  const unclaimed = payments.filter(({ state }) => state === "pending" || state === "completed");
+  for (const text of [...conversation].reverse()) {
+    const [, price, note] = (!text.progress && text.body.match(REQUEST)) || [];
+    if (!price) continue;
+    const amount = readMoney(price);
+    const place = unclaimed.findIndex((made) => made.payee === text.name && made.amount === amount && made.keyed_s >= text.at_s);
+    text.request = { amount, note, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
+  }
+}
+
+function bubble({ name, body, at_s, progress, request }) {
+  const answer = ({ amount, note, state }) =>
+    state ? stateBadge(state) : h("a.button", { href: link("pay", { payee: name, amount: money(amount), note }) }, `Pay ${money(amount)}`);
+  return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
+    h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
+    h("p", { dir: "auto" }, body),
+    request && answer(request),
+    h("small", {}, time(at_s), progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]));
+}
+
+function composer(name) {
+  // A try that went unanswered may have been taken, so the same words go again under the same id.
+  let draft = {};
+  const send = async ({ body }, element) => {
+    if (!body.trim()) return;
+    if (draft.body !== body) draft = { id: freshId(), recipient: name, body };
+    await post("/v1/texts", draft);
+    draft = {};
+    if (element.elements.body.value === body) element.reset();
+    wake();
+  };
+  const onkeydown = (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    event.target.form.requestSubmit();
+  };
+  return form(send, h("div.composer", {},
+    h("textarea", { name: "body", rows: 1, "aria-label": "Message", placeholder: "Message", autofocus: true, dir: "auto", onkeydown }),
+    h("button", { "aria-label": "Send" }, icon(SEND))));
+}
+
+export function chat({ name = "" }) {
+  const log = h("div.log", { role: "log", "aria-label": "Conversation", tabindex: 0 });
+  let shown = TEXTS_SHOWN;
+  const onclick = () => {
+    shown += TEXTS_SHOWN;
+    wake();
+  };
+  const older = h("button.plain.small", { onclick }, "Show older");
+  return {
+    title: theirs(name),
+    back: link("texts"),
+    tab: "texts",
+    body: [h("div.scroller", {}, log, older), composer(name)],
+    async refresh() {
+      opened.set(name, me.inbox.length);
+      const conversation = (await allTexts()).filter((text) => text.name === name);
+      markRequests(conversation, await get("/v1/payments"));
+      showEach(log, conversation.slice(-shown), bubble);
+      older.hidden = conversation.length <= shown;
+    },
+  };
+}

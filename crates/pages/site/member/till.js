@@ -1,0 +1,78 @@
+// The till: key in a price and serve the next customer, while earlier sales turn green.
+
+import { download, freshId, get, post } from "../shared/api.js";
+import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { money, plural, readMoney } from "../shared/format.js";
+import { go, link, wake } from "../shared/shell.js";
+import { personRow, time } from "./me.js";
+
+/** The page stays this size however long the day has been. The search finds the rest. */
+const PAID_SHOWN = 20;
+const KEYS = ["1", "2", "3", "4", "5", "6", "7", "8", "9", ".", "0", "⌫"];
+const KEY_NAMES = { ".": "Point", "⌫": "Delete" };
+
+function keypad() {
+  const price = h("input.figure", { name: "amount", "aria-label": "Price", inputmode: "none", placeholder: "0.00", autocomplete: "off", autofocus: true });
+  const key = (sign) => {
+    const onclick = () => (price.value = sign === "⌫" ? price.value.slice(0, -1) : price.value + sign);
+    return h("button.plain", { type: "button", tabindex: -1, "aria-label": KEY_NAMES[sign], onclick }, sign);
+  };
+  let sale = {};
+  const charge = async ({ amount: typed, how }) => {
+    const amount = readMoney(typed);
+    if (!amount) throw new Error("amount: key in the price first");
+    if (sale.amount !== amount) sale = { id: freshId(), amount };
+    if (how === "radio") return go("ask", sale);
+    await post("/v1/sales", sale);
+    go("sale", { id: sale.id });
+  };
+  return form(charge, price, h("div.keypad", {},
+    h("div.keys", {}, KEYS.map(key)),
+    h("button", { name: "how", value: "code" }, "Show code"),
+    h("button", { name: "how", value: "radio" }, "Ask by radio")));
+}
+
+const waitingSale = ({ id, amount, customer, at_s }) =>
+  h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, customer ? theirs(customer) : time(at_s))));
+
+function paidSale({ amount, customer, note, at_s, seq, refund }) {
+  const state = refund ? badge(...(refund.state === "completed" ? ["quiet", "Refunded"] : ["waiting", "Refund pending"])) : badge("good", "Paid");
+  return personRow(link("receipt", { payer: customer, seq }), customer, [time(at_s), note && [" · ", theirs(note)]], h("span.sum", {}, money(amount)), state);
+}
+
+export function till() {
+  const [total, waitingHeading] = [h("p.spread"), h("h2")];
+  const waiting = h("ul.tickets", { "aria-label": "Not paid yet" });
+  const unpaid = h("section.stack", {}, waitingHeading, waiting);
+  const paid = h("ul.rows.paid", { "aria-label": "Paid", "data-empty": "No payments today." });
+  let search = "";
+  let last = null;
+  const oninput = (event) => {
+    search = event.target.value;
+    wake();
+  };
+  const finder = field("Find an earlier customer", { type: "search", oninput });
+  const drawTotal = ([count, sum, refunded]) => [
+    h("span", {}, h("strong", {}, "Today"), h("small", {}, ` · ${plural(count, "payment")}`, refunded > 0 && `, less ${money(refunded)} refunded`)),
+    h("span.sum.total", {}, money(sum - refunded)),
+  ];
+  const chores = h("div.pair", {},
+    action("Export the day", () => download("takings.csv", "/v1/statement.csv", { since_s: last.since_s }), ".plain"),
+    h("a.button.plain", { href: link("code") }, "My stall’s code"));
+  return {
+    title: "Till",
+    body: h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), h("section.stack", { "aria-label": "Today" }, total, finder, paid, chores)),
+    async refresh() {
+      const day = await get("/v1/till", { limit: PAID_SHOWN, search });
+      const [newest] = day.paid;
+      if (last && day.count > last.count && !search) announce(`${newest.customer} has paid ${money(newest.amount)}.`);
+      last = day;
+      show(total, [day.count, day.total, day.refunded], drawTotal);
+      show(waitingHeading, day.waiting.length, (count) => `${count} not paid yet`);
+      unpaid.hidden = !day.waiting.length;
+      finder.hidden = day.count <= PAID_SHOWN;
+      showEach(waiting, day.waiting, waitingSale);
+      showEach(paid, day.paid, paidSale);
+    },
+  };
+}
