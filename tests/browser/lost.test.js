@@ -1,0 +1,74 @@
+import { expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
+
+async function enterWords(page, words, pin) {
+  await page.getByLabel("Recovery words").fill(words);
+  await page.getByLabel("New PIN", { exact: true }).fill(pin);
+  await page.getByLabel("New PIN again").fill(pin);
+  await press(page, "Continue");
+}
+
+test("a handset is lost in the middle of a payment, and a blank one ends it and pays again", async ({ valley }) => {
+  await valley.cli("Bruno", ["pay", "Ada", "20", "--wait"]);
+  const old = await valley.open("Ada");
+  await valley.mischief({ do: "cut", villages: ["Harrow"] });
+  await preparePayment(old, "Edith", "7");
+  await press(old, "Pay 7.00");
+  await expect(old.getByText("Part of the network may be out of reach")).toBeVisible();
+  await valley.mischief({ do: "lose", node: (await valley.handset("Ada")).name });
+  await valley.mischief({ do: "heal" });
+
+  const [ada, words] = [await valley.open("Ada"), await valley.words("Ada")];
+  const misspelt = words.replace(/ \w+/, " chedar");
+  await enterWords(ada, misspelt, "2468");
+  await expect(problem(ada)).toContainText("Word 2 is not one");
+  await expect(ada.getByLabel("Recovery words")).toHaveValue(misspelt);
+  await inspect(ada, "recovery-words");
+  await enterWords(ada, words.toUpperCase(), "2468");
+  await press(ada, "Start this handset");
+  await ada.getByLabel("PIN", { exact: true }).fill("2468");
+  await press(ada, "Unlock");
+  await expect(heading(ada, "Your account is back")).toBeVisible();
+  await inspect(ada, "recovered");
+
+  // The half-done payment may end either way, but both sides must see the same end.
+  const isFinished = (await ada.locator(".figure").textContent()) === "13.00";
+  await expect(ada.locator(".figure")).toHaveText(isFinished ? "13.00" : "20.00");
+  await preparePayment(ada, "Edith", "1");
+  await press(ada, "Pay 1.00");
+  await expect(heading(ada, "Paid")).toBeVisible();
+  await expect.poll(async () => (await valley.api("Edith", "/v1/balances")).body[0].amount).toBe(isFinished ? 800 : 100);
+});
+
+test("a household's old backup brings back its texts, and the witnesses the true balance", async ({ valley }) => {
+  const cleo = (...words) => valley.cli("Cleo", [...words, "--member", "Cleo"]);
+  await valley.cli("Ines", ["text", "Cleo", "The gate is open"]);
+  await expect.poll(() => cleo("inbox")).toContain("The gate is open");
+  const backup = test.info().outputPath("farm.harrow");
+  await cleo("backup", backup);
+  await cleo("pay", "Ines", "3", "--wait");
+  const stranger = await saved(await valley.open("Ada", "more"), "Save a backup");
+  await valley.mischief({ do: "lose", node: (await valley.handset("Cleo")).name });
+
+  const told = await valley.cli("Dan", ["recover"], { HARROW_WORDS: await valley.words("Dan"), HARROW_NEW_PIN: "1111" });
+  expect(told).toContain("now the same for Cleo");
+  const farm = await valley.open("Cleo");
+  await enterWords(farm, await valley.words("Ada"), "2222");
+  await expect(problem(farm)).toContainText("another household");
+  await enterWords(farm, await valley.words("Cleo"), "2222");
+  await farm.getByLabel("Backup file").setInputFiles(stranger.path);
+  await press(farm, "Start this handset");
+  await expect(problem(farm)).toContainText("another household's, or damaged");
+  await inspect(farm, "recovery-backup");
+  await farm.getByLabel("Backup file").setInputFiles(backup);
+  await press(farm, "Start this handset");
+  await press(farm, "Cleo");
+  await farm.getByLabel("PIN", { exact: true }).fill("2222");
+  await press(farm, "Unlock");
+  await expect(heading(farm, "Your account is back")).toBeVisible();
+  await expect(farm.locator(".figure")).toHaveText("−3.00");
+  await follow(farm, "Go to home");
+  await follow(farm, "Statement");
+  await expect(farm.getByText("no record of come to −3.00")).toBeVisible();
+  await tab(farm, "Texts");
+  await expect(farm.getByText("The gate is open")).toBeVisible();
+});

@@ -1,0 +1,92 @@
+import { HOSTILE, MALLORY, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
+
+test("a member picks a name, mends a slip, and pays once however often they tap", async ({ valley }) => {
+  const ada = await valley.open("Ada");
+  await tab(ada, "Pay");
+  await expect(heading(ada, "Pay")).toBeVisible();
+  await inspect(ada, "directory");
+  await ada.getByRole("searchbox").fill("brú");
+  await follow(ada, "Bruno");
+  await ada.getByLabel("Amount").fill("12.505");
+  await ada.getByLabel("Note").fill("cheddar");
+  await press(ada, "Continue");
+  await expect(problem(ada)).toHaveText("Write the amount in digits, like 12.50.");
+  await expect(ada.getByLabel("Note")).toHaveValue("cheddar");
+  await inspect(ada, "amount");
+  await ada.getByLabel("Amount").fill("12,5");
+  await press(ada, "Continue");
+  await expect(heading(ada, "Check and pay")).toBeVisible();
+  await inspect(ada, "confirm");
+  const confirming = ada.url();
+
+  // The handset takes the first try, but its answer is lost on the way.
+  const loseAnswer = async (route) => {
+    await route.fetch();
+    await route.abort();
+  };
+  await ada.route("**/v1/payments", loseAnswer, { times: 1 });
+  await press(ada, "Pay 12.50");
+  await expect(problem(ada)).toContainText("safe to try again");
+  await ada.getByRole("button", { name: "Pay 12.50" }).evaluate((button) => [button.click(), button.click()]);
+  await expect(heading(ada, "Paid")).toBeVisible();
+  await inspect(ada, "paid");
+  await ada.goto(confirming);
+  await expect(heading(ada, "Paid")).toBeVisible();
+
+  expect((await valley.api("Ada", "/v1/payments")).body).toMatchObject([{ payee: "Bruno", amount: 1250, note: "cheddar" }]);
+  expect((await valley.api("Bruno", "/v1/balances")).body[0].amount).toBe(1250);
+});
+
+test("the limit warns and then refuses, and the statement is safe to open in a spreadsheet", async ({ valley }) => {
+  const ada = await valley.open("Ada");
+  await preparePayment(ada, MALLORY, "170", HOSTILE);
+  await inspect(ada, "confirm-hostile");
+  await press(ada, "Pay 170.00");
+  await expect(heading(ada, "Paid")).toBeVisible();
+  await expect(ada.getByRole("main")).toContainText(MALLORY);
+
+  await preparePayment(ada, "Bruno", "31", "@SUM(A1)");
+  await expect(ada.getByText("will probably be refused")).toBeVisible();
+  await press(ada, "Pay 31.00");
+  await expect(heading(ada, "Refused, not paid")).toBeVisible();
+  await inspect(ada, "refused");
+
+  await tab(ada, "Home");
+  await expect(ada.getByRole("region", { name: "Balance" })).toContainText("−170.00");
+  await expect(ada.getByText("Only 30.00 is left to spend")).toBeVisible();
+  await inspect(ada, "home-near-limit");
+  await follow(ada, "Statement");
+  const { text } = await saved(ada, "Export as CSV");
+  await inspect(ada, "statement");
+  const [, paid, refused] = text.split("\n");
+  expect(paid).toContain(`,"'=1+1,""<img`);
+  expect(paid).toMatch(/,"completed","",170\.00,""$/);
+  expect(refused).toMatch(/,"Bruno","'@SUM\(A1\)","refused","","",31\.00$/);
+  expect(await valley.cli("Ada", ["statement", "--csv"])).toBe(text);
+});
+
+test("in a partition payments stay pending, and after the heal one is paid and one released", async ({ valley }) => {
+  const [ada, bruno] = [await valley.open("Ada"), await valley.open("Bruno", "till")];
+  await valley.mischief({ do: "cut", villages: ["Harrow"] });
+  await preparePayment(ada, "Bruno", "4.50", "cheddar");
+  await press(ada, "Pay 4.50");
+  await expect(ada.getByText("Part of the network may be out of reach")).toBeVisible();
+  await expect(heading(ada, "Pending, not paid yet")).toBeVisible();
+  await inspect(ada, "pending");
+  const first = ada.url();
+
+  await preparePayment(ada, "Bruno", "4.50");
+  await expect(ada.getByText("The same payment is already pending")).toBeVisible();
+  await press(ada, "Pay 4.50");
+  await expect(ada.getByText("in line behind an earlier payment")).toBeVisible();
+  await press(ada, "Try to cancel");
+  await expect(ada.getByText("You have asked to cancel")).toBeVisible();
+  await expect(bruno.getByRole("region", { name: "Today" })).toContainText("0 payments");
+
+  await valley.mischief({ do: "heal" });
+  await expect(heading(ada, "Released, not paid")).toBeVisible();
+  await inspect(ada, "released");
+  await ada.goto(first);
+  await expect(heading(ada, "Paid")).toBeVisible();
+  await expect(bruno.getByRole("region", { name: "Today" })).toContainText("1 payment4.50");
+});

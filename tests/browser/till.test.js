@@ -1,0 +1,98 @@
+import { writeFileSync } from "node:fs";
+import jsQR from "jsqr";
+import { PNG } from "pngjs";
+import { MALLORY, expect, follow, heading, inspect, press, problem, saved, tab, test } from "./valley.js";
+
+async function keyIn(till, price, how) {
+  for (const key of price) await press(till, key === "." ? "Point" : key);
+  await press(till, how);
+}
+
+/** Reads the code off the screen, as a camera would, and follows it on the customer's own handset. */
+async function scan(till, customer) {
+  const { data, width, height } = PNG.sync.read(await till.getByRole("img", { name: "Code to scan" }).screenshot());
+  await customer.goto(new URL(new URL(jsQR(data, width, height).data).hash, customer.url()).href);
+}
+
+test("a stallholder serves one customer by code and the next by radio, and refunds once", async ({ valley }) => {
+  const [ada, edith, bruno] = [await valley.open("Ada"), await valley.open("Edith", "texts"), await valley.open("Bruno", "till")];
+  await press(bruno, "Show code");
+  await expect(problem(bruno)).toContainText("in digits");
+  await keyIn(bruno, "4.5", "Show code");
+  await scan(bruno, ada);
+  await inspect(bruno, "sale");
+  await follow(bruno, "Next customer");
+  await keyIn(bruno, "3.80", "Ask by radio");
+  await follow(bruno, "Edith");
+  await bruno.getByLabel("What is it for?").fill("goat's cheese");
+  await inspect(bruno, "ask");
+  await press(bruno, "Send the request");
+  const waiting = bruno.getByRole("list", { name: "Not paid yet" }).getByRole("listitem");
+  await expect(waiting).toHaveCount(2);
+
+  await follow(edith, "Please pay 3.80");
+  await expect(edith.getByRole("log")).toBeVisible();
+  await inspect(edith, "request");
+  await follow(edith, "Pay 3.80");
+  await press(edith, "Pay 3.80");
+  await expect(waiting).toHaveText([/4\.50/]);
+  await inspect(bruno, "till");
+  await press(ada, "Pay 4.50");
+  await expect(waiting).toHaveCount(0);
+  await expect(bruno.getByRole("region", { name: "Today" })).toContainText("2 payments8.30");
+  await tab(edith, "Texts");
+  await follow(edith, "Please pay 3.80");
+  await expect(edith.getByRole("log")).toContainText("Paid");
+
+  await follow(bruno, "Edith");
+  await follow(bruno, "Refund");
+  await bruno.getByLabel("Amount to refund").fill("5");
+  await press(bruno, "Pay the refund");
+  await expect(problem(bruno)).toHaveText("They paid 3.80: refund that much or less.");
+  await inspect(bruno, "refund");
+  await bruno.getByLabel("Amount to refund").fill("3.80");
+  await press(bruno, "Pay the refund");
+  await expect(heading(bruno, "Paid")).toBeVisible();
+  expect(await valley.cli("Bruno", ["refund", "Edith", 0])).toContain("completed");
+  await tab(bruno, "Till");
+  await expect(bruno.getByRole("region", { name: "Today" })).toContainText("less 3.80 refunded4.50");
+  expect((await saved(bruno, "Export the day")).text.trim().split("\n")).toHaveLength(4);
+  expect(JSON.parse(await valley.cli("Bruno", ["till", "--json"]))).toMatchObject({ total: 830, refunded: 380, waiting: [] });
+});
+
+test("a stall's code carries a hostile name whole, and its receipt verifies unless it is altered", async ({ valley }) => {
+  const [ada, stall] = [await valley.open("Ada"), await valley.open(MALLORY, "till")];
+  await follow(stall, "My stall’s code");
+  await scan(stall, ada);
+  await inspect(stall, "stall-code");
+  await expect(heading(ada, MALLORY)).toBeVisible();
+  await expect(ada.getByLabel("Amount")).toHaveValue("");
+  await ada.getByLabel("Amount").fill("2");
+  await press(ada, "Continue");
+  await press(ada, "Pay 2.00");
+
+  await tab(stall, "Till");
+  await follow(stall, "Ada");
+  const { path, text } = await saved(stall, "Save the receipt");
+  await inspect(stall, "receipt");
+  const verify = () => valley.cli("Hugo", ["verify", path, "--json"]);
+  expect(JSON.parse(await verify())).toMatchObject({ payer: "Ada", payee: MALLORY, amount: 200 });
+  const receipt = JSON.parse(text);
+  const forged = receipt.certificate.replace(/.(?=.{20}$)/, (digit) => (digit === "0" ? "1" : "0"));
+  for (const change of [{ amount: 2000 }, { payee: "Bruno" }, { payer: "Hugo" }, { seq: 1 }, { signers: ["quarry"] }, { certificate: forged }]) {
+    writeFileSync(path, JSON.stringify({ ...receipt, ...change }));
+    await expect(verify()).rejects.toThrow("NOT genuine");
+  }
+});
+
+test("with fifty sales waiting the till shows them all, and one can be cancelled", async ({ valley }) => {
+  for (let id = 1; id <= 50; id++) await valley.api("Bruno", "/v1/sales", { id, amount: 100 + 10 * id });
+  const bruno = await valley.open("Bruno", "till");
+  await expect(heading(bruno, "50 not paid yet")).toBeVisible();
+  await inspect(bruno, "till-busy");
+  await follow(bruno, "1.10");
+  await press(bruno, "Cancel this sale");
+  await expect(heading(bruno, "Cancelled, not paid")).toBeVisible();
+  await follow(bruno, "Next customer");
+  await expect(heading(bruno, "49 not paid yet")).toBeVisible();
+});

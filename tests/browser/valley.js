@@ -1,0 +1,113 @@
+// Each test gets a valley of its own from `harrow demo`: real relays and handsets, over simulated radio.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { test as base, expect } from "@playwright/test";
+import axe from "axe-core";
+
+export { expect };
+
+const PROGRAM = process.env.HARROW ?? fileURLToPath(new URL("../../target/debug/harrow", import.meta.url));
+const WIDTHS = { desktop: { width: 1200, height: 760 }, phone: { width: 375, height: 700 } };
+
+/** A formula to a spreadsheet, markup to a page, and more of a query to an address. */
+export const MALLORY = `=1+1,"<img/src=x/onerror=alert(1)>&amount=9#\u202e`;
+export const HOSTILE = `</p><script>alert(1)</script><img src="http://evil.example/x" onerror="alert(2)"> \u202e${"W".repeat(60)}`;
+
+/** Runs the program, and gives what it printed. It throws if that fails. */
+export const harrow = async (words, env = {}) =>
+  (await promisify(execFile)(PROGRAM, words.map(String), { env: { ...process.env, ...env } })).stdout;
+
+/** Calls a node's API with the token in its `link`. With a `body` it is a POST. */
+export async function call(link, path, body, headers = {}) {
+  const { origin, hash } = new URL(link);
+  const answer = await fetch(origin + path, {
+    method: body ? "POST" : "GET",
+    body: body && JSON.stringify(body),
+    headers: { Authorization: `Bearer ${hash.slice("#token=".length)}`, "Content-Type": "application/json", ...headers },
+  });
+  return { status: answer.status, body: await answer.json() };
+}
+
+async function addressOf(demo) {
+  for await (const line of createInterface({ input: demo.stdout })) {
+    if (line.includes("http://")) return line.trim();
+  }
+  throw new Error("the demo ended without printing its address");
+}
+
+export const test = base.extend({
+  demoOptions: [["--quiet", "--speed", "10", "--visitor", MALLORY], { option: true }],
+
+  async valley({ context, demoOptions }, use) {
+    const demo = spawn(PROGRAM, ["demo", ...demoOptions], { stdio: ["ignore", "pipe", "inherit"] });
+    const [ended, link, wrongs] = [once(demo, "exit"), await addressOf(demo), []];
+    demo.stdout.resume();
+    context.on("weberror", (thrown) => wrongs.push(thrown.error().stack));
+    context.on("dialog", (dialog) => wrongs.push(`a script was run: ${dialog.message()}`) && dialog.dismiss());
+    context.on("request", (request) => /^(blob:)?http:\/\/127\.0\.0\.1:/.test(request.url()) || wrongs.push(request.url()));
+
+    const handset = async (name) =>
+      (await call(link, "/v1/valley")).body.nodes.find((node) => node.members.some((member) => member.name === name));
+    await use({
+      link,
+      handset,
+      mischief: async (order) => expect((await call(link, "/v1/mischief", order)).status).toBe(200),
+      words: async (name) => (await handset(name)).members.find((member) => member.name === name).words,
+      api: async (name, ...request) => call((await handset(name)).link, ...request),
+      cli: async (name, words, env) => harrow([...words, "--handset", (await handset(name)).folder], env),
+      async open(name, view = "") {
+        const page = await context.newPage();
+        await page.goto(`${(await handset(name)).link}/${view}`);
+        return page;
+      },
+    });
+    await Promise.all(context.pages().map((page) => page.close()));
+    demo.kill("SIGTERM");
+    await ended;
+    expect(wrongs).toEqual([]);
+  },
+});
+
+export const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+export const follow = (page, name) => page.getByRole("main").getByRole("link", { name }).first().click();
+export const tab = (page, name) => page.getByRole("navigation").getByRole("link", { name }).click();
+export const heading = (page, name) => page.getByRole("heading", { name, exact: true });
+export const problem = (page) => page.locator(".problem:not(:empty)");
+
+/** From any page, up to the step that asks whether the member is sure. */
+export async function preparePayment(page, payee, amount, note = "") {
+  await tab(page, "Pay");
+  await page.getByRole("searchbox", { name: "Who do you want to pay?" }).fill(payee);
+  await page.keyboard.press("Enter");
+  await page.getByLabel("Amount").fill(amount);
+  await page.getByLabel("Note").fill(note);
+  await press(page, "Continue");
+  await expect(heading(page, "Check and pay")).toBeVisible();
+}
+
+export async function saved(page, button) {
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
+  const path = await download.path();
+  return { path, text: readFileSync(path, "utf8") };
+}
+
+/**
+ * At a desk's width and a phone's, the page must pass axe's accessibility rules and not spill sideways.
+ * If HARROW_SHOTS names a folder, a picture of each goes there.
+ */
+export async function inspect(page, name) {
+  await page.evaluate(axe.source);
+  for (const [width, size] of Object.entries(WIDTHS)) {
+    await page.setViewportSize(size);
+    if (process.env.HARROW_SHOTS) await page.screenshot({ path: `${process.env.HARROW_SHOTS}/${name}-${width}.png` });
+    const { violations } = await page.evaluate(() => axe.run({ iframes: false, preload: false }));
+    expect.soft(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${name}, ${width}: ${id}: ${html}`))).toEqual([]);
+    const spills = () => [...document.querySelectorAll("html, main, .scroller")].some((box) => box.scrollWidth > box.clientWidth);
+    expect.soft(await page.evaluate(spills), `${name} spills sideways on a ${width}`).toBe(false);
+  }
+}
