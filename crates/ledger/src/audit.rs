@@ -41,7 +41,7 @@ pub fn audit<'a>(
         });
         for (_, record) in rows {
             let Record::Certificate(certificate) = &record else { continue };
-            let key = (record.key(charter), certificate.tally.signature);
+            let key = (record.key(), certificate.tally.signature);
             if !*verified.entry(key).or_insert_with(|| record.is_proof(charter, verifier)) {
                 findings.push(format!("{relay} holds a certificate that does not verify"));
                 continue;
@@ -58,8 +58,7 @@ pub fn audit<'a>(
         }
     }
 
-    let mut balances: BTreeMap<_, _> =
-        (0..charter.members.len()).map(|member| (MemberId::at(member), 0)).collect();
+    let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
     for (&(payer, seq), order) in &settled {
         if seq > 0 && !settled.contains_key(&(payer, seq - 1)) {
             findings.push(format!("no relay holds {}'s number {}", charter.member(payer).name, seq - 1));
@@ -69,9 +68,10 @@ pub fn audit<'a>(
             *balances.entry(payee).or_default() += order.amount();
         }
     }
-    for (member, balance) in charter.members.iter().zip(balances.values()) {
-        if *balance < -i128::from(member.credit_limit) {
-            findings.push(format!("{} stands at {balance}, below their limit", member.name));
+    for (&member, balance) in &balances {
+        let orders = settled.range((member, 0)..=(member, Seq::MAX)).map(|(_, order)| order);
+        if *balance < -i128::from(charter.binding_limit(member, orders.filter_map(Order::heeded).max())) {
+            findings.push(format!("{} stands at {balance}, below their limit", charter.member(member).name));
         }
     }
     Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings }

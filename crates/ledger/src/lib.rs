@@ -19,5 +19,7 @@ mod turn;
 pub mod wallet;
 mod witness;
 
-pub use turn::{Carrier, Effects, Turn};
+pub use turn::{Backoff, Carrier, Effects, Turn};
 pub use witness::Witness;
+pub use witness::allowance::Allowances;
+pub use witness::books::position;

@@ -47,19 +47,19 @@ impl Turn<'_> {
         self.effects.parcels.push(Parcel { to, urgency, purpose: message.purpose(), bytes });
     }
 
-    pub(crate) fn writes(&mut self) -> &mut Writes {
+    pub fn writes(&mut self) -> &mut Writes {
         &mut self.effects.writes
     }
 
     /// Between one and one and a half times `wait` from now, so that nodes do not act in step.
-    pub(crate) fn after_about(&mut self, wait: Duration) -> Time {
+    pub fn after_about(&mut self, wait: Duration) -> Time {
         self.now + wait.mul_f32(self.dice.random_range(1.0..1.5))
     }
 }
 
 /// A wait that doubles with each try, up to a limit.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Backoff {
+pub struct Backoff {
     pub first: Duration,
     pub longest: Duration,
 }

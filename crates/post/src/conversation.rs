@@ -85,6 +85,10 @@ impl Conversation {
         (self.outgoing.pace, self.incoming.pace) = (pace, pace);
     }
 
+    pub fn reseal(&mut self, charter: &Charter, secret: &Secret, pair: Pair) {
+        (self.envelope.saying, self.hearing) = Seal::both_ways(charter, secret, pair);
+    }
+
     /// `input` has been read as far as the names.
     pub fn handle(
         &mut self,

@@ -80,12 +80,25 @@ impl Post {
         Ok(())
     }
 
+    /// Takes up an amended charter. Texts to a member who has a new key are sealed for that key from now on.
+    pub fn adopt(&mut self, charter: Arc<Charter>) {
+        for (&pair, conversation) in &mut self.conversations {
+            if charter.member(pair.peer).key != self.charter.member(pair.peer).key {
+                conversation.reseal(&charter, &self.household[&pair.own], pair);
+            }
+        }
+        self.charter = charter;
+    }
+
     pub fn write(&mut self, now: Time, request: RequestId, text: Text) -> Result<(), TextError> {
         if text.body.len() > BODY_BYTES_MAX {
             return Err(TextError::TooLong(text.body.len()));
         }
         if !self.household.contains_key(&text.sender) {
             return Err(TextError::NotOurMember);
+        }
+        if !self.charter.is_member(text.recipient) {
+            return Err(TextError::UnknownRecipient);
         }
         let pair = Pair { own: text.sender, peer: text.recipient };
         self.real_conversation(pair).ok_or(TextError::UnknownRecipient)?;

@@ -180,6 +180,7 @@ impl Submission {
             (None, _) => *round == 0,
             (Some(Grounds { reports, .. }), [order]) => {
                 (reports.payer, reports.seq) == (order.payer, order.seq)
+                    && super::unlocking::may_use(order.payer, *round, charter)
                     && reports.are_genuine(charter, verifier)
             }
             (Some(_), _) => false,

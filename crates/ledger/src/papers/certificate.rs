@@ -6,10 +6,10 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Charter, MemberId, QUORUM};
+use harrow_charter::{Charter, MemberId, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Order, Seat, Seats, Wire, heading, listed, seat_key};
+use super::{Batch, Order, Seat, Seats, Wire, listed, seat_key, witness_heading};
 use crate::rules::Objection;
 
 /// The orders that one witness turned down, by their place in the batch. It voted for all the others.
@@ -30,8 +30,8 @@ impl Default for Tally {
     }
 }
 
-fn vote_message(digest: &[u8; 32], objections: &Objections, charter: &Charter) -> Vec<u8> {
-    let mut message = heading("vote", charter);
+fn vote_message(ward: WardId, digest: &[u8; 32], objections: &Objections, charter: &Charter) -> Vec<u8> {
+    let mut message = witness_heading("vote", ward, charter);
     message.extend(digest);
     message.extend(objections.iter().flat_map(|(&place, &objection)| [place, objection as u8]));
     message
@@ -47,7 +47,7 @@ impl Tally {
         secret: &Secret,
         charter: &Charter,
     ) {
-        let vote = secret.sign(&vote_message(&batch.digest(), &objections, charter));
+        let vote = secret.sign(&vote_message(batch.ward, &batch.digest(), &objections, charter));
         if let (Some(sum), false) = (self.signature.plus(&vote), self.votes.contains_key(&seat)) {
             self.signature = sum;
             self.votes.insert(seat, objections);
@@ -72,8 +72,10 @@ impl Tally {
             alike.entry(objections).or_default().push(seat_key(charter, batch.ward, seat));
         }
         let digest = batch.digest();
-        let claim =
-            |(objections, signers)| Claim { signers, message: vote_message(&digest, objections, charter) };
+        let claim = |(objections, signers)| Claim {
+            signers,
+            message: vote_message(batch.ward, &digest, objections, charter),
+        };
         verifier.verify(&alike.into_iter().map(claim).collect::<Vec<_>>(), &self.signature)
     }
 }
@@ -118,7 +120,7 @@ pub struct Certificate {
 
 impl Certificate {
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.tally.is_genuine(&self.batch, charter, verifier)
+        charter.ever(self.batch.ward, &[], |then| self.tally.is_genuine(&self.batch, then, verifier))
     }
 
     pub fn certifies(&self, place: usize) -> bool {

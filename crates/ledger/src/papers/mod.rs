@@ -156,3 +156,11 @@ fn seat_key(charter: &Charter, ward: WardId, seat: Seat) -> &SigningKey {
 fn heading(kind: &str, charter: &Charter) -> Vec<u8> {
     [b"harrow ", kind.as_bytes(), &[0], &charter.id].concat()
 }
+
+/// The same for what a witness signs. It names the bench once any of the ward's relays has been replaced.
+fn witness_heading(kind: &str, ward: WardId, charter: &Charter) -> Vec<u8> {
+    match charter.bench(ward) {
+        0 => heading(kind, charter),
+        bench => heading(&alloc::format!("{kind} {bench}"), charter),
+    }
+}

@@ -30,6 +30,11 @@ pub enum Deed {
     },
     /// Uses up the number and moves no money.
     Void(Reason),
+    /// Makes the limit that this amendment of the charter set the one that binds. It moves no money.
+    Heed {
+        amendment: u32,
+        limit: Amount,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,12 +71,17 @@ impl Order {
     pub fn payment(&self) -> Option<(MemberId, Amount)> {
         match self.deed {
             Deed::Pay { payee, amount } => Some((payee, amount)),
-            Deed::Void(_) => None,
+            Deed::Void(_) | Deed::Heed { .. } => None,
         }
     }
 
     pub fn amount(&self) -> i128 {
         self.payment().map_or(0, |(_, amount)| amount.into())
+    }
+
+    /// The amendment that it heeds, and that amendment's limit.
+    pub fn heeded(&self) -> Option<(u32, Amount)> {
+        if let Deed::Heed { amendment, limit } = self.deed { Some((amendment, limit)) } else { None }
     }
 
     pub fn is_from_guest(&self) -> bool {
@@ -83,6 +93,7 @@ impl Order {
         let (kind, payee, amount) = match self.deed {
             Deed::Pay { payee, amount } => (0, payee.0, amount.hundredths()),
             Deed::Void(reason) => (1 + reason as u8, 0, 0),
+            Deed::Heed { amendment, limit } => (4, amendment, limit.hundredths()),
         };
         let (marked, random) = self.mark.map_or((0, 0), |mark| (1 + u8::from(mark.is_guest), mark.random));
         let fields: [&[u8]; 7] = [
@@ -125,7 +136,12 @@ impl Order {
             to.flag(self.payment().is_some());
         }
         match self.deed {
-            Deed::Void(reason) => to.index(reason as usize, REASONS.len()),
+            Deed::Void(reason) => to.index(reason as usize, REASONS.len() + 1),
+            Deed::Heed { amendment, limit } => {
+                to.index(REASONS.len(), REASONS.len() + 1);
+                to.number(amendment.into(), 4);
+                to.number(limit.hundredths(), 12);
+            }
             Deed::Pay { payee, amount } => {
                 let amount = amount.hundredths();
                 let scale = SCALES.iter().rposition(|&scale| amount.is_multiple_of(scale)).unwrap_or(0);
@@ -156,8 +172,10 @@ impl Order {
             let scale = from.index(SCALES.len())?;
             let amount = from.number(DIGITS_ORDERS[scale])?.saturating_mul(SCALES[scale]);
             Deed::Pay { payee, amount: amount.try_into().map_err(|_| Malformed)? }
+        } else if let Some(&reason) = REASONS.get(from.index(REASONS.len() + 1)?) {
+            Deed::Void(reason)
         } else {
-            Deed::Void(REASONS[from.index(REASONS.len())?])
+            Deed::Heed { amendment: from.small(4)?, limit: from.small(12)? }
         };
         Ok(Self { payer, seq, deed, mark, all_receipted })
     }

@@ -21,7 +21,7 @@ pub struct RecordKey {
 }
 
 impl Record {
-    pub fn key(&self, charter: &Charter) -> RecordKey {
+    pub fn key(&self) -> RecordKey {
         let mut hasher = blake3::Hasher::new();
         let stamp = match self {
             Self::Certificate(certificate) => {
@@ -30,7 +30,7 @@ impl Record {
                 certificate.batch.stamp
             }
             Self::Statement(statement) => {
-                hasher.update(&statement.message(charter));
+                hasher.update(&statement.contents());
                 statement.figures.until
             }
         };
@@ -43,7 +43,9 @@ impl Record {
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         match self {
             Self::Certificate(it) => it.certified().next().is_some() && it.is_genuine(charter, verifier),
-            Self::Statement(it) => it.has_quorum() && it.is_genuine(charter, verifier),
+            Self::Statement(it) => {
+                it.has_quorum() && charter.ever(it.ward, &[], |then| it.is_genuine(then, verifier))
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, MemberId, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Seat, Seats, Stamp, Wire, heading, seat_key};
+use super::{Seat, Seats, Stamp, Wire, seat_key, witness_heading};
 use crate::rules::Seq;
 
 /// Witnesses see a ward at different moments, so they agree on bounds.
@@ -46,10 +46,13 @@ impl Statement {
         Self { ward, member, challenge, figures, signers: Seats::default(), signature: Signature::NONE }
     }
 
-    pub(super) fn message(&self, charter: &Charter) -> Vec<u8> {
+    fn message(&self, charter: &Charter) -> Vec<u8> {
+        [witness_heading("statement", self.ward, charter), self.contents()].concat()
+    }
+
+    pub(super) fn contents(&self) -> Vec<u8> {
         let Figures { least, most, until, resume_at, spent } = self.figures;
-        let fields: [&[u8]; 9] = [
-            &heading("statement", charter),
+        let fields: [&[u8]; 8] = [
             &self.ward.0.to_be_bytes(),
             &self.member.0.to_be_bytes(),
             &self.challenge.to_be_bytes(),

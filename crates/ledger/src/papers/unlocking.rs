@@ -9,11 +9,18 @@ use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Seat, Seats, Wire, heading, seat_key};
+use super::{Order, Seat, Seats, Wire, heading, seat_key, witness_heading};
 use crate::rules::{Lock, Round, Seq};
 
-fn heading_for(kind: &str, payer: MemberId, seq: Seq, round: Round, charter: &Charter) -> Vec<u8> {
-    [&heading(kind, charter)[..], &payer.0.to_be_bytes(), &seq.to_be_bytes(), &round.to_be_bytes()].concat()
+/// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
+const ROUNDS_PER_KEY: usize = 4096;
+
+pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool {
+    usize::from(round) < ROUNDS_PER_KEY * (1 + charter.moves(payer))
+}
+
+fn about(heading: Vec<u8>, payer: MemberId, seq: Seq, round: Round) -> Vec<u8> {
+    [&heading[..], &payer.0.to_be_bytes(), &seq.to_be_bytes(), &round.to_be_bytes()].concat()
 }
 
 /// The key holder asks the witnesses to vote in no round before this one, and to report.
@@ -31,16 +38,17 @@ impl Opening {
             payer,
             seq,
             round,
-            signature: secret.sign(&heading_for("opening", payer, seq, round, charter)),
+            signature: secret.sign(&about(heading("opening", charter), payer, seq, round)),
         }
     }
 
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let message = heading_for("opening", self.payer, self.seq, self.round, charter);
-        verifier.verify(
-            &[Claim { signers: [&charter.member(self.payer).key.signing].into(), message }],
-            &self.signature,
-        )
+        let message = about(heading("opening", charter), self.payer, self.seq, self.round);
+        may_use(self.payer, self.round, charter)
+            && verifier.verify(
+                &[Claim { signers: [&charter.member(self.payer).key.signing].into(), message }],
+                &self.signature,
+            )
     }
 }
 
@@ -73,7 +81,8 @@ impl Reports {
     }
 
     fn message(&self, lock: &Lock<Order>, charter: &Charter) -> Vec<u8> {
-        let mut message = heading_for("report", self.payer, self.seq, lock.promised, charter);
+        let heading = witness_heading("report", charter.member(self.payer).ward, charter);
+        let mut message = about(heading, self.payer, self.seq, lock.promised);
         for (round, order) in &lock.votes {
             message.extend(round.to_be_bytes());
             message.extend(order.canonical());

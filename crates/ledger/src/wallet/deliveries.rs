@@ -90,6 +90,15 @@ impl Deliveries {
         }
     }
 
+    /// Expects each receipt under the key that its payee has now.
+    pub fn rekey(&mut self, turn: &Turn, secret: &Secret) {
+        for delivery in self.open.values_mut() {
+            if let Some((_, order)) = delivery.certificate.order_of(self.payer) {
+                delivery.receipt = receipt(order, secret, delivery.payee, turn.charter);
+            }
+        }
+    }
+
     /// If the receipt ends a delivery, returns that delivery's request.
     pub fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) -> Option<Option<RequestId>> {
         let (seq, delivery) = self.open.extract_if(.., |_, delivery| delivery.receipt == tag).next()?;

@@ -9,6 +9,7 @@ mod evidence;
 mod payments;
 mod purse;
 mod room;
+mod terms;
 mod till;
 
 use alloc::collections::BTreeSet;
@@ -78,7 +79,7 @@ impl Wallet {
             .iter_mut()
             .find(|purse| purse.member == purchase.payer)
             .ok_or(PayError::NotOurMember)?;
-        if purchase.payee.index() >= turn.charter.members.len() {
+        if !turn.charter.is_member(purchase.payee) {
             return Err(PayError::UnknownPayee);
         } else if purchase.payee == purchase.payer {
             return Err(PayError::ToSelf);
@@ -149,6 +150,12 @@ impl Wallet {
                 }
             }
         }
+    }
+
+    /// The charter has changed, and with it perhaps a payee's key or a member's limit.
+    pub fn handle_amendment(&mut self, turn: &mut Turn) {
+        self.purses.iter_mut().for_each(|purse| purse.deliveries.rekey(turn, &purse.secret));
+        self.handle_timeout(turn);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

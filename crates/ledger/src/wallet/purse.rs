@@ -15,7 +15,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_charter::{Address, Amount, MemberId, Urgency, WardId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -60,13 +60,14 @@ pub struct Purse {
     pub member: MemberId,
     pub(super) ward: WardId,
     pub(super) secret: Secret,
-    is_guest: bool,
+    pub(super) is_guest: bool,
+    pub(super) heeded: Option<(u32, Amount)>,
     pub(super) account: Account,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
     pub(super) handover: Option<Handover>,
-    deliveries: Deliveries,
+    pub(super) deliveries: Deliveries,
     pub till: Till,
     pub(super) evidence: Evidence,
     /// A blank device asks its ward where to resume, rather than walk from the first number.
@@ -97,6 +98,7 @@ impl Purse {
             member,
             ward,
             is_guest,
+            heeded: super::terms::load_heeded(member, disk)?,
             account: saved.map(|(_, account)| account).unwrap_or_default(),
             first_fresh: payments.count(),
             payments,
@@ -118,12 +120,13 @@ impl Purse {
     }
 
     /// What may be spent without any takings.
-    fn credit_left(&self, turn: &Turn) -> i128 {
+    pub(super) fn credit_left(&self, turn: &Turn) -> i128 {
         i128::from(turn.charter.member(self.member).credit_limit) - self.account.spent
     }
 
-    fn is_surely_too_much(&self, turn: &Turn, amount: i128) -> bool {
-        self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
+    pub(super) fn is_surely_too_much(&self, turn: &Turn, amount: i128) -> bool {
+        turn.charter.is_frozen(self.member)
+            || self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
     }
 
     pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
@@ -157,6 +160,7 @@ impl Purse {
         } else if self.account.signed.is_none() {
             self.sign_next(turn);
         }
+        self.release_if_curbed(turn);
         self.tend_attempt(turn, bustle);
 
         self.deliveries.handle_timeout(turn, bustle);
@@ -191,6 +195,9 @@ impl Purse {
         } else if self.fence_at.is_some_and(|at| at <= turn.now) {
             self.fence_mark = turn.dice.random();
             (Deed::Void(Reason::Fence), Some(self.fence_mark))
+        } else if let Some(deed) = self.deed_to_heed(turn) {
+            self.fence_mark = turn.dice.random();
+            (deed, Some(self.fence_mark))
         } else {
             return;
         };
@@ -221,7 +228,8 @@ impl Purse {
 
     /// Shows the ward what it needs to see before it can vote for the signed order.
     pub(super) fn prove_funds(&mut self, turn: &mut Turn) {
-        let from_takings = self.account.signed.map_or(0, |order| order.amount()) - self.credit_left(turn);
+        let cost = self.account.signed.map_or(0, |order| self.cost_of(turn, order));
+        let from_takings = (cost - self.credit_left(turn)).min(self.till.at_least());
         self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
     }
 
@@ -325,7 +333,9 @@ impl Purse {
     fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, bustle: &Bustle) {
         let known =
             self.request_for(&order).map(|(request, keyed)| (request, keyed.place >= self.first_fresh));
-        let is_own_fence = order.deed == Deed::Void(Reason::Fence) && self.account.signed == Some(order);
+        self.note_heeded(turn, &order);
+        let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
+            && self.account.signed == Some(order);
         let is_fresh = known
             .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
         let last_was_foreign = known.is_none() && !is_own_fence;
@@ -343,7 +353,9 @@ impl Purse {
         let stage = match order.deed {
             Deed::Pay { .. } => Stage::Certified,
             Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
-            Deed::Void(Reason::Released | Reason::Fence) => Stage::Done(Outcome::Released),
+            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => {
+                Stage::Done(Outcome::Released)
+            }
         };
         if let Some(request) = request {
             self.payments.move_to(turn, request, stage);

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::ops::Bound;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::{Charter, MemberId, WardId};
+use harrow_charter::{Amount, Charter, MemberId, WardId};
 
 use crate::message::Position;
 use crate::papers::{Order, Record, RecordKey, Stamp};
@@ -25,6 +25,8 @@ pub struct Account {
     pub resume_at: Seq,
     /// Whether the member's own handset has yet to sign after a guest.
     pub guest_was_last: bool,
+    /// The latest amendment that the account has heeded, and its limit.
+    pub heeded: Option<(u32, Amount)>,
 }
 
 /// What one ward's members have paid one member.
@@ -112,6 +114,7 @@ impl Books {
             while let Some((order, _)) = self.settled.get(&(order.payer, account.next)) {
                 account.resume_at = if order.all_receipted { order.seq } else { account.resume_at };
                 account.guest_was_last = order.is_from_guest();
+                account.heeded = account.heeded.max(order.heeded());
                 account.spent += order.amount();
                 account.next += 1;
             }
@@ -137,14 +140,11 @@ impl Books {
         self.accounts.get(&member).copied().unwrap_or_default()
     }
 
-    pub fn standing(&self, member: MemberId, charter: &Charter) -> Standing {
+    pub fn standing(&self, member: MemberId, limit: Amount) -> Standing {
         let from_each_ward = self.takings.range((member, WardId(0))..=(member, WardId(u16::MAX)));
         let takings: i128 = from_each_ward.map(|(_, takings)| takings.certified.max(takings.stated)).sum();
         let account = self.account(member);
-        Standing {
-            next: account.next,
-            room: i128::from(charter.member(member).credit_limit) + takings - account.spent,
-        }
+        Standing { next: account.next, room: i128::from(limit) + takings - account.spent }
     }
 
     /// What this ward's members have paid `member`.

@@ -259,11 +259,9 @@ impl Witness {
         let question = Message::Compare { ward: self.ward, nonce, is_waking: true, holding: holding.clone() };
         let answer =
             Message::Compared { ward: self.ward, differing: differing.into(), open: open.into(), tag: nonce };
-        Nonce::tag(
-            &key,
-            &[[answerer as u8].into(), question.to_bytes(turn.charter), answer.to_bytes(turn.charter)]
-                .concat(),
-        )
+        // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.
+        let speaker = [&[answerer as u8][..], &turn.charter.edition().to_be_bytes()].concat();
+        Nonce::tag(&key, &[speaker, question.to_bytes(turn.charter), answer.to_bytes(turn.charter)].concat())
     }
 
     pub(super) fn hear_compared(
@@ -343,10 +341,7 @@ impl Witness {
 
     pub(super) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
         let Some(waking) = &mut self.catch_up.waking else { return };
-        let is_genuine = match &paper {
-            Paper::Submission(submission) => submission.is_genuine(turn.charter, turn.verifier),
-            Paper::Opening(opening) => opening.is_genuine(turn.charter, turn.verifier),
-        };
+        let is_genuine = paper.was_genuine(self.ward, turn.charter, turn.verifier);
         if is_genuine && waking.papers.len() < OPEN_PAPERS_MAX * SEATS {
             waking.papers.entry(paper.reference()).or_insert((paper, Seats::default()));
         }
@@ -375,11 +370,22 @@ impl Witness {
     fn take_peers_locks(&mut self, turn: &mut Turn, waking: Waking) {
         let mut papers: Vec<_> = waking.papers.into_values().collect();
         papers.sort_by_key(|(paper, holders)| (paper.turn(), Reverse(holders.count())));
-        for (paper, _) in papers {
+        for (paper, holders) in papers {
+            // One peer alone may be a liar, with a paper that a thief signed after the key was taken from them.
+            let is_recalled = holders.count() > 1;
+            if !is_recalled && !paper.is_genuine(turn.charter, turn.verifier) {
+                continue;
+            }
             match paper {
                 Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
                 Paper::Submission(submission) => {
-                    self.locks.vote(&submission, &mut self.books, turn.charter, &mut turn.effects.writes);
+                    self.locks.vote(
+                        &submission,
+                        is_recalled,
+                        &mut self.books,
+                        turn.charter,
+                        &mut turn.effects.writes,
+                    );
                 }
             }
         }

@@ -7,6 +7,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,22 @@ impl Paper {
             Self::Submission(submission) => submission.batch.reference(),
             Self::Opening(opening) => Reference::of(blake3::hash(&opening.signature.0).as_bytes()),
         }
+    }
+
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        match self {
+            Self::Submission(submission) => submission.is_genuine(charter, verifier),
+            Self::Opening(opening) => opening.is_genuine(charter, verifier),
+        }
+    }
+
+    /// Whether it is genuine, or was before some key was replaced.
+    pub fn was_genuine(&self, ward: WardId, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let payers: Vec<_> = match self {
+            Self::Submission(submission) => submission.batch.orders.iter().map(|order| order.payer).collect(),
+            Self::Opening(opening) => [opening.payer].into(),
+        };
+        charter.ever(ward, &payers, |then| self.is_genuine(then, verifier))
     }
 
     /// A round's opening comes before its vote.
@@ -78,10 +95,12 @@ impl Locks {
         Ok(locks)
     }
 
-    /// Votes on each order of a genuine submission, and returns what it turned down.
+    /// Votes on each order of a genuine submission, and returns what it turned down. `is_recalled` if
+    /// the witness may well have voted for it before, and forgotten.
     pub fn vote(
         &mut self,
         submission: &Submission,
+        is_recalled: bool,
         books: &mut Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -94,8 +113,8 @@ impl Locks {
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders) {
             let mut open = self.opened(order.payer, order.seq);
-            let has_room = open.lock.votes.len() < VOTES_MAX;
-            let verdict = (books.standing(order.payer, charter).admits(order.seq, order.amount()))
+            let has_room = open.lock.votes.len() < VOTES_MAX * (1 + charter.moves(order.payer));
+            let verdict = (books.admits(order, is_recalled || submission.is_under_way(), charter))
                 .and(has_room.then_some(()).ok_or(Objection::Locked))
                 .and_then(|()| open.lock.vote(batch.round, order, &proof));
             if let Err(objection) = verdict {

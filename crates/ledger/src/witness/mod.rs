@@ -1,12 +1,13 @@
 //! A relay's work in one seat of one ward.
 
-mod allowance;
+pub(crate) mod allowance;
 pub(crate) mod books;
 mod catch_up;
 mod inquiry;
 pub(crate) mod locks;
 mod nudges;
 mod statements;
+mod terms;
 mod tour;
 mod trips;
 
@@ -24,8 +25,8 @@ use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::tour::Tours;
 use self::trips::Trips;
-use crate::message::{Message, is_device};
-use crate::papers::{Record, RecordKey, Seat};
+use crate::message::{Message, Position, is_device};
+use crate::papers::{Certificate, Record, RecordKey, Seat};
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
@@ -90,6 +91,24 @@ impl Witness {
     /// Whether it is awake, and waits for nobody to finish anything.
     pub fn is_settled(&self) -> bool {
         self.is_awake() && self.nudges.is_empty()
+    }
+
+    pub fn ward(&self) -> WardId {
+        self.ward
+    }
+
+    /// For an auditor: the certificates of this ward's own batches in one stretch of the log, in order.
+    pub fn certificates(
+        &self,
+        from: Position,
+        until: Position,
+    ) -> impl Iterator<Item = (&RecordKey, &Certificate)> {
+        self.books.stretch(from, Some(until.max(from))).filter_map(|key| match self.books.record(key)? {
+            Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
+                Some((key, certificate))
+            }
+            _ => None,
+        })
     }
 
     /// A message that was sent to this relay. It may be for another of the relay's wards.
@@ -221,7 +240,7 @@ impl Witness {
 
     /// Enters a record in the books if it is new and proves something, and says whether it did.
     fn learn(&mut self, turn: &mut Turn, record: Record) -> bool {
-        let key = record.key(turn.charter);
+        let key = record.key();
         if self.books.record(&key).is_some() || !record.is_proof(turn.charter, turn.verifier) {
             return false;
         }

@@ -199,7 +199,7 @@ impl Witness {
                 return;
             }
             let objections =
-                self.locks.vote(&submission, &mut self.books, turn.charter, &mut turn.effects.writes);
+                self.locks.vote(&submission, false, &mut self.books, turn.charter, &mut turn.effects.writes);
             guest.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
             submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
@@ -238,8 +238,7 @@ impl Witness {
     fn wait_for_accounts(&mut self, turn: &mut Turn, submission: &Submission, guest: &mut Guest) -> bool {
         let lacking: Vec<_> = (submission.batch.orders.iter().enumerate())
             .filter(|(place, order)| {
-                let verdict =
-                    self.books.standing(order.payer, turn.charter).admits(order.seq, order.amount());
+                let verdict = self.books.admits(order, submission.is_under_way(), turn.charter);
                 let may_be_supplied = guest.tally.votes.is_empty() || guest.tally.backers(*place).count() > 0;
                 may_be_supplied && matches!(verdict, Err(Objection::Behind | Objection::Funds))
             })

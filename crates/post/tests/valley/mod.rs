@@ -30,7 +30,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         members: members.into(),
     };
     let member = |member: MemberId| Member {
-        name: String::new(),
+        name: format!("member {}", member.0),
         handset: HandsetId::at(handset_of(member)),
         credit_limit: Amount::default(),
         ward: WardId(0),

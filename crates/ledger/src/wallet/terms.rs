@@ -1,0 +1,60 @@
+//! What the steward's word means to a member's own device. `witness/terms.rs` has the reasons.
+
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::{Amount, MemberId};
+
+use super::purse::Purse;
+use crate::papers::{Deed, Order};
+use crate::turn::Turn;
+
+/// The last amendment that each account was seen to heed, and its limit.
+const HEEDED: Table<MemberId, (u32, Amount)> = Table::new(0x2f);
+
+pub fn load_heeded(member: MemberId, disk: &Disk) -> Result<Option<(u32, Amount)>, Damaged> {
+    Ok(HEEDED.load::<Vec<_>>(disk)?.into_iter().find(|(of, _)| *of == member).map(|(_, heeded)| heeded))
+}
+
+impl Purse {
+    /// The deed that makes a lowered limit binding, once the balance is within it.
+    pub(super) fn deed_to_heed(&mut self, turn: &mut Turn) -> Option<Deed> {
+        let &(amendment, limit) = turn.charter.limits(self.member).last()?;
+        let from_takings = -self.credit_left(turn);
+        let is_ripe = !self.is_guest
+            && turn.charter.binding_limit(self.member, self.heeded) > limit
+            && self.heeded.is_none_or(|(heeded, _)| heeded < amendment)
+            && from_takings <= self.till.at_least()
+            && self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
+        is_ripe.then_some(Deed::Heed { amendment, limit })
+    }
+
+    pub(super) fn note_heeded(&mut self, turn: &mut Turn, order: &Order) {
+        if let Some(heeded) = order.heeded().filter(|&heeded| Some(heeded) > self.heeded) {
+            self.heeded = Some(heeded);
+            HEEDED.put(turn.writes(), &self.member, &heeded);
+        }
+    }
+
+    /// How much more than the charter's limit asks the witnesses must see, to vote for this order.
+    pub(super) fn cost_of(&self, turn: &Turn, order: Order) -> i128 {
+        match order.deed {
+            Deed::Heed { limit, .. } => {
+                i128::from(turn.charter.member(self.member).credit_limit) - i128::from(limit)
+            }
+            _ => order.amount(),
+        }
+    }
+
+    /// A payment that was signed before a curb was heard of is let go, if the witnesses still allow that.
+    pub(super) fn release_if_curbed(&mut self, turn: &mut Turn) {
+        let is_curbed = turn.charter.is_frozen(self.member) || !turn.charter.limits(self.member).is_empty();
+        let payment = self.account.signed.filter(|order| is_curbed && order.payment().is_some());
+        let (Some(order), Some((request, _))) = (payment, self.payments.first_in_line()) else { return };
+        if self.is_surely_too_much(turn, order.amount()) {
+            self.release(turn, request);
+        } else if order.amount() - self.credit_left(turn) > self.till.at_least() {
+            self.till.hurry_uncertain(turn);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! What the steward's word means to a witness.
+//!
+//! A lower limit, or a freeze, is a *curb*: a witness that has heard of it votes for no new payment that
+//! goes against it. Turning an order down is always safe, so a curb needs no agreement on when it began.
+//! But a payment that is half done must still be possible to finish, and a balance that is already lower
+//! must stay lawful. So the limit that *binds* comes down only at a number of the account, by a deed that
+//! gets five votes only while the balance is within it.
+
+use harrow_charter::Charter;
+
+use super::books::Books;
+use crate::papers::{Deed, Order, Submission};
+use crate::rules::{Lock, Objection, Standing, Thresholds};
+
+impl Submission {
+    /// Whether more witnesses than can be lying report a vote for its one order. Only such an order can
+    /// be impossible to void.
+    pub(super) fn is_under_way(&self) -> bool {
+        let (Some(grounds), [order]) = (&self.grounds, self.batch.orders.as_slice()) else { return false };
+        let has_voted = |lock: &&Lock<Order>| lock.votes.iter().any(|(_, voted)| voted == order);
+        grounds.reports.locks.values().filter(has_voted).count() >= Thresholds::USUAL.backers
+    }
+}
+
+impl Books {
+    /// Asked before every vote, in every round.
+    pub fn admits(&self, order: &Order, is_under_way: bool, charter: &Charter) -> Result<(), Objection> {
+        let Order { payer, seq, deed, .. } = *order;
+        let binding = charter.binding_limit(payer, self.account(payer).heeded);
+        let standing_under = |limit| self.standing(payer, limit);
+        let standing = match deed {
+            Deed::Pay { .. } if is_under_way => standing_under(binding),
+            Deed::Pay { .. } if charter.is_frozen(payer) => Standing { room: -1, ..standing_under(binding) },
+            Deed::Pay { .. } => standing_under(binding.min(charter.member(payer).credit_limit)),
+            Deed::Void(_) => standing_under(binding),
+            Deed::Heed { amendment, limit } if charter.limits(payer).contains(&(amendment, limit)) => {
+                standing_under(limit)
+            }
+            Deed::Heed { .. } => Standing { room: -1, ..standing_under(binding) },
+        };
+        standing.admits(seq, order.amount())
+    }
+}

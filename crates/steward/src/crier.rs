@@ -1,0 +1,232 @@
+//! A relay's part: it keeps and passes on amendments and notices, says each once to the handsets in
+//! earshot, and answers the desk's questions.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::stewardship::Change;
+use harrow_charter::{Address, Charter, RelayId, Urgency};
+use harrow_ledger::message::is_device;
+use harrow_ledger::papers::Wire;
+use harrow_ledger::{Turn, Witness};
+use rand::seq::IndexedRandom;
+
+use crate::Notice;
+use crate::gossip::{Doubts, Gossip};
+use crate::message::{Answer, Message, Question, Report, Summary, log_check, short, tag};
+use crate::tree::Tree;
+
+/// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
+const SKIP_AT_TRY: u32 = 3;
+/// Relays that share a spot should not cry at the same moment, and a run of amendments ends first.
+const CRY_DELAY: Duration = Duration::from_secs(10);
+/// A longer run is a relay catching up on old news.
+const CRIED_MAX: usize = 3;
+const NOTICE_LIFE_S: u64 = 6 * 3600;
+const NOTICES_MAX: usize = 64;
+/// An answer to the auditor stops at the certificate that takes it past this: about three frames.
+const PAGE_BYTES: usize = 320;
+
+/// How hard the relay's radio is working.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub airtime_left_percent: u8,
+    pub queued: u16,
+}
+
+pub struct Crier {
+    id: RelayId,
+    secret: Secret,
+    tree: Tree,
+    gossip: Gossip,
+    doubts: Doubts,
+    /// When to cry the amendments after this edition.
+    news: Option<(Time, u32)>,
+    /// When each notice that has been passed on was issued.
+    noted: BTreeSet<u32>,
+    last_serial: u64,
+    cries: Vec<(Time, Message)>,
+}
+
+impl Crier {
+    /// `None` where there is no steward.
+    pub fn new(turn: &mut Turn, id: RelayId, secret: Secret, start: Start) -> Option<Self> {
+        turn.charter.steward()?;
+        let mut crier = Self {
+            id,
+            secret,
+            tree: Tree::new(turn.charter),
+            gossip: Gossip::default(),
+            doubts: Doubts::default(),
+            news: None,
+            noted: BTreeSet::new(),
+            last_serial: 0,
+            cries: Vec::new(),
+        };
+        if start == Start::Restart {
+            crier
+                .peers(turn.charter)
+                .into_iter()
+                .for_each(|peer| crier.gossip.call(Address::Relay(peer), turn.now));
+        }
+        Some(crier)
+    }
+
+    /// Its neighbours in the tree, and its fellow witnesses.
+    fn peers(&self, charter: &Charter) -> Vec<RelayId> {
+        let fellows =
+            charter.wards.iter().filter(|ward| ward.seats.contains(&self.id)).flat_map(|ward| ward.seats);
+        fellows.chain(self.tree.neighbours(self.id).iter().copied()).filter(|&peer| peer != self.id).collect()
+    }
+
+    /// Returns the charter if the message amended it.
+    pub fn handle_message(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        message: Message,
+        (witnesses, load): (&[Witness], Load),
+    ) -> Option<Charter> {
+        match message {
+            Message::Edition { edition, is_question } => {
+                self.gossip.hear_edition(turn, from, edition, is_question)
+            }
+            Message::Amendment(amendment) => {
+                let charter = self.gossip.hear_amendment(turn, from, &amendment)?;
+                let others = self.tree.neighbours(self.id).iter().map(|&relay| Address::Relay(relay));
+                others.filter(|&peer| peer != from).for_each(|peer| self.gossip.call(peer, turn.now));
+                let since = self.news.map_or(turn.charter.edition(), |(_, since)| since);
+                (self.news, self.doubts) = (Some((turn.after_about(CRY_DELAY), since)), Doubts::default());
+                return Some(charter);
+            }
+            Message::Notice(notice) => self.hear_notice(turn, from, notice),
+            Message::Question { serial, question, tag } => {
+                self.answer(turn, (serial, tag), &question, witnesses, load)
+            }
+            Message::Cried(_) | Message::Noted { .. } | Message::Answer { .. } => {}
+        }
+        None
+    }
+
+    /// A handset that does not know this relay's new key cannot get a parcel taken by it, so what it asks
+    /// in vain is answered all the same.
+    pub fn handle_overheard(&mut self, turn: &mut Turn, from: Address, message: &Message) {
+        let Message::Edition { edition, .. } = *message else { return };
+        let mut unknown = turn.charter.amendments().iter().skip(edition as usize);
+        if is_device(from)
+            && unknown.any(|it| matches!(it.change, Change::Replace { relay, .. } if relay == self.id))
+        {
+            self.gossip.hear_edition(turn, from, edition, false);
+        }
+    }
+
+    /// A signature has failed, perhaps for want of a new key.
+    pub fn doubt(&mut self, turn: &mut Turn) {
+        if self.doubts.heeds(turn)
+            && let Some(&peer) = self.peers(turn.charter).choose(turn.dice)
+        {
+            self.gossip.call(Address::Relay(peer), turn.now);
+        }
+    }
+
+    fn hear_notice(&mut self, turn: &mut Turn, from: Address, notice: Notice) {
+        let issued_s = notice.issued_s;
+        let is_forgotten = self.noted.len() >= NOTICES_MAX && self.noted.first() > Some(&issued_s);
+        let is_stale = is_forgotten || u64::from(issued_s) + NOTICE_LIFE_S < turn.now.as_secs();
+        if is_stale || !notice.is_genuine(turn.charter, turn.verifier) {
+            return;
+        }
+        if turn.charter.steward().is_some_and(|steward| from == Address::Handset(steward.handset)) {
+            Message::Noted { issued_s }.send(turn, from, Urgency::Text);
+        }
+        if !self.noted.insert(issued_s) {
+            return;
+        }
+        if self.noted.len() > NOTICES_MAX {
+            self.noted.pop_first();
+        }
+        let source = if let Address::Relay(relay) = from { Some(relay) } else { None };
+        let mut onward: Vec<_> =
+            self.tree.beyond(self.id, source).filter(|_| notice.village.is_none()).collect();
+        let message = Message::Notice(notice);
+        while let Some(next) = onward.pop() {
+            message.send(turn, Address::Relay(next), Urgency::Text);
+            if turn.carrier.cost_to(next).is_none() {
+                onward.extend(self.tree.beyond(next, Some(self.id)));
+            }
+        }
+        self.cries.push((turn.after_about(CRY_DELAY), message));
+    }
+
+    fn answer(
+        &mut self,
+        turn: &mut Turn,
+        (serial, given): (u64, u32),
+        question: &Question,
+        witnesses: &[Witness],
+        load: Load,
+    ) {
+        let Some(steward) = turn.charter.steward() else { return };
+        if serial <= self.last_serial
+            || given != tag(&self.secret, &steward.key, serial, ("question", question))
+        {
+            return;
+        }
+        self.last_serial = serial;
+        let (answer, urgency) = match *question {
+            Question::Report => (Answer::Report(report(turn.charter, witnesses, load)), Urgency::Text),
+            Question::Books { ward, from, until, ref held } => {
+                let Some(witness) = witnesses.iter().find(|witness| witness.ward() == ward) else { return };
+                let stretch = || witness.certificates(from, until);
+                let is_wanted = |key| held.as_ref().is_some_and(|held| !held.contains(&short(key)));
+                let wanted =
+                    stretch().filter(|(key, _)| is_wanted(key)).map(|(_, it)| it.to_bytes(turn.charter));
+                let (mut certificates, mut bytes) = (Vec::new(), 0);
+                for certificate in wanted {
+                    bytes += certificate.len();
+                    certificates.push(certificate);
+                    if bytes >= PAGE_BYTES {
+                        break;
+                    }
+                }
+                let summary = Summary::of(stretch().map(|(key, _)| key));
+                (Answer::Books { ward, summary, certificates }, Urgency::Errand)
+            }
+        };
+        let tag = tag(&self.secret, &steward.key, serial, ("answer", &answer));
+        Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), urgency);
+    }
+
+    /// Returns what is now to be said to the handsets in earshot.
+    pub fn handle_timeout(&mut self, turn: &mut Turn) -> Vec<Vec<u8>> {
+        for (peer, tries) in self.gossip.handle_timeout(turn) {
+            if let (Address::Relay(silent), SKIP_AT_TRY) = (peer, tries) {
+                for next in self.tree.beyond(silent, Some(self.id)).map(Address::Relay) {
+                    if !self.gossip.is_calling(next) {
+                        self.gossip.call(next, turn.now);
+                    }
+                }
+            }
+        }
+        let news = self
+            .news
+            .take_if(|(at, _)| *at <= turn.now)
+            .map(|(_, since)| &turn.charter.amendments()[since as usize..]);
+        let news =
+            news.into_iter().filter(|news| news.len() <= CRIED_MAX).flatten().cloned().map(Message::Cried);
+        let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now).map(|(_, message)| message);
+        news.chain(notices).map(|message| message.to_bytes()).collect()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.cries.iter().map(|(at, _)| *at).chain(self.news.map(|(at, _)| at)).chain(self.gossip.due()).min()
+    }
+}
+
+fn report(charter: &Charter, witnesses: &[Witness], Load { airtime_left_percent, queued }: Load) -> Report {
+    let (edition, is_awake) = (charter.edition(), witnesses.iter().all(Witness::is_awake));
+    let log_check = log_check(charter, edition).unwrap_or_default();
+    Report { edition, log_check, is_awake, airtime_left_percent, queued }
+}

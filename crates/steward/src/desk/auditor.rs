@@ -1,0 +1,185 @@
+//! Gathering the evidence. The desk compares its own pile of certificates with each witness's in turn, and
+//! fetches and verifies what it lacks. So a certificate crosses the hills once, however many audits count it.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Time};
+use harrow_charter::{Charter, RelayId, SEATS, Urgency, WardId};
+use harrow_ledger::message::Position;
+use harrow_ledger::papers::{Certificate, Record, RecordKey, Seat, Stamp, Wire};
+use harrow_ledger::{Backoff, Turn, position};
+
+use super::Asker;
+use super::reckoning::{Audit, Verdict, reckon};
+use crate::message::{Question, Summary, short};
+
+const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x64);
+
+/// The books are compared as of this long ago, by when every witness should have heard of a certificate.
+const SETTLING: Duration = Duration::from_secs(30);
+/// A stretch in which the desk holds more than this is halved rather than listed.
+const LIST_MAX: usize = 12;
+/// Trade goes on, so only this many questions go on what is later than the audit's moment.
+const LATER_QUESTIONS_MAX: u32 = 6;
+/// A liar could otherwise have the desk halve the whole log, stretch by stretch.
+const FRUITLESS_MAX: u32 = 64;
+const AGAIN: Backoff = Backoff::secs(30, 1800);
+/// While a witness is answering, silence more likely means that errands have no airtime.
+const TRIES_MAX: u32 = 4;
+const TRIES_MAX_ONCE_HEARD: u32 = 12;
+const END: Position = 1 << 48;
+
+type Stretch = (Position, Position);
+
+/// The comparison with one seat of a ward.
+struct Visit {
+    seat: Seat,
+    /// The next is last.
+    stretches: Vec<Stretch>,
+    /// The serial of the first question about the next stretch, and whether it listed what the desk holds.
+    asked: Option<(u64, bool)>,
+    due: Time,
+    tries: u32,
+    later_questions: u32,
+    fruitless: u32,
+}
+
+impl Visit {
+    fn new(seat: Seat, moment: Position, due: Time) -> Self {
+        let stretches = [(moment, END), (0, moment)].into();
+        Self { seat, stretches, asked: None, due, tries: 0, later_questions: 0, fruitless: 0 }
+    }
+}
+
+pub struct Auditor {
+    pile: BTreeMap<(WardId, RecordKey), Certificate>,
+    /// The audit is of all that was stamped before this.
+    moment: Option<Stamp>,
+    visits: BTreeMap<WardId, Visit>,
+    /// What each witness said of its books as of that moment.
+    summaries: BTreeMap<(WardId, Seat), Summary>,
+}
+
+impl Auditor {
+    pub fn load(disk: &Disk) -> Result<Self, Damaged> {
+        Ok(Self { pile: PILE.load(disk)?, moment: None, visits: BTreeMap::new(), summaries: BTreeMap::new() })
+    }
+
+    /// Does nothing while an audit is under way.
+    pub fn begin(&mut self, turn: &Turn) {
+        if self.visits.is_empty() {
+            self.moment = Some(Stamp::at(turn.now - SETTLING));
+            self.summaries.clear();
+            let first = |ward| (WardId::at(ward), Visit::new(0, self.moment(), turn.now));
+            self.visits = (0..turn.charter.wards.len()).map(first).collect();
+        }
+    }
+
+    fn moment(&self) -> Position {
+        position(&RecordKey { stamp: self.moment.unwrap_or_default(), hash: [0; 16] })
+    }
+
+    fn held(&self, ward: WardId, (from, until): Stretch) -> impl Iterator<Item = &RecordKey> {
+        let first = RecordKey { stamp: Stamp((from >> 16) as u32), hash: [0; 16] };
+        let keys =
+            self.pile.range((ward, first)..).map_while(move |((of, key), _)| (*of == ward).then_some(key));
+        keys.skip_while(move |key| position(key) < from).take_while(move |key| position(key) < until)
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
+        let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
+        for (ward, mut visit) in due {
+            let has_answered = self.summaries.contains_key(&(ward, visit.seat));
+            let is_over = visit.tries >= if has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
+                || visit.later_questions >= LATER_QUESTIONS_MAX
+                || visit.fruitless >= FRUITLESS_MAX;
+            match visit.stretches.last().filter(|_| !is_over) {
+                Some(&(from, until)) => {
+                    let held: Vec<_> = self.held(ward, (from, until)).take(LIST_MAX + 1).map(short).collect();
+                    let held = (held.len() <= LIST_MAX).then_some(held);
+                    let (relay, is_listed) = (turn.charter.ward(ward).seats[visit.seat], held.is_some());
+                    let serial =
+                        asker.ask(turn, relay, Question::Books { ward, from, until, held }, Urgency::Errand);
+                    visit.asked.get_or_insert((serial, is_listed));
+                    (visit.due, visit.tries) = (turn.after_about(AGAIN.after(visit.tries)), visit.tries + 1);
+                }
+                None if visit.seat + 1 < SEATS => visit = Visit::new(visit.seat + 1, self.moment(), turn.now),
+                None => continue,
+            }
+            self.visits.insert(ward, visit);
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        turn: &mut Turn,
+        (ward, relay, serial): (WardId, RelayId, u64),
+        summary: Summary,
+        sent: &[Vec<u8>],
+    ) {
+        let Some(visit) =
+            self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
+        else {
+            return;
+        };
+        let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
+        let Some((from, until)) = visit.stretches.pop() else { return };
+        self.summaries.entry((ward, visit.seat)).or_insert(summary);
+        let reached = sent.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
+
+        let held: Vec<_> = self.held(ward, (from, until)).collect();
+        let mut next = Vec::new();
+        if summary.count > 0 && summary != Summary::of(held.iter().copied()) {
+            // What is missing is usually recent, so the later part is the smaller.
+            let cut =
+                held.get(held.len() * 3 / 4).map(|key| position(key)).filter(|&cut| !is_listed && cut > from);
+            next.extend(cut.into_iter().flat_map(|cut| [(cut, until), (from, cut)]));
+            next.extend(
+                reached.filter(|reached| (from..until).contains(reached)).map(|reached| (reached, until)),
+            );
+        }
+        let is_later = from >= self.moment();
+        let Some(visit) = self.visits.get_mut(&ward) else { return };
+        visit.stretches.extend(next);
+        visit.later_questions += u32::from(is_later);
+        visit.fruitless = if reached.is_some() { 0 } else { visit.fruitless + 1 };
+        (visit.due, visit.tries) = (turn.now, 0);
+    }
+
+    /// Keeps a certificate if it is new and proves something, and returns its place in the log.
+    fn add(&mut self, turn: &mut Turn, ward: WardId, bytes: &[u8]) -> Option<Position> {
+        let certificate =
+            Certificate::from_bytes(bytes, turn.charter).ok().filter(|it| it.batch.ward == ward)?;
+        let record = Record::Certificate(certificate.clone());
+        let key = (ward, record.key());
+        (!self.pile.contains_key(&key) && record.is_proof(turn.charter, turn.verifier)).then(|| {
+            PILE.put(turn.writes(), &key, &certificate);
+            self.pile.insert(key, certificate);
+            position(&key.1)
+        })
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.visits.values().map(|visit| visit.due).min()
+    }
+
+    pub fn reckon(&self, charter: &Charter) -> Option<Audit> {
+        let mut audit = reckon(charter, self.moment?, self.pile.values());
+        audit.is_finished = self.visits.is_empty();
+        for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
+            let proven = Summary::of(self.held(ward, (0, self.moment())));
+            for (seat, relay) in seats.into_iter().enumerate() {
+                let verdict = match self.summaries.get(&(ward, seat)) {
+                    _ if self.visits.get(&ward).is_some_and(|visit| visit.seat <= seat) => Verdict::Waiting,
+                    None => Verdict::Silent,
+                    Some(&said) if said == proven => Verdict::Agrees,
+                    Some(said) => Verdict::Disagrees { claims: said.count, proven: proven.count },
+                };
+                audit.witnesses.push((ward, relay, verdict));
+            }
+        }
+        Some(audit)
+    }
+}

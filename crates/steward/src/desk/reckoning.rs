@@ -1,0 +1,103 @@
+//! Adding the evidence up. Nothing goes in but certified payments, each with both its sides.
+
+use alloc::collections::BTreeMap;
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
+use harrow_ledger::papers::{Certificate, Order, Stamp};
+use harrow_ledger::rules::Seq;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Audit {
+    /// The witnesses' books are compared as they stood then. A few later payments may be counted too.
+    pub as_of: Time,
+    /// Until it is, the figures are only of what has come so far.
+    pub is_finished: bool,
+    /// Oldest first.
+    pub payments: Vec<Entry>,
+    pub balances: BTreeMap<MemberId, i128>,
+    /// Whatever should never be, in plain words.
+    pub findings: Vec<String>,
+    pub witnesses: Vec<(WardId, RelayId, Verdict)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    /// By its clerk's clock.
+    pub at: Time,
+    pub payer: MemberId,
+    pub seq: Seq,
+    pub payee: MemberId,
+    pub amount: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Waiting,
+    Silent,
+    Agrees,
+    /// Its certificates are not the ones that the ward's seven could show between them. These are the counts.
+    Disagrees {
+        claims: u32,
+        proven: u32,
+    },
+}
+
+/// The certificates must have been verified.
+pub fn reckon<'a>(
+    charter: &Charter,
+    moment: Stamp,
+    certificates: impl Iterator<Item = &'a Certificate>,
+) -> Audit {
+    let name = |member| &charter.member(member).name;
+    let mut findings = Vec::new();
+    let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();
+    for certificate in certificates {
+        for (_, &order) in certificate.certified() {
+            let account = accounts.entry(order.payer).or_default();
+            if account.entry(order.seq).or_insert((order, certificate.batch.stamp)).0 != order {
+                findings.push(format!(
+                    "{}'s number {} has two different certificates",
+                    name(order.payer),
+                    order.seq
+                ));
+            }
+        }
+    }
+
+    let entry = |&(order, stamp): &(Order, Stamp)| {
+        let (payee, amount) = order.payment()?;
+        Some(Entry { at: stamp.time(), payer: order.payer, seq: order.seq, payee, amount })
+    };
+    let mut payments: Vec<_> = accounts.values().flat_map(BTreeMap::values).filter_map(entry).collect();
+    payments.sort();
+    let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
+    for payment in &payments {
+        *balances.entry(payment.payer).or_default() -= i128::from(payment.amount);
+        *balances.entry(payment.payee).or_default() += i128::from(payment.amount);
+    }
+
+    // What came after the moment was gathered only in part, so it is held against nobody.
+    for (&member, account) in &accounts {
+        let end = account
+            .values()
+            .filter(|(_, stamp)| *stamp < moment)
+            .map(|(order, _)| order.seq + 1)
+            .max()
+            .unwrap_or(0);
+        if let Some(missing) = (0..end).find(|seq| !account.contains_key(seq)) {
+            findings.push(format!("no witness has shown {}'s number {missing}", name(member)));
+        }
+        let spent_since: i128 = account.range(end..).map(|(_, (order, _))| order.amount()).sum();
+        let heeded = account.range(..end).filter_map(|(_, (order, _))| order.heeded()).max();
+        if balances.get(&member).unwrap_or(&0) + spent_since
+            < -i128::from(charter.binding_limit(member, heeded))
+        {
+            findings.push(format!("{} stands below their limit", name(member)));
+        }
+    }
+    Audit { as_of: moment.time(), is_finished: false, payments, balances, findings, witnesses: Vec::new() }
+}

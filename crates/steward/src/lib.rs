@@ -1,0 +1,25 @@
+//! The steward's business on the air. What an amendment *means* is in the charter and the ledger. This
+//! crate carries it.
+//!
+//! - A [`Desk`] on the steward's handset signs amendments and notices, asks for reports, and audits.
+//! - A [`Crier`] on each relay passes them on, says them once to its handsets, and answers the desk.
+//! - A [`Reader`] on each handset keeps notices, and fetches amendments when it has reason to.
+//!
+//! Where the charter names no steward, none of them ever says anything.
+#![no_std]
+
+extern crate alloc;
+
+mod crier;
+pub mod desk;
+mod gossip;
+pub mod message;
+mod notice;
+mod reader;
+mod tree;
+
+pub use crier::{Crier, Load};
+pub use desk::Desk;
+pub use gossip::restore;
+pub use notice::{NOTICE_BYTES_MAX, Notice};
+pub use reader::Reader;

@@ -1,0 +1,137 @@
+//! All that is said on the steward's business. It is rare, so it is written plainly, with `postcard`.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::Purpose;
+use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::stewardship::Amendment;
+use harrow_charter::{Address, Charter, Parcel, Urgency, WardId};
+use harrow_ledger::Turn;
+use harrow_ledger::message::{Nonce, Position};
+use harrow_ledger::papers::RecordKey;
+use serde::{Deserialize, Serialize};
+
+use crate::Notice;
+
+/// These messages share the ledger's port, and no message of the ledger's starts with eight zeros.
+const LEAD: u8 = 0;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// How many amendments the sender holds.
+    Edition {
+        edition: u32,
+        is_question: bool,
+    },
+    /// To someone who lacks it.
+    Amendment(Amendment),
+    /// A relay to whichever handsets hear it.
+    Cried(Amendment),
+    Notice(Notice),
+    /// A relay to the desk: it has the notice that was issued then.
+    Noted {
+        issued_s: u32,
+    },
+    /// The desk to a relay. Serials only grow, so a question cannot be played again.
+    Question {
+        serial: u64,
+        question: Question,
+        tag: u32,
+    },
+    Answer {
+        serial: u64,
+        answer: Answer,
+        tag: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    Report,
+    /// About the ward's certificates in a stretch of the log. With `held`, send some that are not among them.
+    Books {
+        ward: WardId,
+        from: Position,
+        until: Position,
+        held: Option<Vec<[u8; 4]>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Report(Report),
+    Books { ward: WardId, summary: Summary, certificates: Vec<Vec<u8>> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub edition: u32,
+    /// Shows up a relay that holds other amendments under the same numbers.
+    pub log_check: [u8; 2],
+    /// Whether it has caught up in every seat that it has.
+    pub is_awake: bool,
+    /// Of the last hour's allowance.
+    pub airtime_left_percent: u8,
+    /// Pieces that wait to be sent.
+    pub queued: u16,
+}
+
+impl Report {
+    /// Whether its amendments are the first of this charter's.
+    pub fn agrees_with(&self, charter: &Charter) -> bool {
+        log_check(charter, self.edition) == Some(self.log_check)
+    }
+}
+
+/// A stretch of a log, in short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub count: u32,
+    digest: [u8; 8],
+}
+
+impl Summary {
+    pub fn of<'a>(keys: impl Iterator<Item = &'a RecordKey>) -> Self {
+        let (mut hasher, mut digest) = (blake3::Hasher::new(), [0; 8]);
+        let count = keys.map(|key| _ = hasher.update(&key.hash)).count() as u32;
+        hasher.finalize_xof().fill(&mut digest);
+        Self { count, digest }
+    }
+}
+
+pub(crate) fn short(&RecordKey { hash: [a, b, c, d, ..], .. }: &RecordKey) -> [u8; 4] {
+    [a, b, c, d]
+}
+
+/// Of the first `edition` amendments. `None` if the charter has fewer.
+pub(crate) fn log_check(charter: &Charter, edition: u32) -> Option<[u8; 2]> {
+    let mut hasher = blake3::Hasher::new();
+    charter.amendments().get(..edition as usize)?.iter().for_each(|it| _ = hasher.update(&it.signature.0));
+    hasher.finalize().as_bytes().first_chunk().copied()
+}
+
+/// Authenticates what the desk and one relay say to each other. `secret` is either's, and `other` the other.
+pub(crate) fn tag(
+    secret: &Secret,
+    other: &PublicKey,
+    serial: u64,
+    (role, body): (&str, &impl Serialize),
+) -> u32 {
+    let message = postcard::to_allocvec(&(role, serial, body)).expect("a message is plain data");
+    Nonce::tag(&secret.shared_with(other, "harrow 2027 steward"), &message).0
+}
+
+impl Message {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(self, Vec::from([LEAD])).expect("a message is plain data")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (message, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[LEAD])?).ok()?;
+        rest.is_empty().then_some(message)
+    }
+
+    pub(crate) fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
+        turn.effects.parcels.push(Parcel { to, urgency, purpose: Purpose::Upkeep, bytes: self.to_bytes() });
+    }
+}

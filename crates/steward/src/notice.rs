@@ -1,0 +1,52 @@
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Signature, Verifier};
+use harrow_charter::{Charter, SiteId};
+use serde::{Deserialize, Serialize};
+
+/// With its signature it then fits one frame.
+pub const NOTICE_BYTES_MAX: usize = 110;
+
+/// A few words from the steward. Each relay says them once, so a handset that is off misses them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// By the steward's clock. No two notices share one.
+    pub issued_s: u32,
+    /// Any site of the village that it is for, or `None` for the whole valley.
+    pub village: Option<SiteId>,
+    pub body: String,
+    signature: Signature,
+}
+
+impl Notice {
+    pub(crate) fn sign(
+        issued_s: u32,
+        village: Option<SiteId>,
+        body: String,
+        steward: &Secret,
+        charter: &Charter,
+    ) -> Self {
+        let unsigned = Self { issued_s, village, body, signature: Signature::NONE };
+        Self { signature: steward.sign(&unsigned.message(charter)), ..unsigned }
+    }
+
+    fn message(&self, charter: &Charter) -> Vec<u8> {
+        let heading = [&b"harrow notice\0"[..], &charter.id].concat();
+        postcard::to_extend(&(self.issued_s, self.village, &self.body), heading)
+            .expect("a notice is plain data")
+    }
+
+    pub(crate) fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        charter.is_stewards(self.message(charter), &self.signature, verifier)
+    }
+
+    pub fn village_name<'a>(&self, charter: &'a Charter) -> Option<&'a str> {
+        Some(&charter.survey.sites.get(self.village?.index())?.village)
+    }
+
+    pub(crate) fn is_for(&self, site: SiteId, charter: &Charter) -> bool {
+        self.village.is_none() || self.village_name(charter) == Some(&charter.survey.site(site).village)
+    }
+}

@@ -1,0 +1,190 @@
+//! A handset's part. Relays cry each amendment once, and a handset that missed one lives without it until
+//! something suggests that it matters. So a thousand handsets never ask at once.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::stewardship::{Amendment, Change};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS};
+use harrow_ledger::Turn;
+use rand::Rng;
+
+use crate::Notice;
+use crate::gossip::{Doubts, Gossip, accept};
+use crate::message::Message;
+use crate::tree::keeper;
+
+const NOTICES: Table<u32, Notice> = Table::new(0x61);
+
+const NOTICES_MAX: usize = 20;
+/// A handset that only knows that it has missed something asks at some time within this.
+const LEISURE: Duration = Duration::from_secs(4 * 3600);
+/// A payment that takes longer than this may be waiting for an amendment. Few others do.
+const PATIENCE: Duration = Duration::from_secs(240);
+/// A relay that has been called this often is given up for another.
+const TRIES_PER_RELAY: u32 = 2;
+/// And after this many relays the handset is taken to be out of reach, until the next doubt.
+const RELAYS_MAX: u32 = 6;
+const ACQUAINTED_MAX: usize = 4096;
+
+pub struct Reader {
+    member: MemberId,
+    pub(crate) gossip: Gossip,
+    doubts: Doubts,
+    /// The relay that is being asked, and how many have been.
+    source: Option<(Address, u32)>,
+    /// When to wonder why the wallet is still busy.
+    impatient_at: Option<Time>,
+    /// Set where the household has a key that the founding charter lacks. These handsets know of it.
+    acquainted: Option<BTreeSet<HandsetId>>,
+    notices: BTreeMap<u32, Notice>,
+}
+
+impl Reader {
+    /// `None` where there is no steward. `member` is any whose key the device holds.
+    pub fn new(
+        turn: &mut Turn,
+        member: MemberId,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Option<Self>, Damaged> {
+        if turn.charter.steward().is_none() {
+            return Ok(None);
+        }
+        let household = &turn.charter.handset(turn.charter.member(member).handset).members;
+        let brings_key = |amendment: &Amendment| match &amendment.change {
+            Change::Admit { member, .. } => household.contains(member),
+            Change::Move(it) => household.contains(&it.member),
+            _ => false,
+        };
+        let mut reader = Self {
+            member,
+            gossip: Gossip::default(),
+            doubts: Doubts::default(),
+            source: None,
+            impatient_at: None,
+            acquainted: turn.charter.amendments().iter().any(brings_key).then(BTreeSet::new),
+            notices: NOTICES.load(disk)?,
+        };
+        if start == Start::Restart {
+            reader.ask(turn, Duration::ZERO);
+        }
+        Ok(Some(reader))
+    }
+
+    /// Returns the charter if the message amended it.
+    pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> Option<Charter> {
+        let charter = match *message {
+            Message::Edition { edition, is_question } => {
+                self.gossip.hear_edition(turn, from, edition, is_question);
+                if let (Address::Handset(peer), Some(acquainted)) = (from, &mut self.acquainted)
+                    && edition >= turn.charter.edition()
+                    && acquainted.len() < ACQUAINTED_MAX
+                {
+                    acquainted.insert(peer);
+                }
+                None
+            }
+            Message::Amendment(ref amendment) => self.gossip.hear_amendment(turn, from, amendment),
+            Message::Cried(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
+                if !self.is_asking() {
+                    let wait = LEISURE.mul_f32(turn.dice.random());
+                    self.ask(turn, wait);
+                }
+                None
+            }
+            Message::Cried(ref amendment) => accept(turn, amendment).ok(),
+            Message::Notice(ref notice) => {
+                self.keep(turn, notice);
+                None
+            }
+            Message::Noted { .. } | Message::Question { .. } | Message::Answer { .. } => None,
+        }?;
+        self.doubts = Doubts::default();
+        Some(charter)
+    }
+
+    pub(crate) fn keep(&mut self, turn: &mut Turn, notice: &Notice) {
+        let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
+        let is_too_old =
+            self.notices.len() >= NOTICES_MAX && self.notices.keys().next() > Some(&notice.issued_s);
+        let is_news =
+            !is_too_old && !self.notices.contains_key(&notice.issued_s) && notice.is_for(home, turn.charter);
+        if is_news && notice.is_genuine(turn.charter, turn.verifier) {
+            NOTICES.put(turn.writes(), &notice.issued_s, notice);
+            self.notices.insert(notice.issued_s, notice.clone());
+        }
+        if self.notices.len() > NOTICES_MAX
+            && let Some((oldest, _)) = self.notices.pop_first()
+        {
+            NOTICES.remove(turn.writes(), &oldest);
+        }
+    }
+
+    /// Oldest first.
+    pub fn notices(&self) -> impl Iterator<Item = &Notice> {
+        self.notices.values()
+    }
+
+    /// Whether [`meet`](Self::meet) is worth calling.
+    pub fn is_newcomer(&self) -> bool {
+        self.acquainted.is_some()
+    }
+
+    /// A text or a payment has passed between this handset and `peer`, which may not know its key.
+    pub fn meet(&mut self, now: Time, peer: HandsetId) {
+        let is_stranger = self.acquainted.as_ref().is_some_and(|acquainted| !acquainted.contains(&peer));
+        if is_stranger && !self.gossip.is_calling(Address::Handset(peer)) {
+            self.gossip.call(Address::Handset(peer), now);
+        }
+    }
+
+    /// Something has failed that an amendment might explain, or a member wants today's directory.
+    pub fn doubt(&mut self, turn: &mut Turn) {
+        if self.doubts.heeds(turn) {
+            self.ask(turn, Duration::ZERO);
+        }
+    }
+
+    pub fn watch_wallet(&mut self, now: Time, is_settled: bool) {
+        self.impatient_at = (!is_settled).then(|| self.impatient_at.unwrap_or(now + PATIENCE));
+    }
+
+    fn is_asking(&self) -> bool {
+        self.source.is_some_and(|(source, _)| self.gossip.is_calling(source))
+    }
+
+    fn ask(&mut self, turn: &mut Turn, wait: Duration) {
+        let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
+        self.turn_to(Address::Relay(keeper(turn.charter, home)), 1, turn.now + wait);
+    }
+
+    fn turn_to(&mut self, source: Address, count: u32, at: Time) {
+        if let Some((earlier, _)) = self.source.replace((source, count)) {
+            self.gossip.hang_up(earlier);
+        }
+        if count <= RELAYS_MAX {
+            self.gossip.call(source, at);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        if self.impatient_at.is_some_and(|at| at <= turn.now) {
+            self.impatient_at = Some(turn.now + PATIENCE);
+            self.doubt(turn);
+        }
+        for (peer, tries) in self.gossip.handle_timeout(turn) {
+            if let Some((_, count)) =
+                self.source.filter(|&(source, _)| source == peer && tries > TRIES_PER_RELAY)
+            {
+                let any_seat = turn.charter.witnesses(self.member)[turn.dice.random_range(0..SEATS)];
+                self.turn_to(Address::Relay(any_seat), count + 1, turn.now);
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.impatient_at.into_iter().chain(self.gossip.due()).min()
+    }
+}

@@ -1,0 +1,62 @@
+//! The tree along which relays pass things on, so that each sends a thing about once. Every relay works
+//! out the same one from the survey: the spanning tree of the strongest links.
+
+use alloc::vec::Vec;
+
+use harrow_charter::{Charter, RelayId, SiteId};
+
+/// What a link that the survey did not find counts as, less a decibel for each kilometre. The mesh finds
+/// some way round.
+const UNHEARD_DB: f32 = -100.0;
+
+/// Each relay's neighbours.
+pub struct Tree(Vec<Vec<RelayId>>);
+
+impl Tree {
+    pub fn new(charter: &Charter) -> Self {
+        let count = charter.relays.len();
+        let strength = |a: RelayId, b: RelayId| {
+            level(charter, a.into(), b.into()).min(level(charter, b.into(), a.into()))
+        };
+        let mut neighbours = alloc::vec![Vec::new(); count];
+        let root = RelayId(0);
+        let mut outside: Vec<_> =
+            (1..count).map(RelayId::at).map(|relay| (relay, root, strength(relay, root))).collect();
+        while let Some(best) = (0..outside.len()).max_by(|&a, &b| outside[a].2.total_cmp(&outside[b].2)) {
+            let (joined, to, _) = outside.swap_remove(best);
+            neighbours[joined.index()].push(to);
+            neighbours[to.index()].push(joined);
+            for entry in outside.iter_mut().filter(|entry| strength(entry.0, joined) > entry.2) {
+                *entry = (entry.0, joined, strength(entry.0, joined));
+            }
+        }
+        Self(neighbours)
+    }
+
+    pub fn neighbours(&self, relay: RelayId) -> &[RelayId] {
+        &self.0[relay.index()]
+    }
+
+    /// The neighbours of `relay` but for the one that leads towards `source`.
+    pub fn beyond(&self, relay: RelayId, source: Option<RelayId>) -> impl Iterator<Item = RelayId> {
+        let leads_back = move |next| source.is_some_and(|source| self.reaches(next, relay, source));
+        self.neighbours(relay).iter().copied().filter(move |&next| !leads_back(next))
+    }
+
+    fn reaches(&self, from: RelayId, not_by: RelayId, goal: RelayId) -> bool {
+        from == goal
+            || self.neighbours(from).iter().any(|&next| next != not_by && self.reaches(next, from, goal))
+    }
+}
+
+fn level(charter: &Charter, from: SiteId, to: SiteId) -> f32 {
+    let unheard = || UNHEARD_DB - charter.survey.km(from, to) as f32;
+    charter.survey.link(from, to).map_or_else(unheard, |link| link.snr_db)
+}
+
+/// The relay that a spot hears best.
+pub fn keeper(charter: &Charter, spot: SiteId) -> RelayId {
+    let level = |relay: &RelayId| level(charter, (*relay).into(), spot);
+    let relays = (0..charter.relays.len()).map(RelayId::at);
+    relays.max_by(|a, b| level(a).total_cmp(&level(b))).expect("an exchange has relays")
+}
