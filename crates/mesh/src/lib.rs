@@ -96,6 +96,27 @@ impl Mesh {
         }
     }
 
+    /// Relays only: says a parcel once to the handsets that this relay keeps, whatever its address.
+    pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel) {
+        if let Kind::Relay(relay) = &mut self.0 {
+            relay.cry(now, port, parcel);
+        }
+    }
+
+    /// Takes up an amended charter. Its survey and the lengths of its lists are the same, and keys may differ.
+    pub fn adopt(&mut self, atlas: Arc<Atlas>) {
+        self.core_mut().atlas = atlas;
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.forget_keys(),
+            Kind::Handset(handset) => handset.forget_keys(),
+        }
+    }
+
+    /// The share of its budget that this radio has used in the last window, and how many pieces wait.
+    pub fn load(&self, now: Time) -> (f32, usize) {
+        (self.core().shares.spent(now), self.core().custody.waiting.len())
+    }
+
     /// Handsets only: listen in a ward's room, or with `None` go back to the common channel. Relays
     /// cannot reach a handset while it is in a room.
     pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {

@@ -3,25 +3,28 @@
 
 use alloc::collections::VecDeque;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::mem;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Parcel, RelayId};
+use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId};
 use harrow_ledger::{Carrier, Effects, Turn};
 use harrow_mesh::{Atlas, Mesh, Port, Role};
 use rand::SeedableRng;
 
+use crate::amendments::Watchful;
 use crate::{Boot, Notice, Output};
 
 pub struct Chassis {
     pub atlas: Arc<Atlas>,
     pub mesh: Mesh,
     pub dice: Dice,
-    verifier: Arc<dyn Verifier>,
+    pub verifier: Watchful,
+    /// The handsets that were lately written to or heard from, where anyone wants to know.
+    pub met: Option<Vec<HandsetId>>,
     /// A parcel to this address never goes on the air.
-    own_address: Option<Address>,
+    pub own_address: Option<Address>,
     pub looped: VecDeque<(Port, Parcel)>,
     writes: Writes,
     notices: VecDeque<Notice>,
@@ -55,7 +58,8 @@ impl Chassis {
             mesh: Mesh::new(boot.atlas.clone(), role, boot.start, Dice::from_rng(&mut dice), boot.now),
             atlas: boot.atlas.clone(),
             dice,
-            verifier: boot.verifier.clone(),
+            verifier: Watchful::new(boot.verifier.clone()),
+            met: None,
             own_address,
             looped: VecDeque::new(),
             writes: Writes::default(),
@@ -69,7 +73,7 @@ impl Chassis {
         let result = act(&mut Turn {
             now,
             charter: self.atlas.charter(),
-            verifier: &*self.verifier,
+            verifier: &self.verifier,
             carrier: &MeshAt(&self.mesh, now),
             dice: &mut self.dice,
             effects: &mut effects,
@@ -92,9 +96,23 @@ impl Chassis {
             if Some(parcel.to) == self.own_address {
                 self.looped.push_back((port, parcel));
             } else {
+                self.meet(parcel.to, &parcel.bytes, port);
                 self.mesh.send(now, port, parcel);
             }
         }
+    }
+
+    pub fn meet(&mut self, peer: Address, bytes: &[u8], port: Port) {
+        if let (Some(met), Address::Handset(peer)) = (&mut self.met, peer)
+            && (port == Port::Post || harrow_steward::message::Message::from_bytes(bytes).is_none())
+        {
+            met.push(peer);
+        }
+    }
+
+    pub fn adopt(&mut self, charter: Charter) {
+        self.atlas = Arc::new(Atlas::new(Arc::new(charter)));
+        self.mesh.adopt(self.atlas.clone());
     }
 
     /// The disk comes first, so a vote, a receipt or an ack cannot get ahead of what it promises.

@@ -1,5 +1,7 @@
 //! A handset: the mesh, a wallet and the post.
 
+mod stewardship;
+
 use alloc::vec::Vec;
 
 use harrow_base::disk::Damaged;
@@ -12,6 +14,7 @@ use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{Payment, Taking, Wallet};
 use harrow_mesh::{Event, Port, Role};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
+use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
 use crate::chassis::{Chassis, is_due};
@@ -32,10 +35,14 @@ pub struct Handset {
     /// A guest has none.
     post: Option<Post>,
     room: Option<WardId>,
+    /// Where the charter names a steward.
+    reader: Option<Reader>,
+    desk: Option<Desk>,
 }
 
 impl Handset {
     pub fn new(boot: Boot, owner: Owner) -> Result<Self, Damaged> {
+        let boot = boot.amended()?;
         let charter = boot.atlas.charter();
         let (role, members) = match owner {
             Owner::Household { members, forwards } => {
@@ -53,7 +60,10 @@ impl Handset {
         let dice = Dice::from_rng(&mut chassis.dice);
         let post =
             (!is_guest).then(|| Post::new(charter.clone(), &members, boot.disk, boot.start, dice, boot.now));
-        let mut handset = Self { chassis, wallet, post: post.transpose()?, room: None };
+        let reader =
+            chassis.with_turn(boot.now, |turn| Reader::new(turn, members[0].0, boot.disk, boot.start))?;
+        chassis.met = reader.as_ref().is_some_and(Reader::is_newcomer).then(Vec::new);
+        let mut handset = Self { chassis, wallet, post: post.transpose()?, room: None, reader, desk: None };
         handset.with_post(boot.now, |_| ());
         Ok(handset)
     }
@@ -110,10 +120,21 @@ impl Handset {
 
     fn receive(&mut self, now: Time, port: Port, from: Address, bytes: &[u8]) {
         match port {
-            Port::Post => _ = self.with_post(now, |post| post.handle_parcel(now, from, bytes)),
+            Port::Post => {
+                if Some(from) != self.chassis.own_address {
+                    self.chassis.meet(from, bytes, port);
+                }
+                self.with_post(now, |post| post.handle_parcel(now, from, bytes));
+            }
             Port::Ledger => {
                 if let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) {
                     self.chassis.with_turn(now, |turn| self.wallet.handle_message(turn, from, &message));
+                    // The batch may hold an order under a key that has been moved.
+                    if let Message::Spoiled { .. } = message {
+                        self.refresh_charter(now);
+                    }
+                } else if let Some(message) = harrow_steward::message::Message::from_bytes(bytes) {
+                    self.hear_of_steward(now, from, &message);
                 }
             }
         }
@@ -128,13 +149,16 @@ impl Handset {
             match self.chassis.mesh.poll_event() {
                 Some(Event::Arrived { port, from, bytes }) => self.receive(now, port, from, &bytes),
                 Some(Event::Stranded { port: Port::Post, parcel }) => {
-                    _ = self.with_post(now, |post| post.handle_stranded(now, &parcel))
+                    self.with_post(now, |post| post.handle_stranded(now, &parcel));
+                    // The relay in earshot may have a new key.
+                    self.refresh_charter(now);
                 }
                 // The wallet tries again by its own clock.
                 Some(Event::Stranded { .. } | Event::Overheard { .. }) => {}
                 None => break,
             }
         }
+        self.brief_reader(now);
         if self.room != self.wallet.room() {
             self.room = self.wallet.room();
             self.chassis.mesh.enter_room(now, self.room);
@@ -153,6 +177,7 @@ impl Node for Handset {
 
     fn handle_timeout(&mut self, now: Time) {
         self.chassis.mesh.handle_timeout(now);
+        self.tend_stewardship(now);
         if is_due(self.wallet.poll_timeout(), now) {
             self.chassis.with_turn(now, |turn| self.wallet.handle_timeout(turn));
         }
@@ -168,7 +193,10 @@ impl Node for Handset {
 
     fn poll_timeout(&self) -> Option<Time> {
         let post = self.post.as_ref().and_then(Post::poll_timeout);
-        [self.chassis.mesh.poll_timeout(), self.wallet.poll_timeout(), post].into_iter().flatten().min()
+        [self.chassis.mesh.poll_timeout(), self.wallet.poll_timeout(), post, self.stewardship_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn is_settled(&self) -> bool {

@@ -6,6 +6,7 @@
 
 extern crate alloc;
 
+mod amendments;
 mod chassis;
 mod client;
 mod handset;
@@ -13,13 +14,14 @@ mod relay;
 
 use alloc::sync::Arc;
 
+pub use amendments::{audit, latest_charter};
 pub use client::{Notice, Request, RequestError};
 pub use handset::{Handset, Owner};
 use harrow_base::disk::{Disk, Writes};
 use harrow_base::radio::{self, Answer, Heard};
 use harrow_base::{Start, Time};
 use harrow_charter::signature::Verifier;
-pub use harrow_ledger::audit::{Audit, audit};
+pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::wallet::{NOTE_BYTES_MAX, Outcome, Payment, Purchase, Taking, Waiting};
 pub use harrow_mesh::Atlas;
 pub use harrow_post::{InboxEntry, OutboxEntry, Text};

@@ -1,16 +1,19 @@
 //! A relay: the mesh, and a witness for each seat that the charter gives it.
 
+mod stewardship;
+
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
-use harrow_charter::keys::Secret;
+use harrow_base::{Start, Time};
+use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
 use harrow_mesh::{Event, Port, Role};
+use harrow_steward::Crier;
 
 use crate::chassis::{Chassis, is_due};
 use crate::{Boot, Node, Output};
@@ -18,10 +21,19 @@ use crate::{Boot, Node, Output};
 pub struct Relay {
     chassis: Chassis,
     witnesses: Vec<Witness>,
+    id: RelayId,
+    key: PublicKey,
+    /// Where the charter names a steward.
+    crier: Option<Crier>,
 }
 
 impl Relay {
     pub fn new(boot: Boot, id: RelayId, secret: Secret) -> Result<Self, Damaged> {
+        let mut boot = boot.amended()?;
+        // Its keys may be unused, but a relay that joins after the founding has a seat with a past.
+        if boot.atlas.charter().edition() > 0 {
+            boot.start = Start::Restart;
+        }
         let mut chassis = Chassis::new(&boot, Role::Relay { id, secret: secret.clone() });
         let witnesses = chassis.with_turn(boot.now, |turn| {
             let wards = (0..).map(WardId).zip(&turn.charter.wards);
@@ -31,7 +43,11 @@ impl Relay {
                 .map(|(ward, seat)| Witness::new(turn, ward, seat, secret.clone(), boot.disk, boot.start))
                 .collect::<Result<_, _>>()
         })?;
-        Ok(Self { chassis, witnesses })
+        let key = secret.enrol().key;
+        let crier = chassis.with_turn(boot.now, |turn| Crier::new(turn, id, secret, boot.start));
+        let mut relay = Self { chassis, witnesses, id, key, crier };
+        relay.retire_if_replaced();
+        Ok(relay)
     }
 
     /// For fault tests: from now on, sign any order and swear to whatever would help a cheat.
@@ -52,6 +68,7 @@ impl Relay {
     fn drain_events(&mut self, now: Time) {
         while let Some(event) = self.chassis.mesh.poll_event() {
             match event {
+                _ if self.hear_of_steward(now, &event) => {}
                 Event::Arrived { port: Port::Ledger, from, bytes } => {
                     self.tell_witnesses(now, &bytes, |witness, turn, message| {
                         witness.handle_message(turn, from, message)
@@ -84,6 +101,7 @@ impl Node for Relay {
 
     fn handle_timeout(&mut self, now: Time) {
         self.chassis.mesh.handle_timeout(now);
+        self.tend_crier(now);
         for witness in self.witnesses.iter_mut().filter(|witness| is_due(witness.poll_timeout(), now)) {
             self.chassis.with_turn(now, |turn| witness.handle_timeout(turn));
         }
@@ -91,11 +109,13 @@ impl Node for Relay {
 
     fn poll_output(&mut self, now: Time) -> Option<Output> {
         self.drain_events(now);
+        self.tend_crier(now);
         self.chassis.poll_output(now)
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        self.witnesses.iter().filter_map(Witness::poll_timeout).chain(self.chassis.mesh.poll_timeout()).min()
+        let others = [self.chassis.mesh.poll_timeout(), self.crier.as_ref().and_then(Crier::poll_timeout)];
+        self.witnesses.iter().map(Witness::poll_timeout).chain(others).flatten().min()
     }
 
     fn is_settled(&self) -> bool {

@@ -153,7 +153,7 @@ impl Crier {
         let message = Message::Notice(notice);
         while let Some(next) = onward.pop() {
             message.send(turn, Address::Relay(next), Urgency::Text);
-            if turn.carrier.cost_to(next).is_none() {
+            if turn.carrier.price_of(next).is_none() {
                 onward.extend(self.tree.beyond(next, Some(self.id)));
             }
         }

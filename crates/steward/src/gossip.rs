@@ -14,7 +14,7 @@ use harrow_ledger::{Allowances, Backoff, Turn};
 
 use crate::message::Message;
 
-const AMENDMENTS: Table<u32, Amendment> = Table::new(0x60);
+const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 
 const AGAIN: Backoff = Backoff::secs(30, 3600);
 /// A device that has not answered in this many tries, about six hours, is left to ask for itself.

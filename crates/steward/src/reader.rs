@@ -15,7 +15,7 @@ use crate::gossip::{Doubts, Gossip, accept};
 use crate::message::Message;
 use crate::tree::keeper;
 
-const NOTICES: Table<u32, Notice> = Table::new(0x61);
+const NOTICES: Table<u32, Notice> = Table::new(0x71);
 
 const NOTICES_MAX: usize = 20;
 /// A handset that only knows that it has missed something asks at some time within this.

@@ -73,6 +73,11 @@ impl Shares {
         Scarcity::from_share(busy + 0.5 * (drained - 1.0).max(0.0))
     }
 
+    /// The share of the budget that the last window has used.
+    pub fn spent(&self, now: Time) -> f32 {
+        self.duty.pace(now, 1.0)
+    }
+
     /// About how long it takes to earn this much airtime.
     pub fn time_to_earn(&self, airtime: Duration) -> Duration {
         airtime.div_f32(self.duty.even_share().max(1e-6))

@@ -102,6 +102,7 @@ impl Handset {
                         self.core.arrive(now, held.piece);
                     }
                 }
+                (Hop::Pocket, End::Around(_)) if is_relayed => self.core.arrive(now, piece),
                 (Hop::Pocket, _) => turn += 1,
                 (Hop::All, End::Nearby) if !is_relayed => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),

@@ -106,6 +106,10 @@ impl Handset {
         self.access.handle_answer(&mut self.core, now, answer);
     }
 
+    pub fn forget_keys(&mut self) {
+        self.proofs.forget();
+    }
+
     pub fn handle_timeout(&mut self, now: Time) {
         for flight in self.core.custody.take_unacked(now) {
             self.retry(now, flight);

@@ -21,6 +21,10 @@ impl<Peer: Ord> Proofs<Peer> {
         Self { secret, keys: BTreeMap::new() }
     }
 
+    pub fn forget(&mut self) {
+        self.keys.clear();
+    }
+
     /// A code that only these two can make, for these pieces at this tick.
     pub fn make(&mut self, peer: Peer, key: &PublicKey, ticks: u64, pieces: &[(Hop, Piece)]) -> u16 {
         if self.keys.len() >= KEYS_MAX && !self.keys.contains_key(&peer) {

@@ -28,7 +28,7 @@ pub enum Standing {
 }
 
 pub struct Fairness {
-    proofs: Proofs<MemberId>,
+    pub proofs: Proofs<MemberId>,
     /// When each member will have their whole share again. One entry a member at most.
     whole_at: BTreeMap<MemberId, Time>,
 }

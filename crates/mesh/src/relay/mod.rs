@@ -2,6 +2,7 @@
 
 mod acks;
 mod beacons;
+mod cry;
 mod fairness;
 mod find;
 mod hear;
@@ -74,6 +75,10 @@ impl Relay {
         for held in self.core.cut(now, port, End::Relay(self.id), to, &parcel) {
             self.take(now, held);
         }
+    }
+
+    pub fn forget_keys(&mut self) {
+        self.fairness.proofs.forget();
     }
 
     pub fn handle_timeout(&mut self, now: Time) {

@@ -232,7 +232,8 @@ impl Relay {
         self.redirect(now, &mut held);
         let route = match held.piece.to {
             End::Nearby => Some(Route::direct(Hop::All, SpreadingFactor::Sf7)),
-            _ => self.sender(now).route(&mut held.piece, held.pocket_misses),
+            _ => (self.route_of_cry(&held.piece))
+                .or_else(|| self.sender(now).route(&mut held.piece, held.pocket_misses)),
         };
         held.route = route.map(|route| (route, now));
         if route.is_none() {

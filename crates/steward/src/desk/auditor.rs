@@ -15,7 +15,7 @@ use super::Asker;
 use super::reckoning::{Audit, Verdict, reckon};
 use crate::message::{Question, Summary, short};
 
-const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x64);
+const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 
 /// The books are compared as of this long ago, by when every witness should have heard of a certificate.
 const SETTLING: Duration = Duration::from_secs(30);

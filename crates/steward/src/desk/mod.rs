@@ -23,7 +23,7 @@ use crate::message::{Answer, Message, Question, Report, tag};
 use crate::tree::keeper;
 use crate::{NOTICE_BYTES_MAX, Notice, Reader};
 
-const ISSUED: Table<u32, Notice> = Table::new(0x62);
+const ISSUED: Table<u32, Notice> = Table::new(0x72);
 
 const NOTICE_AGAIN: Backoff = Backoff::secs(40, 1800);
 const NOTICE_TRIES_MAX: u32 = 8;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Asker, own_ward, wards_concerned};
 use crate::message::{Question, Report};
 
-const HEARD: Table<RelayId, Heard> = Table::new(0x63);
+const HEARD: Table<RelayId, Heard> = Table::new(0x73);
 
 /// Stretched by up to half, so about a day.
 const ROUTINE_GAP: Duration = Duration::from_secs(19 * 3600);

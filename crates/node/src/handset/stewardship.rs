@@ -1,0 +1,97 @@
+//! A handset's dealings with the steward, and the desk on the steward's own.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk};
+use harrow_base::{Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Charter};
+use harrow_steward::desk::{Task, TaskError};
+use harrow_steward::message::Message;
+use harrow_steward::{Desk, Notice, Reader};
+
+use super::Handset;
+use crate::chassis::is_due;
+
+impl Handset {
+    /// With every amendment that this handset has heard of.
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.chassis.atlas.charter()
+    }
+
+    /// The steward's notices to this household, oldest first.
+    pub fn notices(&self) -> Vec<Notice> {
+        self.reader.iter().flat_map(Reader::notices).cloned().collect()
+    }
+
+    /// Asks a relay for any amendments that were missed, unless that was done lately.
+    pub fn refresh_charter(&mut self, now: Time) {
+        if let Some(reader) = &mut self.reader {
+            self.chassis.with_turn(now, |turn| reader.doubt(turn));
+        }
+    }
+
+    /// For the steward's handset, straight after its start. Anywhere else, nobody would heed the desk.
+    pub fn open_desk(&mut self, now: Time, secret: Secret, disk: &Disk, start: Start) -> Result<(), Damaged> {
+        self.desk = Some(self.chassis.with_turn(now, |turn| Desk::new(turn, secret, disk, start))?);
+        Ok(())
+    }
+
+    pub fn desk(&self) -> Option<&Desk> {
+        self.desk.as_ref()
+    }
+
+    /// The task is safe once the `Save` that follows has been carried out.
+    pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
+        let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
+            return Err(TaskError::NotTheSteward);
+        };
+        let amended = self.chassis.with_turn(now, |turn| desk.handle_task(turn, reader, task))?;
+        self.adopt(now, amended);
+        Ok(())
+    }
+
+    pub(super) fn hear_of_steward(&mut self, now: Time, from: Address, message: &Message) {
+        let Some(reader) = &mut self.reader else { return };
+        let amended = self.chassis.with_turn(now, |turn| {
+            if let Some(desk) = &mut self.desk {
+                desk.handle_message(turn, reader, from, message);
+            }
+            reader.handle_message(turn, from, message)
+        });
+        self.adopt(now, amended);
+    }
+
+    fn adopt(&mut self, now: Time, amended: Option<Charter>) {
+        let Some(charter) = amended else { return };
+        self.chassis.adopt(charter);
+        let charter = self.charter().clone();
+        self.with_post(now, |post| post.adopt(charter));
+        self.chassis.with_turn(now, |turn| self.wallet.handle_amendment(turn));
+    }
+
+    /// Tells the reader of whatever suggests that this handset, or another, lacks an amendment.
+    pub(super) fn brief_reader(&mut self, now: Time) {
+        let Some(reader) = &mut self.reader else { return };
+        reader.watch_wallet(now, self.wallet.is_settled());
+        self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
+        if self.chassis.verifier.take_failure() {
+            self.refresh_charter(now);
+        }
+    }
+
+    pub(super) fn tend_stewardship(&mut self, now: Time) {
+        if let Some(reader) = self.reader.as_mut().filter(|reader| is_due(reader.poll_timeout(), now)) {
+            self.chassis.with_turn(now, |turn| reader.handle_timeout(turn));
+        }
+        if let Some(desk) = self.desk.as_mut().filter(|desk| is_due(desk.poll_timeout(), now)) {
+            self.chassis.with_turn(now, |turn| desk.handle_timeout(turn));
+        }
+    }
+
+    pub(super) fn stewardship_due(&self) -> Option<Time> {
+        let desk = self.desk.as_ref().and_then(Desk::poll_timeout);
+        self.reader.as_ref().and_then(Reader::poll_timeout).into_iter().chain(desk).min()
+    }
+}

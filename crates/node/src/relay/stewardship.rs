@@ -1,0 +1,69 @@
+//! A relay's dealings with the steward.
+
+use alloc::sync::Arc;
+
+use harrow_base::Time;
+use harrow_base::radio::Purpose;
+use harrow_charter::{Address, Charter, Parcel, Urgency};
+use harrow_mesh::{Event, Port};
+use harrow_steward::Load;
+use harrow_steward::message::Message;
+
+use super::Relay;
+use crate::chassis::is_due;
+
+impl Relay {
+    /// With every amendment that this relay holds.
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.chassis.atlas.charter()
+    }
+
+    /// Says whether the event was the steward's business.
+    pub(super) fn hear_of_steward(&mut self, now: Time, event: &Event) -> bool {
+        let Some(crier) = &mut self.crier else { return false };
+        let (Event::Arrived { port: Port::Ledger, from, bytes } | Event::Overheard { from, bytes, .. }) =
+            event
+        else {
+            return false;
+        };
+        let Some(message) = Message::from_bytes(bytes) else { return false };
+        if let Event::Overheard { .. } = event {
+            self.chassis.with_turn(now, |turn| crier.handle_overheard(turn, *from, &message));
+            return true;
+        }
+        let (spent, queued) = self.chassis.mesh.load(now);
+        let load = Load {
+            airtime_left_percent: (100.0 * (1.0 - spent)) as u8,
+            queued: queued.try_into().unwrap_or(u16::MAX),
+        };
+        let amended = self
+            .chassis
+            .with_turn(now, |turn| crier.handle_message(turn, *from, message, (&self.witnesses, load)));
+        if let Some(charter) = amended {
+            self.chassis.adopt(charter);
+            self.retire_if_replaced();
+        }
+        true
+    }
+
+    /// A relay that was given up for dead, and is not, leaves its seats to its successor.
+    pub(super) fn retire_if_replaced(&mut self) {
+        if self.charter().relay(self.id).key != self.key {
+            self.witnesses.clear();
+        }
+    }
+
+    pub(super) fn tend_crier(&mut self, now: Time) {
+        let Some(crier) = &mut self.crier else { return };
+        if self.chassis.verifier.take_failure() {
+            self.chassis.with_turn(now, |turn| crier.doubt(turn));
+        }
+        if is_due(crier.poll_timeout(), now) {
+            for bytes in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn)) {
+                let parcel =
+                    Parcel { to: Address::Nearby, urgency: Urgency::Text, purpose: Purpose::Upkeep, bytes };
+                self.chassis.mesh.cry(now, Port::Ledger, &parcel);
+            }
+        }
+    }
+}
