@@ -15,7 +15,7 @@ use harrow_charter::Urgency;
 use rand::Rng;
 
 use crate::lineage::{Lineage, Reached};
-use crate::pace::{IDLE, Pace, REPEAT_GAP};
+use crate::pace::{Pace, REORDER_WAIT, REPEAT_GAP};
 use crate::store::{INBOX, Pair, REACHED, Stored};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, INBOX_TEXTS_PER_SENDER_MAX, Notice, Text};
@@ -126,10 +126,6 @@ impl Incoming {
             other => *other = Some(Listening::new(lineage)),
         }
         self.handle_probe(now, unacked, false, effects);
-        // What is missing after a restart is more likely gone than late.
-        if let Some(listening) = &mut self.listening {
-            listening.report_by((now + IDLE.reorder_wait).max(self.next_report));
-        }
     }
 
     pub fn handle_probe(&mut self, now: Time, unacked: Unacked, pressing: bool, effects: &mut Effects) {
@@ -139,7 +135,7 @@ impl Incoming {
         listening.pressed |= pressing;
         self.store_in_order(now, effects);
         let Some(listening) = &mut self.listening else { return };
-        let due = if listening.wanted() == 0 { now } else { now + self.pace.reorder_wait };
+        let due = if listening.wanted() == 0 { now } else { now + REORDER_WAIT };
         listening.report_by(due.max(self.next_report));
     }
 
@@ -153,7 +149,7 @@ impl Incoming {
         self.store_in_order(now, effects);
         let Some(listening) = &mut self.listening else { return };
         if listening.wanted() != 0 && !had_gap {
-            listening.report_by((now + self.pace.reorder_wait).max(self.next_report));
+            listening.report_by((now + REORDER_WAIT).max(self.next_report));
         }
     }
 

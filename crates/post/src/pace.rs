@@ -8,14 +8,18 @@ use harrow_base::Duration;
 const SCARCITY_FULL: f32 = 0.25;
 
 /// With airtime free, "delivered" shows in half a minute, and a lost text is repaired within five.
-pub const IDLE: Pace = Pace::from_secs(30, 200, 60);
+const IDLE: Pace = Pace::from_secs(30, 200);
 /// Within a village an ack seldom needs a relay: holding it for 2 minutes, not 30, cost them 2% more.
-const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 1200, 600);
+const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 1200);
 /// Against 120 s and 200 s, waits like these cut the relays' airtime on a busy evening by 37%.
-const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000, 1200);
+const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
 /// Each wait for a probe is this many times the last, up to the most.
 const PROBE_FACTOR: u32 = 3;
 const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
+
+/// How long a missing text may trail the parcel that revealed it before it is reported. It outlasts one retry
+/// on a hop.
+pub const REORDER_WAIT: Duration = Duration::from_secs(60);
 
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
@@ -52,17 +56,11 @@ pub struct Pace {
     /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
     pub ack_hold: Duration,
     first_probe: Duration,
-    /// How long a missing text may trail the parcel that revealed it before it is reported.
-    pub reorder_wait: Duration,
 }
 
 impl Pace {
-    const fn from_secs(ack_hold: u64, first_probe: u64, reorder_wait: u64) -> Self {
-        Self {
-            ack_hold: Duration::from_secs(ack_hold),
-            first_probe: Duration::from_secs(first_probe),
-            reorder_wait: Duration::from_secs(reorder_wait),
-        }
+    const fn from_secs(ack_hold: u64, first_probe: u64) -> Self {
+        Self { ack_hold: Duration::from_secs(ack_hold), first_probe: Duration::from_secs(first_probe) }
     }
 
     pub fn new(apart: Apart, scarcity: f32) -> Self {
@@ -76,7 +74,6 @@ impl Pace {
         Self {
             ack_hold: between(IDLE.ack_hold, busy.ack_hold),
             first_probe: between(IDLE.first_probe, busy.first_probe),
-            reorder_wait: between(IDLE.reorder_wait, busy.reorder_wait),
         }
     }
 
