@@ -71,3 +71,22 @@ the minutes after). One run each. These are settings of `src/pace.rs`; the first
 
 We chose the last. It gives up 4% of airtime against the cheapest row, so that a quiet valley shows "delivered" in half a minute
 and a busy one still repairs a loss within the hour. Such losses make the worst wait: 3,116 s in that run.
+
+## When the mesh is overloaded
+
+`market-day` without payments, its texts from 07:00, stopped at noon (25,093 texts). The mesh of that hour (8fa399e) could not
+carry them, so this shows only how the post behaves in a jam. About 8% of texts were reported missing and sent again, which
+looked like waste. No cure helped:
+
+| change | sent again | undelivered at noon | relay airtime |
+|---|---|---|---|
+| none: a gap is reported after 60 s | 2,092 | 3,796 | 6,800 s |
+| wait up to 20 minutes before reporting a gap (77fd5f9) | 1,479 | 4,233 | 6,806 s |
+| report a gap again when a further text comes | 2,166 | 3,860 | 6,818 s |
+| pad a second copy, so that relays do not take it for the first | 2,027 | 3,861 | 6,825 s |
+
+The last two were a line each, and were not committed. A second copy evidently often arrives before a first that is stuck or
+dropped, and frees the texts behind it. The same run sent 8,900 probes, as errands that mostly just waited.
+
+**Open.** Lone acks are errands, so a relay that never has airtime to spare holds them for good. `hamlet-rush` at that hour,
+with the relays spent on payments until its end, left texts unacknowledged and some undelivered.
