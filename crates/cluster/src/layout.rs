@@ -2,14 +2,15 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use harrow_base::{Duration, Time};
 use harrow_daemon::Clock;
 use harrow_radio::Plan;
 use harrow_scenario::{NodeId, Scenario};
 
 /// Below the ports that the system hands out by itself.
-const PORTS: std::ops::Range<usize> = 10_000..32_000;
+const PORTS: std::ops::Range<usize> = 20_000..32_000;
+const BLOCK_PORTS: usize = 50;
 
 const START_WAIT_PER_NODE: Duration = Duration::from_millis(10);
 
@@ -41,21 +42,26 @@ impl Layout {
         (Clock::unix_now() + 2 * founding + START_WAIT_PER_NODE * scenario.nodes.len() as u32).as_secs() + 2
     }
 
-    /// Finds a run of ports that nothing on this machine uses.
+    /// Finds a run of ports that nothing on this machine uses, and claims them until this process ends.
+    ///
+    /// The nodes bind their ports later, and let go of them whenever they are off. So that no other
+    /// rehearsal takes them meanwhile, each block of ports has one more that stands for it.
     pub fn free_ports(count: usize) -> Result<u16> {
-        let is_free = |port| {
-            let address = (Ipv4Addr::LOCALHOST, port as u16);
-            TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
-        };
-        // Rehearsals that start together look in different places.
-        let mut firsts: Vec<_> =
-            (PORTS.start..PORTS.end.saturating_sub(count)).step_by(count.max(1)).collect();
-        let turn = Clock::unix_now().subsec_micros() as usize % firsts.len().max(1);
-        firsts.rotate_left(turn);
-        let first = firsts.into_iter().find(|&first| (first..first + count).all(is_free));
-        first
-            .map(|port| port as u16)
-            .with_context(|| format!("found no {count} free ports in a row: give --port"))
+        let address = |port: usize| (Ipv4Addr::LOCALHOST, port as u16);
+        let is_free =
+            |port| TcpListener::bind(address(port)).is_ok() && UdpSocket::bind(address(port)).is_ok();
+        let blocks = count.div_ceil(BLOCK_PORTS);
+        for block in 0..(PORTS.len() / BLOCK_PORTS).saturating_sub(blocks) {
+            let first = PORTS.start + block * BLOCK_PORTS;
+            let claims = (block..block + blocks).map(|block| UdpSocket::bind(address(PORTS.end + block)));
+            if let Ok(claims) = claims.collect::<Result<Vec<_>, _>>()
+                && (first..first + count).all(is_free)
+            {
+                std::mem::forget(claims);
+                return Ok(first as u16);
+            }
+        }
+        bail!("found no {count} free ports in a row: give --port")
     }
 
     /// Reads the scenario's time.
