@@ -8,7 +8,7 @@ use harrow_charter::{RelayId, Urgency};
 
 use super::patience;
 use crate::route::Route;
-use crate::wire::{Piece, Receipt, Who};
+use crate::wire::{End, Piece, Receipt, Who};
 
 /// Some four hours of a relay's airtime.
 const WAITING_MAX: usize = 2048;
@@ -56,6 +56,11 @@ impl Held {
         }
     }
 
+    /// Word of a move goes ahead of texts, since every text that it is late for is carried twice.
+    fn rank(&self) -> (Urgency, bool, Time) {
+        (self.urgency, !matches!(self.piece.to, End::Around(_)), self.since)
+    }
+
     pub fn put_off(&mut self, until: Time) {
         (self.ready, self.due, self.route) = (until, until, None);
     }
@@ -89,8 +94,7 @@ pub struct Custody {
 impl Custody {
     /// The piece that there is no longer room for.
     pub fn hold(&mut self, held: Held) -> Option<Held> {
-        let place =
-            self.waiting.partition_point(|other| (other.urgency, other.since) <= (held.urgency, held.since));
+        let place = self.waiting.partition_point(|other| other.rank() <= held.rank());
         self.waiting.insert(place, held);
         if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }
     }

@@ -8,6 +8,7 @@ use harrow_charter::Urgency;
 
 use super::{Core, Flight, Held, patience};
 use crate::Atlas;
+use crate::airtime::Scarcity;
 use crate::route::Route;
 use crate::wire::{self, Body, Header, Hop, Receipt, Speaker, TAG_BYTES, Who};
 
@@ -79,12 +80,13 @@ impl Draft {
             purposes.push((Purpose::Upkeep, 1));
         }
         let tuning = self.tuning;
-        core.custody.flights.extend(self.into_flights(now + TURNAROUND + airtime, receipt));
+        let scarcity = core.neighbours.usual_scarcity(now);
+        core.custody.flights.extend(self.into_flights(now + TURNAROUND + airtime, receipt, scarcity));
         core.await_answer();
         (Command::Send(Frame { tuning, bytes, purposes }), receipt)
     }
 
-    fn into_flights(self, ended: Time, receipt: Receipt) -> Vec<Flight> {
+    fn into_flights(self, ended: Time, receipt: Receipt, scarcity: Scarcity) -> Vec<Flight> {
         let mut flights: Vec<Flight> = Vec::new();
         let mut pocket_turns = 0;
         for (route, mut held) in self.taken {
@@ -98,7 +100,10 @@ impl Draft {
                 pocket_turns += 1;
                 (patience::pocket_ack_turn(route.ack_sf) * pocket_turns + patience::SLACK, true)
             } else {
-                (patience::ack_wait(urgency, route.ack_sf, far.is_some()), urgency == Urgency::Payment)
+                (
+                    patience::ack_wait(urgency, route.ack_sf, far.is_some(), scarcity),
+                    urgency == Urgency::Payment,
+                )
             };
             held.sendings = held.sendings.saturating_add(1);
             held.last = Some((receipt, taker));

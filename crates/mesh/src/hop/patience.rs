@@ -4,6 +4,7 @@ use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor;
 use harrow_charter::Urgency;
 
+use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
 
 /// What a handset needs to turn to the channel of its ack, with a little to spare.
@@ -12,6 +13,8 @@ pub const RETUNE: Duration = Duration::from_millis(6);
 pub const SLACK: Duration = Duration::from_millis(200);
 /// The longest frame in which a payment's ack may ride: a full one at SF7.
 pub const PROMPT_FRAME: Duration = Duration::from_millis(330);
+/// How long an ack that is not prompt goes on riding after its delay.
+pub const LATE_ACK: Duration = Duration::from_secs(100);
 /// A handset's frame with one ack in it.
 const POCKET_ACK_BYTES: usize = 13;
 
@@ -25,18 +28,20 @@ pub fn ack_delay(urgency: Urgency) -> Duration {
 }
 
 /// How long after its frame has ended a sender waits for a relay's ack.
-pub fn ack_wait(urgency: Urgency, ack_sf: SpreadingFactor, has_far: bool) -> Duration {
+///
+/// The ack goes on riding after its delay. Where airtime is scarce, that is worth waiting for.
+pub fn ack_wait(urgency: Urgency, ack_sf: SpreadingFactor, has_far: bool, scarcity: Scarcity) -> Duration {
     let wait = ack_delay(urgency) + PROMPT_FRAME + ack_sf.time_on_air(ACK_FRAME_BYTES) + SLACK;
     match urgency {
-        Urgency::Payment if has_far => wait + far_wait(urgency),
+        Urgency::Payment if has_far => wait + far_wait(urgency, scarcity),
         Urgency::Payment => wait,
-        _ => wait + Duration::from_secs(4),
+        _ => wait + Duration::from_secs(4) + LATE_ACK.mul_f32(scarcity.share().min(1.0)),
     }
 }
 
 /// How long the near relay waits for the far one's ack before it forwards the piece itself.
-pub fn far_wait(urgency: Urgency) -> Duration {
-    ack_wait(urgency, SpreadingFactor::Sf7, false)
+pub fn far_wait(urgency: Urgency, scarcity: Scarcity) -> Duration {
+    ack_wait(urgency, SpreadingFactor::Sf7, false, scarcity)
 }
 
 /// The handsets that one frame is for ack in turn, and each has this long.

@@ -18,8 +18,7 @@ const OWED_MAX: usize = 128;
 const WORTH_A_FRAME: f32 = 0.45;
 /// And a ride on another frame about this share.
 const WORTH_A_RIDE: f32 = 0.05;
-/// An ack still stops a retry that has had to wait for airtime.
-const LATE: Duration = Duration::from_secs(10);
+
 /// The share of frames on the common channel that get through a market's chatter.
 const THROUGH_CHATTER: f32 = 0.6;
 
@@ -76,7 +75,9 @@ impl Acks {
     }
 
     pub fn forget_stale(&mut self, now: Time) {
-        let late = |owed: &Owed| if owed.is_prompt { patience::PROMPT_FRAME + patience::SLACK } else { LATE };
+        let late = |owed: &Owed| {
+            if owed.is_prompt { patience::PROMPT_FRAME + patience::SLACK } else { patience::LATE_ACK }
+        };
         self.0.retain(|owed| owed.unheard > WORTH_A_RIDE && now <= owed.due + late(owed));
     }
 

@@ -12,10 +12,10 @@ use crate::wire::{End, Moment, Piece, Place, Pocket};
 const PAYMENT_AGE: Duration = Duration::from_secs(20);
 const TEXT_AGE: Duration = Duration::from_secs(600);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
-const PAUSES_S: [u64; 9] = [0, 2, 6, 20, 90, 300, 900, 1800, 3600];
+const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
 /// After this many misses a piece is tried somewhere else.
-const MISSES_TO_MOVE_ON: u8 = 5;
+const MISSES_TO_MOVE_ON: u8 = 4;
 
 impl Relay {
     /// Any piece that is heard says where its sender was.

@@ -151,7 +151,7 @@ impl Relay {
             let is_prompt = piece.urgency == Urgency::Payment;
             let mut due = now + patience::ack_delay(piece.urgency);
             if is_prompt && near == self.id && far.is_some() {
-                due += patience::far_wait(piece.urgency);
+                due += patience::far_wait(piece.urgency, self.scarcity);
             }
             // A handset waits for a prompt ack on the channel where it spoke.
             let channel = if is_prompt { tuning.channel } else { COMMON };
@@ -175,7 +175,7 @@ impl Relay {
             far: None,
             chance: None,
             settled: now + patience::SLACK,
-            until: now + patience::far_wait(urgency),
+            until: now + patience::far_wait(urgency, self.scarcity),
             is_prompt: urgency == Urgency::Payment,
             pieces: [held].into(),
         });
