@@ -3,10 +3,10 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use harrow_base::radio::SpreadingFactor;
+use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 
-use crate::channels::Channels;
+use crate::channels::{COMMON, Channels};
 use crate::route::cost;
 use crate::wire::{self, NetworkKey, Place};
 
@@ -25,8 +25,9 @@ pub struct Atlas {
     links: Vec<Vec<Link>>,
     /// For each relay, the relays that it hears and what a hop from each costs, in milliseconds.
     hops_into: Vec<Vec<(RelayId, f32)>>,
-    /// For each site, the one that stands for it.
-    stand_in: Vec<SiteId>,
+    /// For each site, the spots of its market, or itself alone.
+    groups: Vec<Vec<SiteId>>,
+    residents: Vec<u32>,
     /// For each spot, the relay that it hears best.
     keepers: Vec<Option<RelayId>>,
     listening: Vec<SpreadingFactor>,
@@ -43,12 +44,16 @@ impl Atlas {
         let groups: Vec<Vec<SiteId>> = sites()
             .map(|site| markets.iter().find(|spots| spots.contains(&site)).cloned().unwrap_or([site].into()))
             .collect();
-        let stand_in: Vec<_> = groups.iter().map(|group| group[0]).collect();
+        let mut residents = alloc::vec![0; groups.len()];
+        for handset in &charter.handsets {
+            residents[handset.home.index()] += 1;
+        }
         let links = sites().map(|site| merged_links(&charter, &groups, site)).collect();
         let mut atlas = Self {
             links,
             hops_into: Vec::new(),
-            stand_in,
+            groups,
+            residents,
             keepers: Vec::new(),
             listening: Vec::new(),
             markets: markets.iter().map(|spots| spots[0]).collect(),
@@ -85,6 +90,38 @@ impl Atlas {
         &links[..links.partition_point(|link| self.relay_at(link.to).is_some())]
     }
 
+    pub(crate) fn spot_links(&self, from: SiteId) -> &[Link] {
+        &self.links(from)[self.relay_links(from).len()..]
+    }
+
+    /// How much stronger or weaker a frame was than the survey says, for the spots of a market that fit best.
+    pub(crate) fn off_db(&self, from: SiteId, to: SiteId, snr_db: f32) -> f32 {
+        let pairs = self.groups[from.index()]
+            .iter()
+            .flat_map(|&from| self.groups[to.index()].iter().map(move |&to| (from, to)));
+        let surveyed =
+            pairs.map(|(from, to)| self.charter.survey.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db));
+        // A frame from beyond the useful links is heard only by great luck, which is no surprise in itself.
+        surveyed.map(|db| (snr_db - db.max(USEFUL_DB_MIN)).abs()).fold(f32::INFINITY, f32::min)
+    }
+
+    pub(crate) fn residents(&self, spot: SiteId) -> u32 {
+        self.residents[spot.index()]
+    }
+
+    /// How the porter at a spot listens: with everyone else, unless a market's chatter would drown it.
+    /// A market has no porter, since it would be sending, and so deaf, for too much of the time.
+    pub(crate) fn porter_tuning(&self, spot: SiteId) -> Option<Tuning> {
+        const CHATTER_DB: f32 = -14.0;
+        const IN_THE_MARKET_DB: f32 = 8.0;
+        let chatter = self.markets.iter().filter_map(|&market| self.link(market, spot));
+        let chatter_db = chatter.map(|link| link.snr_db).fold(UNHEARD_DB, f32::max);
+        let channel = if chatter_db > CHATTER_DB { self.channels.porters() } else { COMMON };
+        let sf = SpreadingFactor::Sf7;
+        (chatter_db < IN_THE_MARKET_DB && self.listening[spot.index()] == sf)
+            .then_some(Tuning { channel, sf })
+    }
+
     pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {
         let (links, to) = (self.links(from.into()), to.into());
         links.binary_search_by_key(&to, |link| link.to).ok().map(|found| &links[found])
@@ -109,7 +146,7 @@ impl Atlas {
 
     /// How a handset at this spot listens while its relays are well.
     pub(crate) fn place(&self, spot: SiteId) -> Place {
-        let spot = self.stand_in[spot.index()];
+        let spot = self.groups[spot.index()][0];
         Place { spot, sf: self.listening[spot.index()] }
     }
 

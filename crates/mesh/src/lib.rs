@@ -80,8 +80,8 @@ impl Mesh {
         let core = Core::new(atlas, start, dice, now);
         Self(match role {
             Role::Relay { id, secret } => Kind::Relay(Box::new(Relay::new(core, id, secret, start, now))),
-            Role::Handset { id, secret, forwards: _ } => {
-                Kind::Handset(Box::new(Handset::of_household(core, id, secret, start, now)))
+            Role::Handset { id, secret, forwards } => {
+                Kind::Handset(Box::new(Handset::of_household(core, id, secret, forwards, start, now)))
             }
             Role::Guest { member, secret } => {
                 Kind::Handset(Box::new(Handset::of_guest(core, member, secret, now)))

@@ -3,17 +3,20 @@
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 
-use super::Handset;
+use harrow_charter::SiteId;
+
 use super::speak::Owed;
+use super::{Carried, Handset};
 use crate::hop::{Held, patience};
 use crate::route::Neighbours;
-use crate::wire::{self, End, Header, Hint, Hop, Opened, Speaker, Who};
+use crate::wire::{self, Badge, End, Header, Hint, Hop, Opened, Piece, Pocket, Porter, Speaker, Who};
 
 /// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
 const ACK_MARGIN_DB: f32 = 6.0;
 /// The second ack to a relay follows within this.
 const SECOND_ACK: Duration = Duration::from_millis(60);
 const OWED_MAX: usize = 16;
+const CARRIED_MAX: usize = 64;
 /// How old a sender's place is taken to be when its piece has come through the relays.
 const RELAYED_AGE: Duration = Duration::from_secs(60);
 
@@ -35,7 +38,12 @@ impl Handset {
             return false;
         }
         let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
-        let is_news = self.take_pieces(now, heard, frame) | is_news;
+        let is_rival = frame.body.porter == Some(Porter::Open)
+            && frame.speaker.site() == self.locator.place().spot
+            && frame.body.pieces.is_empty();
+        let has_lost = is_rival && self.shifts.lose(now);
+        let is_news =
+            self.core.note_porter(now, &frame) | self.take_pieces(now, heard, frame) | has_lost | is_news;
         if is_news {
             self.core.wake_at(now);
         }
@@ -49,6 +57,9 @@ impl Handset {
         if self.locator.place() != before {
             // The relays that did not answer were not down but out of earshot.
             self.core.neighbours = Neighbours::default();
+            for held in &mut self.core.custody.waiting {
+                held.route = None;
+            }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
             }
@@ -78,7 +89,8 @@ impl Handset {
                 }
                 let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
                 // A relay puts this handset's acks only into frames that it expects it to hear.
-                let is_expected = heard.tuning == self.locator.place().tuning();
+                let is_expected =
+                    heard.tuning == self.porter_tuning(now).unwrap_or(self.locator.place().tuning());
                 is_acked | (is_expected && self.core.custody.passed_over(relay, began))
             }
             (_, End::Pocket(pocket, place)) if is_acked => self.contacts.learn(pocket, place, now) | true,
@@ -86,9 +98,30 @@ impl Handset {
         }
     }
 
+    fn is_porter_for(&self, spot: SiteId, badge: Badge) -> bool {
+        let is_named = matches!(self.pocket(), Pocket::Handset(id) if Badge::of(id) == badge);
+        is_named
+            && spot == self.locator.place().spot
+            && self.shifts.is_serving()
+            && self.core.custody.waiting.len() < CARRIED_MAX
+    }
+
+    fn take_to_carry(&mut self, now: Time, piece: Piece, carried: Carried) {
+        let held = Held { carried: Some(carried), ..Held::new(now, piece) };
+        if !self.core.is_new(now, &held) {
+            return;
+        }
+        if held.piece.to.pocket() == Some(self.pocket()) {
+            self.core.arrive(now, held.piece)
+        } else {
+            self.core.hold(now, held)
+        }
+    }
+
     /// Whether an ack is now owed.
     fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
-        let is_relayed = matches!(frame.speaker, Speaker::Relay { .. });
+        let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
+        let is_relayed = is_relay || frame.body.porter.is_some();
         let (mut turn, mut own_turn) = (0, None);
         for (hop, piece) in frame.body.pieces {
             match (hop, piece.to) {
@@ -102,9 +135,16 @@ impl Handset {
                         self.core.arrive(now, held.piece);
                     }
                 }
-                (Hop::Pocket, End::Around(_)) if is_relayed => self.core.arrive(now, piece),
-                (Hop::Pocket, _) => turn += 1,
-                (Hop::All, End::Nearby) if !is_relayed => self.core.arrive(now, piece),
+                (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
+                (Hop::Porter { spot, badge, below }, _) if self.is_porter_for(spot, badge) => {
+                    own_turn.get_or_insert(turn);
+                    let from = self.core.atlas.relay_at(frame.speaker.site());
+                    if let Some(below) = from.or(below) {
+                        self.take_to_carry(now, piece, Carried { below, is_first: from.is_some() });
+                    }
+                }
+                (Hop::Pocket | Hop::Porter { .. }, _) => turn += 1,
+                (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
                 _ => {}
             }

@@ -14,8 +14,7 @@ use crate::wire::{Place, Who};
 /// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
 /// luckiest frames of faint links moved handsets about all night, and each move is told across the valley.
 const SURPRISE_DB: f32 = 12.5;
-/// What a link that the atlas does not have counts as.
-const UNHEARD_DB: f32 = -18.0;
+
 /// The spread of a frame's strength around the survey's figure.
 const SPREAD_DB: f32 = 4.0;
 /// Handsets can be wrong about where they are, or lie, so it takes this many to outweigh silence.
@@ -101,7 +100,7 @@ impl Locator {
     }
 
     pub fn is_surprising(&self, atlas: &Atlas, site: SiteId, snr_db: f32) -> bool {
-        site != self.place.spot && off_db(atlas, site, self.place.spot, snr_db).abs() > SURPRISE_DB
+        site != self.place.spot && atlas.off_db(site, self.place.spot, snr_db) > SURPRISE_DB
     }
 
     /// A frame from another handset fits where this one thinks it is.
@@ -159,19 +158,22 @@ impl Locator {
     fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_answer: bool) {
         // A hail is answered by the relay that hears it best, and the others have failed this handset.
         let kept_odds = if is_answer { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
+        // The word of other handsets can only take it to one of these.
+        let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
         let odds = |spot: SiteId| {
-            let is_haunt = spot == self.home.spot || atlas.markets.contains(&spot);
             let fit = self.clues.iter().map(|clue| {
-                let off_db = off_db(atlas, clue.site, spot, clue.snr_db);
+                let off_db = atlas.off_db(clue.site, spot, clue.snr_db);
                 -(off_db / SPREAD_DB * off_db / SPREAD_DB / 2.0).min(14.0)
             });
             // Among spots that fit alike, one that this relay keeps is sure to be reached.
             let is_kept = atlas.keeper(spot).is_some_and(|keeper| latest == keeper.into());
-            let priors = [(is_haunt, HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
+            let priors =
+                [(is_haunt(spot), HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
             fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
         };
-        let spots =
-            atlas.links(latest).iter().map(|link| link.to).filter(|&site| atlas.relay_at(site).is_none());
+        let spots = atlas.links(latest).iter().map(|link| link.to).filter(|&site| {
+            if atlas.relay_at(latest).is_some() { atlas.relay_at(site).is_none() } else { is_haunt(site) }
+        });
         let likeliest = spots.map(|spot| (spot, odds(spot))).max_by(|a, b| a.1.total_cmp(&b.1));
         if let Some((spot, _)) = likeliest.filter(|&(_, best)| best > odds(self.place.spot)) {
             self.place = atlas.place(spot);
@@ -258,9 +260,4 @@ impl Locator {
         let answer = self.search.and_then(|search| search.listening).map(|(_, until)| until);
         [peek, Some(search), answer, self.tell_at].into_iter().flatten().filter(|&at| at > now).min()
     }
-}
-
-/// How much stronger a frame was than the survey says.
-fn off_db(atlas: &Atlas, from: SiteId, to: SiteId, snr_db: f32) -> f32 {
-    snr_db - atlas.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db)
 }

@@ -3,6 +3,7 @@
 
 mod hear;
 mod locator;
+mod porter;
 mod speak;
 mod way;
 
@@ -15,6 +16,8 @@ use harrow_charter::{HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use rand::Rng;
 
 use self::locator::Locator;
+pub use self::porter::Carried;
+use self::porter::Shifts;
 use self::speak::{Access, Owed};
 use crate::Port;
 use crate::hop::{Core, Held, Proofs};
@@ -36,6 +39,7 @@ pub struct Handset {
     pub core: Core,
     name: Name,
     locator: Locator,
+    shifts: Shifts,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -48,27 +52,35 @@ pub struct Handset {
 }
 
 impl Handset {
-    pub fn of_household(mut core: Core, id: HandsetId, secret: Secret, start: Start, now: Time) -> Self {
+    pub fn of_household(
+        mut core: Core,
+        id: HandsetId,
+        secret: Secret,
+        forwards: bool,
+        start: Start,
+        now: Time,
+    ) -> Self {
         let mut locator = Locator::new(core.atlas.home(id), now);
         if start == Start::Restart {
             // Relays may be keeping pieces for it, and it may have been moved while it was off.
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
-        Self::new(core, Name::Household(id), secret, locator)
+        Self::new(core, Name::Household(id), secret, locator, Shifts::new(forwards, now))
     }
 
     pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
         let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
         locator.lose_way(now);
         let name = Name::Guest(member, core.dice.random());
-        Self::new(core, name, secret, locator)
+        Self::new(core, name, secret, locator, Shifts::new(false, now))
     }
 
-    fn new(core: Core, name: Name, secret: Secret, locator: Locator) -> Self {
+    fn new(core: Core, name: Name, secret: Secret, locator: Locator, shifts: Shifts) -> Self {
         Self {
             core,
             name,
             locator,
+            shifts,
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
@@ -88,6 +100,9 @@ impl Handset {
         }
         if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
             self.access.hurry();
+        }
+        if parcel.urgency == Urgency::Payment {
+            self.shifts.trade(now);
         }
         let due = now + self.first_wait(now, to, parcel.urgency);
         for held in self.core.cut(now, port, self.end(), to, &parcel) {
@@ -115,6 +130,7 @@ impl Handset {
             self.retry(now, flight);
         }
         self.core.give_up_stale(now);
+        self.shifts.handle_timeout(&mut self.core, now, self.locator.place());
         self.locator.handle_timeout(&mut self.core, now);
         if self.access.load(now) > CROWD_LOAD && self.market().is_some() {
             self.locator.call_off_search(now);

@@ -91,10 +91,17 @@ impl Handset {
             self.core.wake_at(now);
             return Some(Command::Listen(tuning));
         }
+        let is_porter = self.shifts.porter(&self.core).is_some();
         let command = self.send_ack(now).or_else(|| self.speak(now));
+        if let (Some(Command::Send(frame)), true) = (&command, is_porter) {
+            self.shifts.spoke(now, frame.tuning.sf.time_on_air(frame.bytes.len()));
+        }
         let timers = self.owed.iter().map(|owed| owed.due).filter(|&due| due > now);
-        if let Some(next) =
-            timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
+        if let Some(next) = timers
+            .chain(self.core.custody.next_change(now))
+            .chain(self.locator.next_change(now))
+            .chain(self.shifts.next_change(now))
+            .min()
         {
             self.core.wake_at(next);
         }
@@ -107,12 +114,29 @@ impl Handset {
             (_, Some(ward)) if !self.locator.awaits_answer(now) => {
                 Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
             }
-            _ => Tuning { channel: COMMON, sf: self.locator.listening_sf(now) },
+            _ => self
+                .porter_tuning(now)
+                .unwrap_or(Tuning { channel: COMMON, sf: self.locator.listening_sf(now) }),
         }
     }
 
+    /// How it listens while it stands or serves, unless its owner's business comes first.
+    pub(super) fn porter_tuning(&self, now: Time) -> Option<Tuning> {
+        let is_porter = self.shifts.is_standing() || self.shifts.porter(&self.core).is_some();
+        let is_free = !self.shifts.has_traded(now) && !self.locator.awaits_answer(now);
+        (is_porter && is_free).then(|| self.core.atlas.porter_tuning(self.locator.place().spot))?
+    }
+
     fn empty_draft(&self, tuning: Tuning, hint: Hint) -> Draft {
-        Draft::new(tuning, self.speaker(hint), Body { listening: self.locator.place().sf, ..Body::default() })
+        Draft::new(
+            tuning,
+            self.speaker(hint),
+            Body {
+                listening: self.locator.place().sf,
+                porter: self.shifts.porter(&self.core),
+                ..Body::default()
+            },
+        )
     }
 
     fn send_ack(&mut self, now: Time) -> Option<Command> {
@@ -144,6 +168,17 @@ impl Handset {
                 return Some(draft.send(&mut self.core, now).0);
             }
         }
+        if let Some(tuning) =
+            self.core.atlas.porter_tuning(self.locator.place().spot).filter(|_| self.shifts.must_call(now))
+        {
+            let draft = self.empty_draft(tuning, Hint::ALL);
+            self.can_pay(now, Urgency::Payment, draft.airtime(&self.core.atlas))?;
+            return if clear == Some(tuning) {
+                Some(draft.send(&mut self.core, now).0)
+            } else {
+                self.sense(now, tuning, false)
+            };
+        }
         let (index, route, allowed) = self.first_due(now)?;
         let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
         let (to, goes_first) = (piece.to, *urgency == Urgency::Payment && route.hop != Hop::Pocket);
@@ -152,6 +187,7 @@ impl Handset {
                 tuning.channel
             }
             (Hop::Relay { .. }, ..) => self.core.atlas.channels.uplink(&mut self.core.dice),
+            (Hop::Porter { spot, .. }, ..) => self.core.atlas.porter_tuning(spot)?.channel,
             (_, End::Room(ward), _) => self.core.atlas.channels.room(ward),
             _ => COMMON,
         };
@@ -192,8 +228,9 @@ impl Handset {
     /// The next hop of the waiting piece at `index`. With none, the piece is put off.
     fn route_at(&mut self, now: Time, index: usize) -> Option<Route> {
         let mut held = self.core.custody.waiting[index].clone();
-        let fresh =
-            held.route.filter(|&(_, at)| now.since(at) < NO_WAY_PAUSE && held.piece.from == self.end());
+        let fresh = held.route.filter(|&(route, at)| {
+            now.since(at) < NO_WAY_PAUSE && self.core.neighbours.porters.still_take(now, route.hop)
+        });
         held.route = fresh.or_else(|| Some((self.route(now, &mut held)?, now)));
         if held.route.is_none() {
             held.put_off(now + NO_WAY_PAUSE);
@@ -210,9 +247,11 @@ impl Handset {
             (0..waiting.len()).filter(|&index| waiting[index].due <= now).collect();
         due.sort_by_key(|&index| (waiting[index].urgency, waiting[index].piece.to.pocket().is_some()));
         let (index, route) = due.into_iter().find_map(|index| Some((index, self.route_at(now, index)?)))?;
-        let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
+        let Held { piece, urgency, carried, .. } = &self.core.custody.waiting[index];
+        // A porter has already set aside what its owner needs.
+        let urgency = if carried.is_some() { Urgency::Payment } else { *urgency };
         let allowed =
-            self.can_pay(now, *urgency, route.sf.time_on_air(piece.bytes.len() + FRAME_OVERHEAD_BYTES))?;
+            self.can_pay(now, urgency, route.sf.time_on_air(piece.bytes.len() + FRAME_OVERHEAD_BYTES))?;
         Some((index, route, allowed))
     }
 
@@ -251,7 +290,7 @@ impl Handset {
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
             (Hop::Relay { .. }, _) => Hint::NONE,
-            (_, Some(pocket)) if is_for_one => Hint::of(pocket),
+            (Hop::Pocket, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
         });
         let ticks = Header::new(draft.speaker, now).ticks(now);
@@ -264,8 +303,11 @@ impl Handset {
             );
         }
         let (command, receipt) = draft.send(&mut self.core, now);
-        let channel =
-            if route.hop == Hop::Pocket { self.core.atlas.channels.ack(receipt.0) } else { tuning.channel };
+        let channel = if let Hop::Relay { .. } = route.hop {
+            tuning.channel
+        } else {
+            self.core.atlas.channels.ack(receipt.0)
+        };
         self.ack_tuning = Some(Tuning { channel, sf: route.ack_sf });
         Some(command)
     }

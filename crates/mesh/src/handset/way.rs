@@ -5,13 +5,11 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::Handset;
+use super::{Carried, Handset};
 use crate::hop::{Flight, Held};
-use crate::route::{Route, Sender};
+use crate::route::{PORTER_PRICE, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
 
-/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it fills a channel.
-const PRICE: f32 = 0.07;
 /// People come and go at a market, so older word of a contact's place is not relied on.
 const CONTACT_LIFE: Duration = Duration::from_secs(1800);
 /// A direct try costs no relay anything, so it is worth making at long odds.
@@ -21,13 +19,25 @@ const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// One certificate sets many stallholders sending at once.
 const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 const PAYMENT_SENDINGS_MAX: u8 = 16;
+/// How often a porter tries a handset.
+const CARRIED_TRIES: u8 = 5;
 
 impl Handset {
     pub(super) fn sender(&self, now: Time) -> Sender<'_> {
         let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
-        let price = PRICE
+        let price = PORTER_PRICE
             * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
-        Sender { atlas, neighbours, now, site: place.spot, price, listening: Some(place.sf) }
+        Sender {
+            atlas,
+            neighbours,
+            now,
+            site: place.spot,
+            price,
+            listening: Some(place.sf),
+            below: None,
+            porters: 0,
+            is_foresight: false,
+        }
     }
 
     pub(super) fn first_wait(&mut self, now: Time, to: End, urgency: Urgency) -> Duration {
@@ -71,6 +81,9 @@ impl Handset {
     }
 
     pub(super) fn route(&self, now: Time, held: &mut Held) -> Option<Route> {
+        if let Some(carried) = held.carried {
+            return self.carry(now, held, carried);
+        }
         held.piece.from = self.end();
         match held.piece.to {
             End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
@@ -88,12 +101,27 @@ impl Handset {
         self.sender(now).route(&mut held.piece, 0)
     }
 
+    /// The way on for someone else's piece. Failing one, it goes back to any relay.
+    fn carry(&self, now: Time, held: &mut Held, carried: Carried) -> Option<Route> {
+        let price = PORTER_PRICE * self.core.neighbours.usual_scarcity(now).price();
+        let sender = Sender { price, ..self.sender(now) };
+        let onward = Sender { below: Some(carried.below), porters: carried.is_first.into(), ..sender };
+        let is_hopeful = !held.piece.is_returned && held.pocket_misses < CARRIED_TRIES;
+        is_hopeful.then(|| onward.route(&mut held.piece, 0)).flatten().or_else(|| {
+            held.piece.is_returned = true;
+            sender.route(&mut held.piece, 0)
+        })
+    }
+
     pub(super) fn retry(&mut self, now: Time, flight: Flight) {
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
             if chance > 0.5 {
                 self.locator.missed(now);
             }
+        }
+        if let Who::Porter(spot) = flight.taker {
+            self.core.neighbours.porters.missed(spot);
         }
         let load = self.access.load(now);
         let chance = self.core.jitter(Duration::from_secs(1)).as_secs_f32();
@@ -103,7 +131,7 @@ impl Handset {
                 let doubling = f32::from(1u8 << held.pocket_misses.min(6));
                 held.pocket_misses += 1;
                 (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
-            } else if is_payment {
+            } else if is_payment || flight.is_prompt {
                 0.2
             } else {
                 f32::from(1u16 << (2 * held.sendings.saturating_sub(held.pocket_misses + 1).min(5)))

@@ -2,11 +2,12 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
-use harrow_base::radio::Purpose;
+use harrow_base::radio::{Purpose, SpreadingFactor};
+use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
 use super::patience;
+use crate::handset::Carried;
 use crate::route::Route;
 use crate::wire::{End, Piece, Receipt, Who};
 
@@ -19,6 +20,7 @@ pub struct Held {
     pub gist: u64,
     pub purpose: Purpose,
     pub own: bool,
+    pub carried: Option<Carried>,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
     pub since: Time,
@@ -43,6 +45,7 @@ impl Held {
             gist: piece.gist(),
             purpose: piece.purpose(),
             own: false,
+            carried: None,
             urgency: piece.urgency,
             since: now,
             stale: now + patience::life(piece.urgency),
@@ -59,6 +62,11 @@ impl Held {
     /// Word of a move goes ahead of texts, since every text that it is late for is carried twice.
     fn rank(&self) -> (Urgency, bool, Time) {
         (self.urgency, !matches!(self.piece.to, End::Around(_)), self.since)
+    }
+
+    /// About what it will take to send.
+    pub fn airtime(&self) -> Duration {
+        self.route.map_or(SpreadingFactor::Sf9, |(route, _)| route.sf).time_on_air(self.piece.bytes.len() + 8)
     }
 
     pub fn put_off(&mut self, until: Time) {

@@ -92,11 +92,12 @@ impl Draft {
         for (route, mut held) in self.taken {
             let (taker, far) = match (route.hop, held.piece.to.pocket()) {
                 (Hop::Relay { near, far }, _) => (Who::Relay(near), far),
+                (Hop::Porter { spot, .. }, _) => (Who::Porter(spot), None),
                 (Hop::Pocket, Some(pocket)) => (Who::Pocket(pocket), None),
                 _ => continue,
             };
             let urgency = held.piece.urgency;
-            let (wait, is_prompt) = if route.hop == Hop::Pocket {
+            let (wait, is_prompt) = if !matches!(taker, Who::Relay(_)) {
                 pocket_turns += 1;
                 (patience::pocket_ack_turn(route.ack_sf) * pocket_turns + patience::SLACK, true)
             } else {

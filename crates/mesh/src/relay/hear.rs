@@ -28,6 +28,9 @@ impl Relay {
         }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
+        if self.core.note_porter(now, &frame) {
+            self.core.wake_at(now);
+        }
         for (hop, piece) in &frame.body.pieces {
             self.overhear(now, frame.speaker, *hop, piece);
         }
@@ -154,7 +157,9 @@ impl Relay {
                 due += patience::far_wait(piece.urgency, self.scarcity);
             }
             // A handset waits for a prompt ack on the channel where it spoke.
-            let channel = if is_prompt { tuning.channel } else { COMMON };
+            let porter = frame.body.porter.and(self.core.atlas.porter_tuning(frame.speaker.site()));
+            let channel =
+                if is_prompt { tuning.channel } else { porter.map_or(COMMON, |porter| porter.channel) };
             let is_to_pocket = self.core.atlas.relay_at(to).is_none();
             let sf = if near == self.id && !is_to_pocket { tuning.sf } else { SpreadingFactor::Sf7 };
             let tuning = is_to_pocket.then_some(Tuning { channel, sf: frame.body.listening });

@@ -27,6 +27,8 @@ const GUESTS_MAX: usize = 256;
 /// A payment's piece that has failed this often here is stale, and its sender will try again.
 const PAYMENT_SENDINGS_MAX: u8 = 10;
 const SENDINGS_MAX: u8 = 40;
+/// How many porters in a row a piece may pass between two relays.
+const PORTERS_MAX: u8 = 2;
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(40);
 const ERRAND_WAIT_FACTOR: u32 = 8;
@@ -90,7 +92,17 @@ impl Relay {
 
     fn sender(&self, now: Time) -> Sender<'_> {
         let Core { atlas, neighbours, .. } = &self.core;
-        Sender { atlas, neighbours, now, site: self.id.into(), price: self.scarcity.price(), listening: None }
+        Sender {
+            atlas,
+            neighbours,
+            now,
+            site: self.id.into(),
+            price: self.scarcity.price(),
+            listening: None,
+            below: Some(self.id),
+            porters: PORTERS_MAX,
+            is_foresight: false,
+        }
     }
 
     fn is_end_of(&self, to: End) -> bool {
@@ -125,6 +137,9 @@ impl Relay {
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
         }
+        if let Who::Porter(spot) = flight.taker {
+            self.core.neighbours.porters.missed(spot);
+        }
         // Two relays whose frames collided must not try again in step.
         let again =
             now + flight.chance.map_or(Duration::ZERO, |_| self.core.jitter(Duration::from_millis(300)));
@@ -133,7 +148,7 @@ impl Relay {
             held.due += self.company_wait(held.urgency) / 2;
             let most =
                 if held.piece.urgency == Urgency::Payment { PAYMENT_SENDINGS_MAX } else { SENDINGS_MAX };
-            let is_sought = matches!(flight.taker, Who::Relay(_)) || self.keep_looking(now, &mut held);
+            let is_sought = !matches!(flight.taker, Who::Pocket(_)) || self.keep_looking(now, &mut held);
             if is_sought && held.sendings < most {
                 self.core.hold(now, held)
             } else {

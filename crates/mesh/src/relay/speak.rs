@@ -172,24 +172,29 @@ impl Relay {
 
     /// Relays hear every channel, so a frame for one goes wherever a handset is waiting for something.
     fn channel_for(&mut self, now: Time, route: Route) -> u8 {
-        if route.hop == Hop::Pocket {
-            return COMMON;
+        if let Some(channel) = self.channel_needed(route) {
+            return channel;
         }
         let listening = || self.acks.pressing().filter_map(|owed| Some((owed.tuning?, owed.is_prompt)));
         if let Some((tuning, _)) = listening().find(|&(tuning, is_prompt)| is_prompt && tuning.sf == route.sf)
         {
             return tuning.channel;
         }
-        let common = Tuning { channel: COMMON, sf: route.sf };
-        let mut waiting = self.core.custody.waiting.iter().filter(|held| held.ready <= now);
-        let is_wanted = listening().any(|(tuning, _)| tuning == common)
-            || waiting.any(|held| {
-                held.route.is_some_and(|(other, _)| other.hop == Hop::Pocket && other.sf == route.sf)
-            });
-        if is_wanted && self.suits(route, common) {
-            COMMON
-        } else {
-            self.core.atlas.channels.trunk(&mut self.core.dice)
+        let waiting = self.core.custody.waiting.iter().filter(|held| held.ready <= now).take(RIDERS_MAX);
+        let riders = waiting.filter_map(|held| {
+            let (other, _) = held.route?;
+            Some(Tuning { channel: self.channel_needed(other)?, sf: other.sf })
+        });
+        let wanted =
+            listening().map(|(tuning, _)| tuning).chain(riders).find(|&tuning| self.suits(route, tuning));
+        wanted.map_or_else(|| self.core.atlas.channels.trunk(&mut self.core.dice), |tuning| tuning.channel)
+    }
+
+    fn channel_needed(&self, route: Route) -> Option<u8> {
+        match route.hop {
+            Hop::Pocket => Some(COMMON),
+            Hop::Porter { spot, .. } => self.core.atlas.porter_tuning(spot).map(|tuning| tuning.channel),
+            Hop::Relay { .. } | Hop::All => None,
         }
     }
 
@@ -198,7 +203,7 @@ impl Relay {
         let is_clear = |relay| tuning.channel != COMMON || !atlas.market_drowns(self.id, relay);
         route.sf == tuning.sf
             && match route.hop {
-                Hop::Pocket => tuning.channel == COMMON,
+                Hop::Pocket | Hop::Porter { .. } => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
                 Hop::All => tuning.channel != COMMON,
@@ -225,7 +230,9 @@ impl Relay {
     /// The next hop of the waiting piece at `index`. With none, the piece is put off.
     fn route(&mut self, now: Time, index: usize) -> Option<Route> {
         let held = &self.core.custody.waiting[index];
-        if let Some((route, _)) = held.route.filter(|&(_, at)| now.since(at) < ROUTE_LIFE) {
+        if let Some((route, _)) = held.route.filter(|&(route, at)| {
+            now.since(at) < ROUTE_LIFE && self.core.neighbours.porters.still_take(now, route.hop)
+        }) {
             return Some(route);
         }
         let mut held = held.clone();

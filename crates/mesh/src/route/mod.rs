@@ -4,9 +4,11 @@
 mod choice;
 pub mod cost;
 mod neighbours;
+mod porters;
 mod slope;
 mod whereabouts;
 
-pub use choice::{Route, Sender};
+pub use choice::{PORTER_PRICE, Route, Sender};
 pub use neighbours::Neighbours;
+pub use porters::SHIFT;
 pub use whereabouts::Whereabouts;

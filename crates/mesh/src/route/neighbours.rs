@@ -8,6 +8,7 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Link, RelayId};
 
+use super::porters::Porters;
 use crate::Atlas;
 use crate::airtime::Scarcity;
 
@@ -62,6 +63,7 @@ impl Neighbour {
 pub struct Neighbours {
     known: BTreeMap<RelayId, Neighbour>,
     weather_db: f32,
+    pub porters: Porters,
 }
 
 impl Neighbours {

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{RelayId, SiteId};
+use harrow_charter::{HandsetId, RelayId, SiteId};
 
 use super::end::{emit_sf, parse_sf};
 use super::{End, Piece, Place, Speaker, TAG_BYTES, Who};
@@ -24,11 +24,33 @@ impl Receipt {
     }
 }
 
+/// The last bits of a porter's number, for when two at one spot have both won the contest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Badge(u8);
+
+impl Badge {
+    const BITS: u32 = 3;
+
+    pub fn of(id: HandsetId) -> Self {
+        Self((id.0 % (1 << Self::BITS)) as u8)
+    }
+}
+
+/// What a porter says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Porter {
+    Open,
+    /// It takes no more, and is seeing off what it has.
+    Full,
+}
+
 /// Who is to take a piece from this frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hop {
     /// `far` takes it if it hears it. `near` takes it too, and lets go once it hears `far`'s ack.
     Relay { near: RelayId, far: Option<RelayId> },
+    /// The porter at a spot. From one porter to another, `below` is the relay that it came from.
+    Porter { spot: SiteId, badge: Badge, below: Option<RelayId> },
     /// The handset that it is for.
     Pocket,
     /// Whoever hears it. Nobody acks.
@@ -44,7 +66,20 @@ impl Hop {
             out.index(place.expect("routes follow the survey's links"), links.len());
         };
         out.flag(matches!(self, Self::Relay { .. }));
-        let Self::Relay { near, far } = self else { return out.flag(self == Self::Pocket) };
+        if let Self::Porter { spot, badge, below } = self {
+            let links = atlas.spot_links(speaker);
+            out.flag(true);
+            out.index(
+                links.iter().position(|link| link.to == spot).expect("routes follow the survey's links"),
+                links.len(),
+            );
+            out.fixed(badge.0.into(), Badge::BITS);
+            if let Some(below) = below {
+                out.index(below.index(), atlas.charter().relays.len());
+            }
+            return;
+        }
+        let Self::Relay { near, far } = self else { return out.fixed((self == Self::Pocket).into(), 2) };
         emit_relay(speaker, near, out);
         out.flag(far.is_some());
         if let Some(far) = far {
@@ -54,7 +89,15 @@ impl Hop {
 
     fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
         if !input.flag()? {
-            return Ok(if input.flag()? { Self::Pocket } else { Self::All });
+            if !input.flag()? {
+                return Ok(if input.flag()? { Self::Pocket } else { Self::All });
+            }
+            let (links, relays) = (atlas.spot_links(speaker), atlas.charter().relays.len());
+            let spot = links[input.index(links.len())?].to;
+            let badge = Badge(input.fixed(Badge::BITS)? as u8);
+            let below =
+                atlas.relay_at(speaker).is_none().then(|| input.index(relays)).transpose()?.map(RelayId::at);
+            return Ok(Self::Porter { spot, badge, below });
         }
         let links = atlas.relay_links(speaker);
         let near = RelayId(links[input.index(links.len())?].to.0);
@@ -69,6 +112,7 @@ pub struct Body {
     pub listening: SpreadingFactor,
     /// Handsets only: asks any relay to say something, so that the speaker can tell where it is.
     pub hail: bool,
+    pub porter: Option<Porter>,
     /// Handsets only: shows the near relay, and then the far one, whose share the frame draws on.
     pub proofs: Vec<u16>,
     pub acks: Vec<Receipt>,
@@ -78,7 +122,7 @@ pub struct Body {
 impl Default for Body {
     fn default() -> Self {
         let (proofs, acks, pieces) = Default::default();
-        Self { listening: SpreadingFactor::Sf7, hail: false, proofs, acks, pieces }
+        Self { listening: SpreadingFactor::Sf7, hail: false, porter: None, proofs, acks, pieces }
     }
 }
 
@@ -86,8 +130,8 @@ impl Body {
     /// The speaker, as the end that its own pieces come from.
     pub fn speakers_end(&self, speaker: Speaker) -> End {
         match speaker.who() {
-            Who::Relay(id) => End::Relay(id),
             Who::Pocket(pocket) => End::Pocket(pocket, Place { spot: speaker.site(), sf: self.listening }),
+            _ => End::Relay(RelayId(speaker.site().0)),
         }
     }
 
@@ -107,6 +151,7 @@ impl Body {
         if let Who::Pocket(_) = speaker.who() {
             emit_sf(self.listening, &mut out);
             out.flag(self.hail);
+            out.index(self.porter.map_or(0, |porter| 1 + porter as usize), 3);
             out.index(self.proofs.len(), 3);
             for &proof in &self.proofs {
                 out.fixed(proof.into(), PROOF_BITS);
@@ -132,6 +177,7 @@ impl Body {
         if let Who::Pocket(_) = speaker.who() {
             body.listening = parse_sf(&mut input)?;
             body.hail = input.flag()?;
+            body.porter = [None, Some(Porter::Open), Some(Porter::Full)][input.index(3)?];
             for _ in 0..input.index(3)? {
                 body.proofs.push(input.fixed(PROOF_BITS)? as u16);
             }

@@ -64,6 +64,8 @@ pub struct Piece {
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
     pub avoid: Vec<RelayId>,
+    /// A porter could not pass it on, so it keeps to the relays from now on.
+    pub is_returned: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -71,7 +73,18 @@ impl Piece {
     pub const SERIALS: u8 = 1 << SERIAL_BITS;
 
     pub fn new(port: Port, urgency: Urgency, from: End, to: End, bytes: Vec<u8>) -> Self {
-        Self { port, urgency, from, to, serial: 0, part: None, as_of: None, avoid: Vec::new(), bytes }
+        Self {
+            port,
+            urgency,
+            from,
+            to,
+            serial: 0,
+            part: None,
+            as_of: None,
+            avoid: Vec::new(),
+            is_returned: false,
+            bytes,
+        }
     }
 
     /// The same for every sending of these bytes between these two, by whatever way.
@@ -98,7 +111,10 @@ impl Piece {
     pub fn name(&self, gist: u64) -> u64 {
         let as_of = self.as_of.map_or(0, |moment| u64::from(moment.0) + 1);
         let avoided = self.avoid.iter().fold(0, |all, relay| all * 4099 + u64::from(relay.0) + 1);
-        gist ^ u64::from(self.serial) ^ as_of << SERIAL_BITS ^ avoided << 20
+        gist ^ u64::from(self.serial)
+            ^ as_of << SERIAL_BITS
+            ^ avoided << 20
+            ^ u64::from(self.is_returned) << 19
     }
 
     /// A guess from what is on the air anyway.
@@ -125,11 +141,15 @@ impl Piece {
         self.to.emit(atlas, self.from.home(atlas), out);
         out.fixed(self.serial.into(), SERIAL_BITS);
         out.number(self.bytes.len() as u64, LENGTH_ORDER);
-        let is_rare = self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty();
+        let is_rare = self.part.is_some() || self.as_of.is_some() || self.is_detoured();
         out.flag(is_rare);
         if is_rare {
             self.emit_rarities(atlas, out);
         }
+    }
+
+    fn is_detoured(&self) -> bool {
+        self.is_returned || !self.avoid.is_empty()
     }
 
     fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
@@ -143,6 +163,11 @@ impl Piece {
         if let Some(moment) = self.as_of {
             out.fixed(moment.0.into(), Moment::BITS);
         }
+        out.flag(self.is_detoured());
+        if !self.is_detoured() {
+            return;
+        }
+        out.flag(self.is_returned);
         out.index(self.avoid.len(), AVOID_MAX + 1);
         for relay in &self.avoid {
             out.index(relay.index(), atlas.charter().relays.len());
@@ -180,6 +205,10 @@ impl Piece {
         if input.flag()? {
             self.as_of = Some(Moment(input.fixed(Moment::BITS)? as u16));
         }
+        if !input.flag()? {
+            return Ok(());
+        }
+        self.is_returned = input.flag()?;
         for _ in 0..input.index(AVOID_MAX + 1)? {
             self.avoid.push(RelayId::at(input.index(atlas.charter().relays.len())?));
         }
