@@ -148,8 +148,10 @@ impl Locator {
     fn choose_sf(&mut self, atlas: &Atlas, relay: SiteId, was_lost: bool) {
         let usual = atlas.place(self.place.spot).sf;
         if (was_lost || self.place.sf != usual) && !atlas.markets.contains(&self.place.spot) {
-            let enough =
-                |&sf: &SpreadingFactor| sf >= usual && atlas.chance(relay, self.place.spot, sf) >= 0.5;
+            let is_keeper = atlas.keeper(self.place.spot).is_some_and(|keeper| relay == keeper.into());
+            let enough = |&sf: &SpreadingFactor| {
+                sf >= usual && (is_keeper || atlas.chance(relay, self.place.spot, sf) >= 0.75)
+            };
             let needed = SpreadingFactor::ALL.into_iter().find(enough).unwrap_or(Sf10);
             self.place.sf = if was_lost { needed } else { needed.min(self.place.sf) };
         }

@@ -11,8 +11,8 @@ use crate::handset::Carried;
 use crate::route::Route;
 use crate::wire::{End, Piece, Receipt, Who};
 
-/// Some four hours of a relay's airtime.
-const WAITING_MAX: usize = 2048;
+/// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
+const WAITING_MAX: usize = 8192;
 
 #[derive(Clone, Debug)]
 pub struct Held {

@@ -84,7 +84,7 @@ impl Relay {
             let km = |market| atlas.charter().survey.km(home.spot, market);
             let market = atlas.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b)));
             let is_stranger = held.piece.as_of.is_none() && self.whereabouts.find(now, pocket).is_none();
-            if place != home {
+            if place.spot != home.spot {
                 // Home is where word of its next move will go.
                 turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);
             } else if let (true, Some(market)) = (is_stranger, market) {
