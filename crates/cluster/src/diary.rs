@@ -10,7 +10,7 @@ use harrow_base::Time;
 use harrow_base::disk::Disk;
 use harrow_base::radio::Tuning;
 use harrow_charter::MemberId;
-use harrow_daemon::Lag;
+use harrow_daemon::{Lag, sync_parent};
 use harrow_node::Notice;
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +66,7 @@ impl Diary {
             let (lines, length) = parse(&fs::read(path)?);
             file.set_len(length)?;
             if is_durable {
-                File::open(path.parent().unwrap_or(path))?.sync_all()?;
+                sync_parent(path)?;
             }
             std::io::Result::Ok((Self { file, is_durable }, lines))
         };

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use harrow_base::{Start, Time};
-use harrow_daemon::{Client, ClientError, Dated, Lag, Snapshot, Store, write_durably};
+use harrow_daemon::{Client, ClientError, Dated, Lag, Snapshot, Store, sync_parent, write_durably};
 use harrow_scenario::{NodeId, Part};
 use nix::sys::signal::Signal;
 use tokio::sync::watch;
@@ -185,7 +185,7 @@ impl Keeper {
             }
             Step::Wipe => write_durably(&folder.database(), b"")?,
             Step::Destroy => {
-                remove(fs::remove_dir_all(folder.path()))?;
+                remove(fs::remove_dir_all(folder.path())).and_then(|()| sync_parent(folder.path()))?;
                 self.cursor = 0;
             }
             Step::Lie => self.lie().await?,

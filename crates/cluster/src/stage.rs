@@ -1,6 +1,6 @@
 //! Where one machine keeps its share of a rehearsal.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use harrow_base::Start;
 use harrow_base::radio::TURNAROUND;
 use harrow_daemon::settings::{HandsetSettings, RelaySettings, Settings};
-use harrow_daemon::{Clock, Folder, Keys, write_charter, write_durably};
+use harrow_daemon::{Clock, Folder, Keys, sync_parent, write_charter, write_durably};
 use harrow_radio::kiss::Port;
 use harrow_scenario::{NodeId, Part, Scenario};
 
@@ -46,7 +46,7 @@ impl Stage {
             let clear = || {
                 folders.iter().try_for_each(|folder| remove(fs::remove_dir_all(folder)))?;
                 fs::create_dir_all(root)?;
-                File::open(std::path::absolute(root.join(".."))?)?.sync_all()
+                sync_parent(root)
             };
             clear().with_context(|| format!("cannot write in {}: give another --out", root.display()))?;
             write_durably(&root.join(LABEL), label.as_bytes())?;

@@ -232,8 +232,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     /// Turns every client away and lets the radio finish, so that the next machine finds it idle.
     fn sit_out(&mut self, halted: &Halted) {
         let until = self.tick() + HALT_WAIT.mul_f64(self.clock.speed);
-        while self.now < until || self.radio.poll_timeout().is_some() {
-            let wake_at = self.radio.poll_timeout().unwrap_or(until);
+        while self.now < until || self.radio.owes_answer() {
+            let wake_at = self.radio.poll_timeout().filter(|_| self.radio.owes_answer()).unwrap_or(until);
             let input = self.next_input(wake_at);
             let now = self.tick();
             match input {

@@ -58,7 +58,8 @@ impl Folder {
     /// Sets a node up. `start` is [`Start::Founding`] only if no device has ever used these keys.
     pub fn create(&self, settings: &Settings, keys: &Keys, start: Start) -> Result<()> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
-        made.with_context(|| format!("cannot make {}", self.0.display()))?;
+        made.and_then(|()| sync_parent(&self.0))
+            .with_context(|| format!("cannot make {}", self.0.display()))?;
         write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())?;
         if start == Start::Founding {
             write_durably(&self.0.join(UNUSED), b"")?;
@@ -167,6 +168,11 @@ pub fn write_charter(path: &Path, charter: &Charter) -> Result<()> {
     write_durably(path, &bytes)
 }
 
+/// A file's own sync does not cover its name: making, renaming or removing it needs this too.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
 /// Replaces a private file, so that a power cut leaves either the old one or the whole new one.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || {
@@ -175,7 +181,7 @@ pub fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+        sync_parent(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -20,6 +20,6 @@ pub mod words;
 
 pub use client::{Client, ClientError, Visit};
 pub use clock::{Clock, Lag};
-pub use folder::{Folder, Keys, read_charter, write_charter, write_durably};
+pub use folder::{Folder, Keys, read_charter, sync_parent, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};
 pub use store::{Dated, Snapshot, Store, StoreError};

@@ -10,7 +10,7 @@ use harrow_node::Notice;
 use redb::backends::InMemoryBackend;
 use redb::{Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
-use crate::Clock;
+use crate::{Clock, sync_parent};
 
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 const FEED: TableDefinition<u64, &[u8]> = TableDefinition::new("feed");
@@ -67,7 +67,7 @@ impl Store {
     /// Checks every page, and makes an empty database if there is none.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let store = Self::open_with(|builder| builder.create(path))?;
-        fs::File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
+        sync_parent(path)?;
         Ok(store)
     }
 

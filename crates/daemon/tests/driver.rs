@@ -68,6 +68,9 @@ impl Radio for Spy {
     fn poll_timeout(&self) -> Option<Time> {
         None
     }
+    fn owes_answer(&self) -> bool {
+        false
+    }
     fn is_answering(&self) -> bool {
         true
     }

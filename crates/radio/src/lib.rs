@@ -28,6 +28,8 @@ pub trait Radio {
     fn handle_timeout(&mut self, now: Time);
     fn poll_event(&mut self) -> Option<Event>;
     fn poll_timeout(&self) -> Option<Time>;
+    /// Whether an answer is still to come.
+    fn owes_answer(&self) -> bool;
     /// Whether the hardware has spoken, and has not since failed to.
     fn is_answering(&self) -> bool;
 }

@@ -113,7 +113,25 @@ fn a_handset_hears_asks_and_sends_over_a_serial_port() {
 
     host.modem.handle_timeout(Time::ZERO);
     board.expect(&[TUNE_COMMON]);
-    assert_eq!(host.modem.poll_timeout(), None);
+    assert!(!host.modem.owes_answer());
+}
+
+#[test]
+fn a_board_that_restarts_without_a_word_is_found_out_and_set_up_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let device = folder.path().join("modem");
+    let mut board = Board::plug_in(&device);
+    let mut host = Host::listening_on(&device);
+    host.set_up(&mut board);
+    host.take_signal();
+    host.take_signal();
+
+    host.modem.handle_timeout(host.modem.poll_timeout().unwrap());
+    board.expect(&[b"\xc0\x06\x0b\xc0"]);
+    board.say(&[b"\xc0\x06\x8b".as_slice(), &[0; 10], b"\xc0"].concat());
+    host.take_signal();
+    host.modem.handle_timeout(host.modem.poll_timeout().unwrap());
+    board.expect(&[SET_UP, TUNE_COMMON]);
 }
 
 #[test]

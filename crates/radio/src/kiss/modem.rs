@@ -10,6 +10,10 @@ use harrow_base::{Duration, Time};
 use super::{FromModem, Modulation, Port, Signal, ToModem};
 use crate::{Event, Plan, Radio};
 
+/// How often an idle modem is asked for its tuning. A board that restarts says nothing, and without this a
+/// handset that only listens would stay deaf.
+const CHECK_EVERY: Duration = Duration::from_secs(60);
+
 pub struct Modem {
     plan: Plan,
     patience: Duration,
@@ -24,6 +28,7 @@ pub struct Modem {
     /// A packet whose signal report is still to come.
     packet: Option<Vec<u8>>,
     owed: Option<Owed>,
+    check_at: Time,
     events: VecDeque<Event>,
 }
 
@@ -52,6 +57,7 @@ impl Modem {
             tuned: None,
             packet: None,
             owed: None,
+            check_at: Time::ZERO,
             events: VecDeque::new(),
         }
     }
@@ -145,7 +151,12 @@ impl Radio for Modem {
             // A silent modem counts as a busy channel, so that the node keeps its frames and its airtime.
             self.events.push_back(Event::Answer(if owed.is_sending { Answer::Sent } else { Answer::Busy }));
         } else if let Some(tuning) = self.way_back() {
+            self.check_at = now + CHECK_EVERY;
             self.say(tuning, None);
+        } else if let Some(tuning) = self.told.filter(|_| self.owed.is_none() && self.check_at <= now) {
+            self.check_at = now + CHECK_EVERY;
+            self.told = self.tuned.filter(|&tuned| tuned == tuning);
+            self.say(tuning, Some(ToModem::GetRadio));
         }
     }
 
@@ -154,7 +165,12 @@ impl Radio for Modem {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        self.owed.as_ref().map(|owed| owed.give_up_at).or(self.way_back().map(|_| Time::ZERO))
+        let idle = self.way_back().map(|_| Time::ZERO).or(self.told.map(|_| self.check_at));
+        self.owed.as_ref().map(|owed| owed.give_up_at).or(idle)
+    }
+
+    fn owes_answer(&self) -> bool {
+        self.owed.is_some()
     }
 
     fn is_answering(&self) -> bool {

@@ -145,6 +145,10 @@ impl Radio for Concentrator {
         self.sending.as_ref().map(|sending| sending.done_at)
     }
 
+    fn owes_answer(&self) -> bool {
+        self.sending.is_some()
+    }
+
     fn is_answering(&self) -> bool {
         self.is_answering
     }
