@@ -88,5 +88,17 @@ looked like waste. No cure helped:
 The last two were a line each, and were not committed. A second copy evidently often arrives before a first that is stuck or
 dropped, and frees the texts behind it. The same run sent 8,900 probes, as errands that mostly just waited.
 
-**Open.** Lone acks are errands, so a relay that never has airtime to spare holds them for good. `hamlet-rush` at that hour,
-with the relays spent on payments until its end, left texts unacknowledged and some undelivered.
+## Errands can starve
+
+In `hamlet-rush` of that hour payments spent the relays to the end of the run, and no errand got through. Seeds 1 to 8 together:
+
+| | stored but unacknowledged | undelivered | undelivered at noon in the jam above |
+|---|---|---|---|
+| acks and probes stay errands | 237 | 20 | 3,867 |
+| every lone ack travels as a text | 110 | 22 | not run |
+| every probe does | 12 | 12 | not run |
+| **probes do once a text is 90 minutes old** | 58 | 18 | 4,094 |
+
+We chose the last, so that the promise does not rest on spare airtime, and pay 6% more backlog in a jam for it. **Open:** six of
+those eight runs still ended with texts unacknowledged or undelivered, five of them with payments unpaid too. Measure again once
+payments no longer exhaust a hamlet's relays.

@@ -9,7 +9,7 @@ use harrow_base::Time;
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{Pace, RESEND, STRANDED};
+use crate::pace::{OVERDUE, Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Notice};
@@ -154,7 +154,8 @@ impl Outgoing {
         let unacked = self.unacked()?;
         self.probes = self.probes.saturating_add(1);
         self.probe_due = Some(now + self.pace.probe_wait(self.probes));
-        let pressing = self.sent().position < self.written();
+        let is_overdue = now.since(self.outbox[self.acked as usize].at) >= OVERDUE;
+        let pressing = is_overdue || self.sent().position < self.written();
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
         Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
     }

@@ -21,6 +21,10 @@ const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
 /// on a hop.
 pub const REORDER_WAIT: Duration = Duration::from_secs(60);
 
+/// A text this old has its probes, and their answers, travel as fast as texts. Errands can starve, and the
+/// promise must not.
+pub const OVERDUE: Duration = Duration::from_secs(5400);
+
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
 

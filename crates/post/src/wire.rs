@@ -36,7 +36,7 @@ pub enum Message {
     Text { at: Mark, ack: Option<Mark> },
     /// "I have stored every text before this."
     Ack(Mark),
-    /// "What became of these?" It is `pressing` when further texts wait on the answer.
+    /// "What became of these?" It is `pressing` when further texts wait on the answer, or it is overdue.
     Probe { life: Life, unacked: Unacked, pressing: bool },
     /// An ack, and a bit for each text from there on that should be sent again, lowest first.
     Report { ack: Mark, wanted: u8 },

@@ -82,11 +82,24 @@ fn a_later_text_reveals_a_lost_one_and_only_that_is_sent_again() {
 #[test]
 fn a_text_that_is_stuck_in_a_queue_is_never_doubled() {
     let mut valley = Valley::new(0);
-    valley.write(ANN, BOB, "A text that takes two hours to cross the valley");
-    valley.wait(2 * HOUR);
+    valley.write(ANN, BOB, "A text that takes an hour to cross the valley");
+    valley.wait(HOUR);
     let probes = &valley.air[1..];
-    assert!((1..=6).contains(&probes.len()));
+    assert!((1..=3).contains(&probes.len()));
     assert!(probes.iter().all(|sent| sent.parcel.bytes.len() <= 6 && sent.parcel.urgency == Urgency::Errand));
+}
+
+#[test]
+fn a_text_is_acknowledged_even_if_no_errand_ever_gets_through() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    for _ in 0..2 * HOUR / MINUTE {
+        for sent in valley.take_air().iter().filter(|sent| sent.parcel.urgency != Urgency::Errand) {
+            valley.deliver(sent);
+        }
+        valley.wait(MINUTE);
+    }
+    valley.assert_nothing_is_lost();
 }
 
 #[test]
