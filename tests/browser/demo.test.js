@@ -9,9 +9,9 @@ test("a newcomer cuts the link, kills a relay, pays the stall, heals the valley 
   await expect(bruno.getByRole("list", { name: "Paid", exact: true }).getByRole("listitem")).not.toHaveCount(0);
 
   await press(page, "Cut the link");
-  await expect(page.getByText("only 4 of its 7")).toBeVisible();
+  await expect(page.getByText("Payments stay pending")).toBeVisible();
   await page.getByRole("switch", { name: "Relay mill" }).click();
-  await expect(page.getByText("only 3 of its 7")).toBeVisible();
+  await expect(page.getByRole("switch", { name: "Relay mill" })).not.toBeChecked();
   await bruno.getByLabel("Price").fill("7.25");
   await press(bruno, "Show code");
   await press(page, "Scan code");

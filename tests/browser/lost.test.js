@@ -24,7 +24,7 @@ test("a handset is lost in the middle of a payment, and a blank one ends it and 
   await expect(ada.getByLabel("Recovery words")).toHaveValue(misspelt);
   await inspect(ada, "recovery-words");
   await enterWords(ada, words.toUpperCase(), "2468");
-  await press(ada, "Start this handset");
+  await press(ada, "Go on without a backup");
   await ada.getByLabel("PIN", { exact: true }).fill("2468");
   await press(ada, "Unlock");
   await expect(heading(ada, "Your account is back")).toBeVisible();
@@ -56,11 +56,11 @@ test("a household's old backup brings back its texts, and the witnesses the true
   await expect(problem(farm)).toContainText("another household");
   await enterWords(farm, await valley.words("Cleo"), "2222");
   await farm.getByLabel("Backup file").setInputFiles(stranger.path);
-  await press(farm, "Start this handset");
+  await press(farm, "Restore it");
   await expect(problem(farm)).toContainText("another household's, or damaged");
   await inspect(farm, "recovery-backup");
   await farm.getByLabel("Backup file").setInputFiles(backup);
-  await press(farm, "Start this handset");
+  await press(farm, "Restore it");
   await press(farm, "Cleo");
   await farm.getByLabel("PIN", { exact: true }).fill("2222");
   await press(farm, "Unlock");

@@ -10,6 +10,7 @@ async function keyIn(till, price, how) {
 
 /** Reads the code off the screen, as a camera would, and follows it on the customer's own handset. */
 async function scan(till, customer) {
+  await till.bringToFront();
   const { data, width, height } = PNG.sync.read(await till.getByRole("img", { name: "Code to scan" }).screenshot());
   await customer.goto(new URL(new URL(jsQR(data, width, height).data).hash, customer.url()).href);
 }
@@ -56,7 +57,7 @@ test("a stallholder serves one customer by code and the next by radio, and refun
   expect(await valley.cli("Bruno", ["refund", "Edith", 0])).toContain("completed");
   await tab(bruno, "Till");
   await expect(bruno.getByRole("region", { name: "Today" })).toContainText("less 3.80 refunded4.50");
-  expect((await saved(bruno, "Export the day")).text.trim().split("\n")).toHaveLength(4);
+  expect((await saved(bruno, "Export")).text.trim().split("\n")).toHaveLength(4);
   expect(JSON.parse(await valley.cli("Bruno", ["till", "--json"]))).toMatchObject({ total: 830, refunded: 380, waiting: [] });
 });
 

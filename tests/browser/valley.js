@@ -101,6 +101,7 @@ export async function saved(page, button) {
  * If HARROW_SHOTS names a folder, a picture of each goes there.
  */
 export async function inspect(page, name) {
+  await page.bringToFront();
   await page.evaluate(axe.source);
   for (const [width, size] of Object.entries(WIDTHS)) {
     await page.setViewportSize(size);

@@ -1,7 +1,6 @@
 use anyhow::Result;
+use harrow_cluster::process;
 use harrow_demo::{Demo, Options};
-
-use crate::cluster::until_interrupted;
 
 /// Start a small valley of real processes, and print the address at which to watch it and join in
 #[derive(clap::Args)]
@@ -20,12 +19,17 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("harrow").tempdir()?;
     let options = Options { speed: args.speed, is_quiet: args.quiet, visitors: args.visitor };
-    until_interrupted(async {
+    process::runtime()?.block_on(async {
+        let interrupted = process::interruption()?;
         let demo = Demo::start(options, scratch.path()).await?;
         println!("A valley is running, each relay and handset as a process of its own, over simulated LoRa.");
         println!("Open this address in a browser. Ctrl-C ends it all.\n\n    {}\n", demo.link());
         println!("Or in another terminal:\n\n    export HARROW_HANDSET={}", demo.shopper().path().display());
         println!("    harrow pay Bruno 3.20 --wait");
-        demo.run().await
+        tokio::select! {
+            biased;
+            () = interrupted => Ok(()),
+            failed = demo.run() => failed,
+        }
     })
 }

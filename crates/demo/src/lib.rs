@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use harrow_charter::MemberId;
 use harrow_cluster::{Layout, Live};
 use harrow_daemon::{Client, Clock, Folder, api};
 use harrow_scenario::Scenario;
@@ -67,9 +68,11 @@ impl Demo {
     }
 }
 
+fn member(scenario: &Scenario, name: &str) -> MemberId {
+    let found = scenario.charter.members.iter().position(|member| member.name == name);
+    MemberId::at(found.expect("the demo's valley has that member"))
+}
+
 fn handset(live: &Live, name: &str) -> Client {
-    let scenario = live.scenario();
-    let member = scenario.charter.members.iter().position(|member| member.name == name);
-    let member = harrow_charter::MemberId::at(member.expect("the demo's valley has that member"));
-    Client(live.folder(scenario.handset_of(member)))
+    Client(live.folder(live.scenario().handset_of(member(live.scenario(), name))))
 }

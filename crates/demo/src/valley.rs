@@ -1,5 +1,4 @@
-//! Three villages in a row. Everyone's seven witnesses stand in the first two, so cutting either of those
-//! off leaves too few to sign.
+//! Three villages in a row. None has five relays, so one that is cut off has too few witnesses to pay.
 
 use harrow_base::radio::Band;
 use harrow_scenario::Draft;

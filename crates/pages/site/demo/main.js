@@ -47,7 +47,7 @@ document.body.prepend(
   h("header", {}, h("h1", {}, "Harrow"), h("p", {}, "Payments and texts by radio alone. Each relay and handset here is a real process.")),
   trouble,
   h("main.demo", {},
-    h("section.valley", { "aria-label": "The valley" }, map.element, tally),
+    h("section.valley", { "aria-label": "The valley" }, map.element, h("p.spread", {}, h("small", {}, "The dark relays are the market’s witnesses."), tally)),
     h("section.guide", { "aria-label": "Things to try" },
       h("ol", {},
         h("li", {}, `Key in a price at ${valley.stallholder}’s till and show its code. Have ${valley.shopper} scan it and pay.`),

@@ -13,7 +13,7 @@ export const pinField = (label, name, more = {}, hint = null) =>
   field(label, { name, type: "password", inputmode: "numeric", maxlength: 12, ...more }, hint);
 
 export const wordsField = (label) =>
-  field(label, { name: "words", rows: 4, autocapitalize: "none", spellcheck: "false", autofocus: true },
+  field(label, { name: "words", rows: 6, autocapitalize: "none", spellcheck: "false", autofocus: true },
     "All 24, in order, from the paper that was written on joining.");
 
 export const newPinFields = () => [

@@ -13,7 +13,7 @@ import { payment } from "./payment.js";
 import { receipt, refund } from "./receipt.js";
 import { blank, lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
-import { chat, texts, unreadCount, write } from "./texts.js";
+import { chat, showUnread, texts, write } from "./texts.js";
 import { till } from "./till.js";
 
 const LOCKED = 423;
@@ -34,7 +34,7 @@ async function refresh() {
   const last = me.account?.last_notice;
   me.account = await get("/v1/account");
   if (me.account.last_notice !== last) me.inbox = await get("/v1/inbox");
-  document.querySelector("nav [data-view=texts]").dataset.count = unreadCount() || "";
+  showUnread();
 }
 
 async function pause(signal) {

@@ -1,11 +1,11 @@
 // "I lost my handset": what to do, the steps on the new one, and watching it catch up.
 
 import { get, post } from "../shared/api.js";
-import { badge, field, form, h, show, theirs } from "../shared/dom.js";
+import { action, badge, field, form, h, show, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link } from "../shared/shell.js";
 import { newPinFields, withOnePin, wordsField } from "./door.js";
-import { me, verdict } from "./me.js";
+import { me } from "./me.js";
 
 const START_WAIT_MS = 200;
 
@@ -36,17 +36,22 @@ function askWords({ members }, turnTo) {
 }
 
 function askBackup({ members }) {
-  const submit = async ({ backup }) => {
+  const submit = async ({ backup = new Blob() }) => {
     await post("/v1/recovery/finish", backup);
     const isUp = () => get("/v1/household").then((household) => !household.blank, () => false);
     while (!(await isUp())) await new Promise((resolve) => setTimeout(resolve, START_WAIT_MS));
     history.replaceState(null, "", link("recovering"));
     location.reload();
   };
+  const restore = (chosen) => {
+    if (!chosen.backup.size) throw new Error("backup: choose the file first");
+    return submit(chosen);
+  };
   return [
     h("h2", {}, "Step 2 of 3: a backup, if you have one"),
     h("p", {}, "Welcome back, ", theirs(members.map((own) => own.member).join(" and ")), ". Your money comes back either way. A backup brings your old texts, notes and receipts too."),
-    form(submit, field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "Optional. An old one is safe to use."), h("button", {}, "Start this handset")),
+    form(restore, field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "An old one is safe to use."), h("button", {}, "Restore it")),
+    action("Go on without a backup", submit, ".plain"),
   ];
 }
 
@@ -64,8 +69,9 @@ export function blank(household) {
 export function recovering() {
   const sign = h("div.stack", { role: "status" });
   const draw = ([isDone, balance]) => isDone
-    ? [verdict("good", "Your account is back", h("p.figure", {}, money(balance)),
-        h("p", {}, "No payment is half done any more. This balance counts any that was finished."))]
+    ? [h("h2", {}, "Your account is back"),
+        h("div.card", {}, h("span.soft", {}, "Balance"), h("p.figure", {}, money(balance))),
+        h("p", {}, "No payment is half done any more. If one was, it has been paid or released, and this balance says which.")]
     : [h("h2", {}, "Step 3 of 3: catching up"),
         h("p", {}, "The handset is asking the witnesses for your balance, and ending any payment that was half done. It takes a few minutes, and goes on if you leave this page."),
         h("p", {}, badge("waiting", "Asking the witnesses"))];

@@ -15,10 +15,10 @@ const readKey = () => `read by ${me.name}`;
 const opened = new Map();
 const isUnread = (text, place) => place >= Math.max(localStorage[readKey()] ?? 0, opened.get(text.sender) ?? 0);
 
-export function unreadCount() {
+export function showUnread() {
   const first = me.inbox.findIndex(isUnread);
   localStorage[readKey()] = first < 0 ? me.inbox.length : first;
-  return me.inbox.filter(isUnread).length;
+  document.querySelector("nav [data-view=texts]").dataset.count = me.inbox.filter(isUnread).length || "";
 }
 
 function progress({ delivered, on_its_way }) {
@@ -114,6 +114,7 @@ export function chat({ name = "" }) {
     body: [h("div.scroller", {}, log, older), composer(name)],
     async refresh() {
       opened.set(name, me.inbox.length);
+      showUnread();
       const conversation = (await allTexts()).filter((text) => text.name === name);
       markRequests(conversation, await get("/v1/payments"));
       showEach(log, conversation.slice(-shown), bubble);

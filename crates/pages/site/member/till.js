@@ -57,7 +57,7 @@ export function till() {
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    action("Export the day", () => download("takings.csv", "/v1/statement.csv", { since_s: last.since_s }), ".plain"),
+    action("Export", () => download("takings.csv", "/v1/statement.csv", { since_s: last.since_s }), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
   return {
     title: "Till",
