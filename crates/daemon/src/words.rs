@@ -1,6 +1,8 @@
-//! Recovery words: a 32-byte seed as the 24 English words of BIP 39, whose checksum catches most slips.
+//! Recovery words: 32 bytes as the 24 English words of BIP 39, whose checksum catches most slips.
 
 use bip39::{Error, Mnemonic};
+use harrow_charter::keys::{Secret, Words};
+use harrow_charter::{Charter, MemberId};
 
 const WORDS: usize = 24;
 
@@ -14,20 +16,29 @@ pub enum WordsError {
     Checksum,
 }
 
-pub fn of(seed: &[u8; 32]) -> String {
-    Mnemonic::from_entropy(seed).expect("BIP 39 allows 32 bytes").to_string()
+pub fn of(words: &Words) -> String {
+    Mnemonic::from_entropy(&words.0).expect("BIP 39 allows 32 bytes").to_string()
 }
 
 /// Capitals, numbering and punctuation do no harm.
-pub fn read(typed: &str) -> Result<[u8; 32], WordsError> {
+pub fn read(typed: &str) -> Result<Words, WordsError> {
     let typed = typed.to_lowercase();
     let words: Vec<_> = typed.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).collect();
     if words.len() != WORDS {
         return Err(WordsError::Count(words.len()));
     }
     match Mnemonic::parse_normalized(&words.join(" ")) {
-        Ok(mnemonic) => Ok(mnemonic.to_entropy().try_into().expect("24 words hold 32 bytes")),
+        Ok(mnemonic) => Ok(Words(mnemonic.to_entropy().try_into().expect("24 words hold 32 bytes"))),
         Err(Error::UnknownWord(place)) => Err(WordsError::Unknown(place + 1)),
         Err(_) => Err(WordsError::Checksum),
     }
+}
+
+/// Whose words they are, and the seed of that member's everyday key.
+pub fn holder(words: &Words, charter: &Charter) -> Option<(MemberId, [u8; 32])> {
+    let (first_key, fingerprint) = (Secret::from_seed(&words.seed(0)).enrol().key, words.fingerprint());
+    let (member, _) = charter.directory().find(|(id, member)| {
+        member.key == first_key || charter.stewardship.recovery.get(id) == Some(&fingerprint)
+    })?;
+    Some((member, charter.seed_from(member, words)?))
 }

@@ -2,6 +2,7 @@
 
 use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
+use harrow_charter::keys::Words;
 use harrow_daemon::backup::{self, BackupError};
 use harrow_daemon::pins::{PinError, Pins};
 use harrow_daemon::words::{self, WordsError};
@@ -46,12 +47,13 @@ fn a_session_ends_on_locking_on_a_new_pin_and_with_the_day() {
 
 #[test]
 fn recovery_words_are_those_of_bip_39_and_a_slip_is_named() {
-    let written = words::of(&[0; 32]);
+    let written = words::of(&Words([0; 32]));
+    let read = |typed: &str| words::read(typed).map(|words| words.0);
     assert_eq!(written, "abandon ".repeat(23) + "art");
-    assert_eq!(words::read(&format!("1. {}.", written.to_uppercase().replace(' ', ",\n"))), Ok([0; 32]));
-    assert_eq!(words::read("abandon art"), Err(WordsError::Count(2)));
-    assert_eq!(words::read(&written.replace("art", "arte")), Err(WordsError::Unknown(24)));
-    assert_eq!(words::read(&written.replace("art", "arm")), Err(WordsError::Checksum));
+    assert_eq!(read(&format!("1. {}.", written.to_uppercase().replace(' ', ",\n"))), Ok([0; 32]));
+    assert_eq!(read("abandon art"), Err(WordsError::Count(2)));
+    assert_eq!(read(&written.replace("art", "arte")), Err(WordsError::Unknown(24)));
+    assert_eq!(read(&written.replace("art", "arm")), Err(WordsError::Checksum));
 }
 
 #[test]

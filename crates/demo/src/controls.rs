@@ -60,7 +60,7 @@ async fn valley(State(live): Shared) -> Json<Value> {
         let is_cut_off = cut.contains(&SiteId::at(index));
         json!({ "name": site.name, "village": site.village, "x_km": site.x_km, "y_km": site.y_km, "cut_off": is_cut_off })
     });
-    let member = |&member: &MemberId| json!({ "name": charter.member(member).name, "words": words::of(&scenario.member_seed(member)) });
+    let member = |&member: &MemberId| json!({ "name": charter.member(member).name, "words": words::of(&scenario.member_words(member)) });
     let is_witness = |relay: RelayId| charter.witnesses(crate::member(scenario, SHOPPER)).contains(&relay);
     let nodes = scenario.node_ids().map(|id| {
         let (node, folder) = (scenario.node(id), live.folder(id));

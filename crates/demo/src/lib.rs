@@ -69,8 +69,7 @@ impl Demo {
 }
 
 fn member(scenario: &Scenario, name: &str) -> MemberId {
-    let found = scenario.charter.members.iter().position(|member| member.name == name);
-    MemberId::at(found.expect("the demo's valley has that member"))
+    scenario.charter.named(name).expect("the demo's valley has that member")
 }
 
 fn handset(live: &Live, name: &str) -> Client {

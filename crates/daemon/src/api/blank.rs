@@ -13,7 +13,6 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::disk::Writes;
-use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -21,7 +20,7 @@ use tokio::sync::Notify;
 use super::locks::{Door, Resident, pin_problem, read_words};
 use super::{Problem, Reply};
 use crate::pins::Pins;
-use crate::{Clock, Folder, Keys, Store, backup};
+use crate::{Clock, Folder, Keys, Store, backup, words};
 
 /// Ten years at the busiest stall.
 const BACKUP_BYTES_MAX: usize = 512 << 20;
@@ -91,10 +90,7 @@ impl Blank {
 
 async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply<Door> {
     let (Json(Claim { words, new_pin }), mut blank) = (form?, hold(&blank));
-    let seed = read_words(&words)?;
-    let key = Secret::from_seed(&seed).enrol().key;
-    let member = blank.charter.members.iter().position(|member| member.key == key).map(MemberId::at);
-    let member = member.ok_or_else(|| {
+    let (member, seed) = words::holder(&read_words(&words)?, &blank.charter).ok_or_else(|| {
         Problem::invalid("words: those belong to no member of this exchange: check them with the steward")
     })?;
     if !blank.seeds.is_empty() && !blank.household().contains(&member) {

@@ -42,8 +42,7 @@ impl Household {
 
     /// The member whom the request's `field` names.
     pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
-        let found = self.charter().members.iter().position(|member| member.name == name);
-        found.map(MemberId::at).ok_or_else(|| {
+        self.charter().named(name).ok_or_else(|| {
             Problem::invalid(format!(
                 "{field}: no member is called {name:?}: check the spelling in the directory"
             ))

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_charter::MemberId;
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::Words;
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, Household, Problem, Reply, SESSION_HEADER};
@@ -87,7 +87,7 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
         None => admit(&home, &Knock { member, pin })?,
         Some(words) => {
             let member = home.resident("member", member.as_deref())?;
-            if Secret::from_seed(&read_words(&words)?).enrol().key != home.charter().member(member).key {
+            if home.charter().seed_from(member, &read_words(&words)?).is_none() {
                 let sentence = format!("words: those are not the recovery words of {}", home.name(member));
                 return Err(Problem(StatusCode::FORBIDDEN, sentence));
             }
@@ -114,7 +114,7 @@ fn open_session(home: &Household, member: MemberId) -> Json<Session> {
     Json(Session { member: home.name(member), session })
 }
 
-pub(super) fn read_words(typed: &str) -> Result<[u8; 32], Problem> {
+pub(super) fn read_words(typed: &str) -> Result<Words, Problem> {
     words::read(typed).map_err(|error| Problem::invalid(format!("words: {error}")))
 }
 
