@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, SiteId, WardId};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 
 use crate::papers::{
     Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Statement, Submission, Tally, Wire,
@@ -59,10 +59,10 @@ messages! {
     6 Departed Orders {}
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
-    /// The first witness to the second. The others overhear it.
+    /// A witness to those of its peers that may not have heard the batch.
     1 Call Orders { submission: Submission, clerk: Address }
     /// A witness to the next.
-    2 Tour Votes { ward: WardId, batch: Reference, trip: Trip, tally: Tally }
+    2 Tour Votes { ward: WardId, step: Step }
     /// The last witness to the clerk. The others overhear it.
     3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally }
     /// A witness to the clerk: some signature in the batch is false.
@@ -92,12 +92,8 @@ messages! {
 
     // Witnesses keeping up with each other.
 
-    /// Send me this batch, or opening.
-    9 WantPaper Retries { ward: WardId, paper: Reference }
-    /// Send me the votes on this batch.
-    10 WantSeal Retries { ward: WardId, batch: Reference }
-    /// Send me what settles this payer's numbers from `next` on, or else what proves their latest takings.
-    11 WantAccount Retries { payer: MemberId, next: Seq }
+    /// A witness to one peer, aloud.
+    9 Want Retries { ward: WardId, of: Seats, want: Want }
     /// This is what I hold of the log. Send me what I lack.
     19 Compare Upkeep { ward: WardId, nonce: Nonce, is_waking: bool, holding: Holding }
     /// The answer to `Compare`. `tag` authenticates it.
@@ -140,6 +136,80 @@ impl Wire for RollCall {
             (Wire::parse(from, charter)?, from.array()?, from.flag()?);
         let (taken, successor) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         Ok(Self { ward, clerk, closes_at_s, is_last, taken, successor })
+    }
+}
+
+/// One step of a batch's tour.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub batch: Reference,
+    pub trip: Trip,
+    /// The seats that have called out the batch.
+    pub callers: Seats,
+    /// Who is to go on, the first that can. Empty in a step that is sent to one seat.
+    pub takers: Vec<Seat>,
+    pub tally: Tally,
+}
+
+impl Step {
+    pub const TAKERS_MAX: usize = 3;
+}
+
+impl Wire for Step {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.batch.emit(to, charter);
+        self.trip.emit(to, charter);
+        self.callers.emit(to, charter);
+        to.index(self.takers.len(), Self::TAKERS_MAX + 1);
+        self.takers.iter().for_each(|&seat| to.index(seat, SEATS));
+        self.tally.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (batch, trip, callers) =
+            (Wire::parse(from, charter)?, Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let takers =
+            (0..from.index(Self::TAKERS_MAX + 1)?).map(|_| from.index(SEATS)).collect::<Result<_, _>>()?;
+        Ok(Self { batch, trip, callers, takers, tally: Wire::parse(from, charter)? })
+    }
+}
+
+/// What a witness has missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// The votes on a batch that it has.
+    Seal(Reference),
+    /// A batch, with its votes if it has them yet.
+    Batch(Reference),
+    /// What a peer took an open lock on.
+    Paper(Reference),
+    /// What settles this payer's numbers from this one on, or else what proves their latest takings.
+    Account(MemberId, Seq),
+}
+
+impl Wire for Want {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        let (kind, reference) = match *self {
+            Self::Seal(reference) => (0, reference),
+            Self::Batch(reference) => (1, reference),
+            Self::Paper(reference) => (2, reference),
+            Self::Account(payer, next) => {
+                to.fixed(3, 2);
+                payer.emit(to, charter);
+                return next.emit(to, charter);
+            }
+        };
+        to.fixed(kind, 2);
+        reference.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(match from.fixed(2)? {
+            0 => Self::Seal(Wire::parse(from, charter)?),
+            1 => Self::Batch(Wire::parse(from, charter)?),
+            2 => Self::Paper(Wire::parse(from, charter)?),
+            _ => Self::Account(Wire::parse(from, charter)?, Wire::parse(from, charter)?),
+        })
     }
 }
 

@@ -18,7 +18,7 @@ use rand::Rng;
 use super::books::{Books, position};
 use super::locks::Paper;
 use super::{RECORDS_PER_ANSWER, Witness};
-use crate::message::{Holding, Message, Nonce, Position};
+use crate::message::{Holding, Message, Nonce, Position, Want};
 use crate::papers::{RecordKey, Reference, Seat, Seats, Wire};
 use crate::turn::{Backoff, Turn};
 
@@ -323,7 +323,7 @@ impl Witness {
         first.retain(|paper| open.contains(paper));
         let mut wanted = 0;
         for paper in first.iter().copied().filter(|paper| !self.locks.papers().contains_key(paper)) {
-            if let Some(submission) = self.tours.submission(paper) {
+            if let Some((submission, _)) = self.hearsay.submission(paper) {
                 waking
                     .papers
                     .entry(paper)
@@ -333,7 +333,15 @@ impl Witness {
                 *holders = holders.with(peer);
             } else if wanted < RECORDS_PER_COMPARISON {
                 wanted += 1;
-                turn.send(address, Urgency::Text, &Message::WantPaper { ward: self.ward, paper });
+                turn.send(
+                    address,
+                    Urgency::Text,
+                    &Message::Want {
+                        ward: self.ward,
+                        of: Seats::default().with(peer),
+                        want: Want::Paper(paper),
+                    },
+                );
             }
         }
         wanted > 0

@@ -72,7 +72,7 @@ impl Witness {
         trip: Trip,
         reports: Option<Reports>,
     ) {
-        if let Some(next) = self.next_stop(turn, trip.visited, trip.visited.others().count()) {
+        if let Some(&next) = self.next_stops(turn, trip.visited, trip.visited.others().count()).first() {
             let inquiry = Message::Inquiry { opening, asker, trip, reports };
             turn.send(self.address_of(next), Urgency::Payment, &inquiry);
         } else if let Some(reports) = reports {

@@ -3,6 +3,7 @@
 pub(crate) mod allowance;
 pub(crate) mod books;
 mod catch_up;
+mod hearsay;
 mod inquiry;
 pub(crate) mod locks;
 mod nudges;
@@ -16,18 +17,19 @@ use alloc::collections::BTreeSet;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
+use harrow_charter::{Address, RelayId, SEATS, Urgency, WardId};
 
 use self::allowance::Allowances;
 use self::books::Books;
 use self::catch_up::CatchUp;
+use self::hearsay::Hearsay;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::tour::Tours;
 use self::trips::Trips;
-use crate::message::{Message, Position, is_device};
+use crate::message::{Message, Position, Step, is_device};
 use crate::papers::{Certificate, Record, RecordKey, Seat};
-use crate::rules::Seq;
+
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
@@ -40,6 +42,7 @@ pub struct Witness {
     secret: Secret,
     books: Books,
     locks: Locks,
+    hearsay: Hearsay,
     tours: Tours,
     trips: Trips,
     catch_up: CatchUp,
@@ -66,6 +69,7 @@ impl Witness {
             secret,
             books,
             locks,
+            hearsay: Hearsay::default(),
             tours: Tours::default(),
             trips: Trips::new(turn.charter, ward),
             catch_up: CatchUp::new(turn, start),
@@ -142,8 +146,8 @@ impl Witness {
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
         match message {
-            Message::Call { submission, clerk } => self.hear_batch(turn, submission, clerk),
-            Message::Tour { batch, trip, tally, .. } => self.host_tour(turn, peer, batch, trip, tally),
+            Message::Call { submission, clerk } => _ = self.hear_batch(turn, submission, clerk),
+            Message::Tour { step, .. } => self.hear_step(turn, peer, step, true),
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, Some(peer), batch, tally),
             Message::Show { record } => _ = self.learn(turn, record),
             Message::Inquiry { opening, asker, trip, reports } => {
@@ -156,9 +160,12 @@ impl Witness {
                     statements::Errand { asker, trip, redrafts, is_urgent },
                 );
             }
-            Message::WantPaper { paper, .. } => self.send_paper(turn, peer, paper),
-            Message::WantSeal { batch, .. } => self.send_seal(turn, peer, batch),
-            Message::WantAccount { payer, next } => self.send_account(turn, peer, payer, next),
+            Message::Want { of, want, .. } => {
+                self.tours.note_want(turn.now, peer);
+                if of.contains(self.seat) {
+                    self.supply(turn, peer, want);
+                }
+            }
             Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
             Message::Open { opening } => self.hear_paper(turn, Paper::Opening(opening)),
             Message::Compare { nonce, is_waking, holding, .. } => {
@@ -179,8 +186,9 @@ impl Witness {
         self.note_trip(turn, message);
         let peer = self.seat_of(from);
         match message.clone() {
-            Message::Submit { submission } if is_device(from) => self.hear_batch(turn, submission, from),
-            Message::Call { submission, clerk } => self.hear_batch(turn, submission, clerk),
+            Message::Submit { submission } if is_device(from) => _ = self.hear_batch(turn, submission, from),
+            Message::Tour { step, .. } => _ = peer.inspect(|&peer| self.hear_step(turn, peer, step, false)),
+            Message::Call { submission, clerk } => _ = self.hear_batch(turn, submission, clerk),
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
             Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
@@ -195,7 +203,7 @@ impl Witness {
     pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
         let Some(peer) = self.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
         match message.clone() {
-            Message::Tour { batch, trip, tally, .. } => self.pass_tour(turn, batch, trip.past(peer), tally),
+            Message::Tour { step, .. } => self.pass_tour(turn, Step { trip: step.trip.past(peer), ..step }),
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
             }
@@ -209,12 +217,13 @@ impl Witness {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.tend_tours(turn);
+        self.ask_for_the_missed(turn);
         self.tend_catch_up(turn);
         self.send_nudges(turn);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        earliest([self.tours.due(), Some(self.catch_up.due()), self.nudges.due()])
+        earliest([self.tours.due(), self.hearsay.due(), Some(self.catch_up.due()), self.nudges.due()])
     }
 
     fn is_for_this_ward(&self, turn: &Turn, message: &Message) -> bool {
@@ -223,15 +232,14 @@ impl Witness {
             Message::Tour { ward, .. }
             | Message::Seal { ward, .. }
             | Message::AskStatement { ward, .. }
-            | Message::WantPaper { ward, .. }
-            | Message::WantSeal { ward, .. }
+            | Message::Want { ward, .. }
             | Message::Compare { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
             }
-            Message::WantAccount { payer, .. } => turn.charter.member(*payer).ward,
+
             Message::Show { record } => return self.books.is_concerned(record, turn.charter),
             _ => return false,
         };
@@ -254,19 +262,11 @@ impl Witness {
         self.catch_up.note_record();
         if let Some(batch) = batch {
             self.locks.release(&self.books, turn.writes());
-            self.tours.note_sealed(turn.now, batch.reference(), key);
+            self.hearsay.note_sealed(turn.now, batch.reference(), key);
             batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
         self.resume_tours(turn);
         true
-    }
-
-    fn send_account(&mut self, turn: &mut Turn, peer: Seat, payer: MemberId, next: Seq) {
-        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(RECORDS_PER_ANSWER).collect();
-        if keys.is_empty() {
-            keys.extend(self.books.latest_takings(payer));
-        }
-        self.send_records(turn, self.address_of(peer), Urgency::Payment, keys);
     }
 
     fn send_records(

@@ -99,7 +99,8 @@ impl Witness {
         let may_finish = redrafts <= REDRAFTS_MAX && stops <= trip.visited.others().count();
         if statement.has_quorum() {
             turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });
-        } else if let Some(next) = may_finish.then(|| self.next_stop(turn, trip.visited, stops)).flatten() {
+        } else if let Some(&next) = self.next_stops(turn, trip.visited, stops).first().filter(|_| may_finish)
+        {
             turn.send(
                 self.address_of(next),
                 urgency,

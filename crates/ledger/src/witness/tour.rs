@@ -1,5 +1,9 @@
-//! A batch's tour of the ward. The batch is said once, and overheard. Then only the running sum of
-//! votes goes from seat to seat, until every order has five votes or cannot get them.
+//! A batch's tour of the ward. The batch is called out, and then only the running sum of votes goes from
+//! seat to seat, until every order has five votes or cannot get them.
+//!
+//! Each step is said aloud, and names up to three seats in order. The first of them that can, adds its vote
+//! and says the next step, which silences the others and tells the seat before that it was heard. So a
+//! tour takes no acks, and one lost frame costs it a third of a second.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -7,169 +11,126 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM, Urgency};
 
-use super::books::Books;
-use super::locks::Paper;
 use super::{RECORDS_PER_ANSWER, Witness};
-use crate::message::{Message, Trip};
-use crate::papers::{Certificate, Objections, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
+use crate::message::{Message, Step, Want};
+use crate::papers::{Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Objection;
 use crate::turn::{Turn, earliest};
 
+/// How long each named seat has to start speaking and be heard: a full frame, and a little.
+const SLOT: Duration = Duration::from_millis(420);
 /// How long a tour waits here for a batch or a certificate that this witness has missed.
-const HOLD: Duration = Duration::from_secs(4);
-/// The first witness sends the batch just before the votes, and it may take a retry.
-const CALL_LAG: Duration = Duration::from_millis(1500);
-/// How long after hearing a batch a witness that has not overheard its seal asks for it.
-const SEAL_PATIENCE: Duration = Duration::from_secs(18);
-
-const STALE_ORDER: Duration = Duration::from_secs(75);
-const BATCHES_MAX: usize = 128;
+const HOLD: Duration = Duration::from_secs(2);
+/// A batch that a peer was touring so lately has reached two seats, and is not being sent again.
+const ECHO: Duration = Duration::from_secs(6);
+/// A settled order that is younger than this was most likely handed to two clerks, and its payer knows by now.
+const STALE_ORDER: Duration = Duration::from_secs(100);
+const TOURS_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Tours {
-    heard: BTreeMap<Reference, Heard>,
     guests: BTreeMap<Reference, Guest>,
-    sealed: BTreeMap<Reference, (Time, RecordKey)>,
+    /// Steps that were said aloud and that nobody has been heard to follow yet.
+    unanswered: BTreeMap<Reference, (Step, Time)>,
 }
 
-/// A genuine batch that was heard lately.
-struct Heard {
-    submission: Submission,
-    clerk: Address,
-    at: Time,
-    ask_for_seal_at: Option<Time>,
-    asks: u8,
-    /// The peer most likely to have seen how the tour ended.
-    passed_to: Option<Seat>,
-}
-
-/// A tour that is at this seat now.
+/// A tour that this seat may take on.
 struct Guest {
     /// `None` where it began here.
     from: Option<Seat>,
-    trip: Trip,
-    tally: Tally,
+    step: Step,
+    /// When this seat's turn comes, or when it stops waiting for what it asked for.
     due: Time,
-    has_asked_for_batch: bool,
-    has_asked_for_accounts: bool,
+    has_asked: bool,
 }
 
 impl Tours {
     pub fn due(&self) -> Option<Time> {
-        let asks = self.heard.values().filter_map(|heard| heard.ask_for_seal_at).min();
-        earliest([asks, self.guests.values().map(|guest| guest.due).min()])
+        earliest([
+            self.guests.values().map(|guest| guest.due).min(),
+            self.unanswered.values().map(|(_, due)| *due).min(),
+        ])
     }
 
-    pub fn note_sealed(&mut self, now: Time, batch: Reference, key: RecordKey) {
-        make_room(&mut self.sealed, |(at, _)| *at);
-        self.sealed.insert(batch, (now, key));
-        self.stop_asking(batch);
+    pub fn forget(&mut self, batch: Reference) {
+        self.guests.remove(&batch);
+        self.unanswered.remove(&batch);
     }
 
-    /// Whether the books hold a certificate for the whole of this batch.
-    fn has_ended(&self, batch: Reference, books: &Books) -> bool {
-        let record = self.sealed.get(&batch).and_then(|(_, key)| books.record(key));
-        matches!(record, Some(Record::Certificate(it)) if it.certified().count() == it.batch.orders.len())
-    }
-
-    fn stop_asking(&mut self, batch: Reference) {
-        self.heard.entry(batch).and_modify(|heard| heard.ask_for_seal_at = None);
-    }
-
-    pub fn submission(&self, batch: Reference) -> Option<&Submission> {
-        self.heard.get(&batch).map(|heard| &heard.submission)
-    }
-}
-
-fn make_room<V>(table: &mut BTreeMap<Reference, V>, age: impl Fn(&V) -> Time) {
-    if table.len() >= BATCHES_MAX
-        && let Some(oldest) = table.iter().min_by_key(|(_, value)| age(value)).map(|(key, _)| *key)
-    {
-        table.remove(&oldest);
+    /// A peer is asking for something, so a tour that it was named for is not lost but held.
+    pub fn note_want(&mut self, now: Time, peer: Seat) {
+        for (_, due) in self.unanswered.values_mut().filter(|(step, _)| step.takers.contains(&peer)) {
+            *due = now + HOLD + SLOT * 2;
+        }
     }
 }
 
 impl Witness {
     pub(super) fn begin_tour(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
         let batch = submission.batch.reference();
-        if !self.keep_batch(turn, submission.clone(), clerk) {
+        if !self.hear_batch(turn, submission.clone(), clerk) {
             return turn.send(clerk, Urgency::Payment, &Message::Spoiled { batch });
         }
-        // Whoever asks about a settled number is told how it was settled, and needs no tour for that.
-        let is_settled = |order: &&crate::papers::Order| order.seq < self.books.account(order.payer).next;
-        let settled: Vec<_> = submission.batch.orders.iter().filter(is_settled).collect();
-        let keys = settled.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
-        let keys: Vec<_> = keys.collect();
-        // One settled order among fresh ones was most likely handed to two clerks, and its payer knows by now.
+        if self.hearsay.is_touring_since(batch, turn.now - ECHO) {
+            return;
+        }
+        if let Some(certificate) = self.hearsay.certificate(batch, &self.books) {
+            return turn.send(
+                clerk,
+                Urgency::Payment,
+                &Message::Seal { ward: self.ward, batch, tally: certificate.tally.clone() },
+            );
+        }
+        let is_all_settled = self.answer_settled(turn, &submission.batch.orders, clerk);
+        if (!is_all_settled || self.is_lying)
+            && let Some(trip) = self.begin_trip(turn)
+        {
+            let step =
+                Step { batch, trip, callers: Seats::default(), takers: Vec::new(), tally: Tally::default() };
+            self.tours.guests.insert(batch, Guest { from: None, step, due: turn.now, has_asked: false });
+            self.entertain(turn, batch);
+        }
+    }
+
+    /// Whoever asks about a settled number is told how it was settled. Says whether that was all of them.
+    fn answer_settled(&self, turn: &mut Turn, orders: &[Order], clerk: Address) -> bool {
+        let settled = orders.iter().filter(|order| order.seq < self.books.account(order.payer).next);
+        let keys: Vec<_> =
+            settled.filter_map(|order| self.books.settling(order.payer, order.seq).next()).collect();
         let is_wanted = |key: &&RecordKey| {
-            settled.len() == submission.batch.orders.len()
+            keys.len() == orders.len()
                 || keys.iter().filter(|other| other == key).count() > 1
                 || turn.now.since(key.stamp.time()) > STALE_ORDER
         };
         let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
         self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(RECORDS_PER_ANSWER));
-        if settled.len() == submission.batch.orders.len() && !self.is_lying {
-            return self.tours.stop_asking(batch);
-        }
-        match self.begin_trip(turn) {
-            Some(trip) => self.receive_guest(turn, None, batch, trip, Tally::default()),
-            None => self.tours.stop_asking(batch),
-        }
+        keys.len() == orders.len()
     }
 
-    pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
-        let batch = submission.batch.reference();
-        if self.keep_batch(turn, submission, clerk) {
-            self.entertain(turn, batch);
-        }
-    }
-
-    /// Remembers a batch if it is genuine, and says whether it is.
-    fn keep_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
-        let batch = submission.batch.reference();
-        if self.tours.submission(batch) == Some(&submission) {
-            self.tours.heard.entry(batch).and_modify(|heard| heard.clerk = clerk);
-            return true;
-        }
-        if !submission.is_genuine(turn.charter, turn.verifier) {
-            return false;
-        }
-        let ask_for_seal_at =
-            (!self.tours.sealed.contains_key(&batch)).then(|| turn.after_about(SEAL_PATIENCE));
-        make_room(&mut self.tours.heard, |heard| heard.at);
-        let heard = Heard { submission, clerk, at: turn.now, ask_for_seal_at, asks: 0, passed_to: None };
-        self.tours.heard.insert(batch, heard);
-        true
-    }
-
-    pub(super) fn host_tour(
-        &mut self,
-        turn: &mut Turn,
-        from: Seat,
-        batch: Reference,
-        trip: Trip,
-        tally: Tally,
-    ) {
-        if !tally.votes.contains_key(&from) {
+    /// `is_addressed` where the step was sent to this seat alone, and not said aloud.
+    pub(super) fn hear_step(&mut self, turn: &mut Turn, from: Seat, mut step: Step, is_addressed: bool) {
+        let batch = step.batch;
+        step.trip = step.trip.past(from);
+        self.hearsay.note_tour(turn, batch, step.tally.votes.keys().copied().collect());
+        if !step.tally.votes.contains_key(&from) {
             self.catch_up.note_waking(turn.now, from, true);
         }
-        self.receive_guest(turn, Some(from), batch, trip.past(from), tally);
-    }
+        let is_passed = |known: &Step| {
+            known.trip.lap == step.trip.lap && known.trip.visited.count() < step.trip.visited.count()
+        };
+        self.tours.guests.retain(|_, guest| guest.step.batch != batch || !is_passed(&guest.step));
+        self.tours.unanswered.retain(|_, (said, _)| said.batch != batch || !is_passed(said));
 
-    fn receive_guest(
-        &mut self,
-        turn: &mut Turn,
-        from: Option<Seat>,
-        batch: Reference,
-        trip: Trip,
-        tally: Tally,
-    ) {
-        let due = turn.now + if trip.visited.count() == 1 { CALL_LAG } else { Duration::ZERO };
-        let guest =
-            Guest { from, trip, tally, due, has_asked_for_batch: false, has_asked_for_accounts: false };
-        make_room(&mut self.tours.guests, |guest| guest.due);
-        self.tours.guests.insert(batch, guest);
-        self.entertain(turn, batch);
+        let place = step
+            .takers
+            .iter()
+            .position(|&seat| seat == self.seat)
+            .or((is_addressed && step.takers.is_empty()).then_some(0));
+        if let Some(place) = place.filter(|_| self.tours.guests.len() < TOURS_MAX) {
+            let due = turn.now + SLOT * place as u32;
+            self.tours.guests.insert(batch, Guest { from: Some(from), step, due, has_asked: false });
+            self.entertain(turn, batch);
+        }
     }
 
     pub(super) fn resume_tours(&mut self, turn: &mut Turn) {
@@ -177,82 +138,86 @@ impl Witness {
         batches.into_iter().for_each(|batch| self.entertain(turn, batch));
     }
 
-    /// Votes and sends a tour on, unless it is worth holding for something that a peer can supply.
-    fn entertain(&mut self, turn: &mut Turn, batch: Reference) {
-        let Some(mut guest) = self.tours.guests.remove(&batch) else { return };
-        let Some(submission) = self.tours.submission(batch).cloned() else {
-            return self.wait_for_batch(turn, batch, guest);
-        };
-        if !guest.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
-            guest.tally = Tally::default();
-            guest.trip.visited = guest.from.into_iter().collect();
+    pub(super) fn tend_tours(&mut self, turn: &mut Turn) {
+        self.resume_tours(turn);
+        // Nobody followed, or nobody was heard to. The mesh is left to make sure.
+        let now = turn.now;
+        let unanswered: Vec<_> = self.tours.unanswered.extract_if(.., |_, (_, due)| *due <= now).collect();
+        for (_, (step, _)) in unanswered {
+            let to = self.address_of(step.takers[0]);
+            turn.send(
+                to,
+                Urgency::Payment,
+                &Message::Tour { ward: self.ward, step: Step { takers: Vec::new(), ..step } },
+            );
         }
-        // A branch that forked off a tour which has ended since.
-        if guest.from.is_some() && self.tours.has_ended(batch, &self.books) {
+    }
+
+    /// Votes and sends a tour on, once it is this seat's turn and it has all that it needs or can get.
+    fn entertain(&mut self, turn: &mut Turn, batch: Reference) {
+        let is_ready = |guest: &Guest| guest.has_asked || guest.due <= turn.now;
+        if !self.tours.guests.get(&batch).is_some_and(is_ready) {
             return;
+        }
+        let Some(mut guest) = self.tours.guests.remove(&batch) else { return };
+        let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
+        let has_others = guest.step.takers.last().is_some_and(|&last| last != self.seat);
+        let can_vote = submission.is_some() && self.is_awake() || self.is_lying;
+        if self.hearsay.has_ended(batch, &self.books) && guest.from.is_some() || has_others && !can_vote {
+            return;
+        }
+        if self.hold(turn, submission.as_ref(), &mut guest) {
+            self.tours.guests.insert(batch, guest);
+            return;
+        }
+        let Guest { from, mut step, .. } = guest;
+        let Some(submission) = submission else {
+            // Handed back, unless it was itself handed back to this seat.
+            if let Some(from) = from.filter(|_| !step.trip.visited.contains(self.seat)) {
+                let step = Step { trip: step.trip.past(self.seat), takers: Vec::new(), ..step };
+                turn.send(self.address_of(from), Urgency::Payment, &Message::Tour { ward: self.ward, step });
+            }
+            return;
+        };
+        if !step.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
+            (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
         }
         if self.is_lying {
-            guest.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
+            step.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
         } else if self.is_awake() {
-            if self.wait_for_accounts(turn, &submission, &mut guest) {
-                self.tours.guests.insert(batch, guest);
-                return;
-            }
             let objections =
                 self.locks.vote(&submission, false, &mut self.books, turn.charter, &mut turn.effects.writes);
-            guest.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
+            step.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
             submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
-        let trip = guest.trip.past(self.seat);
-        if self.trips.is_ahead(turn.now, batch, trip, guest.tally.votes.len()) {
-            self.pass_tour(turn, batch, trip, guest.tally);
+        step.trip = step.trip.past(self.seat);
+        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) {
+            self.pass_tour(turn, step);
         }
     }
 
-    fn wait_for_batch(&mut self, turn: &mut Turn, batch: Reference, mut guest: Guest) {
-        let Some(from) = guest.from.map(|from| self.address_of(from)) else { return };
-        if self.tours.has_ended(batch, &self.books) {
-            return;
-        }
-        if turn.now >= guest.due && guest.has_asked_for_batch {
-            // Handed back, unless it was itself handed back to this seat.
-            if !guest.trip.visited.contains(self.seat) {
-                let tour = Message::Tour {
-                    ward: self.ward,
-                    batch,
-                    trip: guest.trip.past(self.seat),
-                    tally: guest.tally,
-                };
-                turn.send(from, Urgency::Payment, &tour);
-            }
-            return;
-        }
-        if turn.now >= guest.due {
-            turn.send(from, Urgency::Payment, &Message::WantPaper { ward: self.ward, paper: batch });
-            (guest.has_asked_for_batch, guest.due) = (true, turn.now + HOLD);
-        }
-        self.tours.guests.insert(batch, guest);
-    }
-
-    /// Whether to hold the tour because this witness, unlike those before it, lacks some record.
-    fn wait_for_accounts(&mut self, turn: &mut Turn, submission: &Submission, guest: &mut Guest) -> bool {
-        let lacking: Vec<_> = (submission.batch.orders.iter().enumerate())
-            .filter(|(place, order)| {
-                let verdict = self.books.admits(order, submission.is_under_way(), turn.charter);
-                let may_be_supplied = guest.tally.votes.is_empty() || guest.tally.backers(*place).count() > 0;
-                may_be_supplied && matches!(verdict, Err(Objection::Behind | Objection::Funds))
-            })
-            .map(|(_, order)| order.payer)
-            .collect();
-        if lacking.is_empty() {
+    /// Whether to hold the tour for something that this witness lacks and a peer may have. It asks once.
+    fn hold(&mut self, turn: &mut Turn, submission: Option<&Submission>, guest: &mut Guest) -> bool {
+        let tally = &guest.step.tally;
+        let wants: Vec<_> = match submission {
+            None => [Want::Batch(guest.step.batch)].into(),
+            Some(_) if !self.is_awake() || self.is_lying => Vec::new(),
+            Some(submission) => (submission.batch.orders.iter().enumerate())
+                .filter(|(place, _)| tally.votes.is_empty() || tally.backers(*place).count() > 0)
+                .filter(|(_, order)| {
+                    let verdict = self.books.admits(order, submission.is_under_way(), turn.charter);
+                    matches!(verdict, Err(Objection::Behind | Objection::Funds))
+                })
+                .map(|(_, order)| Want::Account(order.payer, self.books.account(order.payer).next))
+                .collect(),
+        };
+        if wants.is_empty() {
             return false;
         }
-        if !guest.has_asked_for_accounts {
-            (guest.has_asked_for_accounts, guest.due) = (true, turn.now + HOLD);
-            let peer = guest.from.or_else(|| self.cheapest_peer(turn, Seats::default()));
-            for (peer, payer) in peer.into_iter().cycle().zip(lacking).take(RECORDS_PER_ANSWER) {
-                let want = Message::WantAccount { payer, next: self.books.account(payer).next };
-                turn.send(self.address_of(peer), Urgency::Payment, &want);
+        if !guest.has_asked {
+            (guest.has_asked, guest.due) = (true, turn.now + HOLD);
+            if let Some(peer) = guest.from.or_else(|| self.cheapest_peer(turn, Seats::default())) {
+                wants.into_iter().take(RECORDS_PER_ANSWER).for_each(|want| self.want(turn, peer, want));
             }
         }
         if turn.now >= guest.due {
@@ -261,98 +226,29 @@ impl Witness {
         turn.now < guest.due
     }
 
-    pub(super) fn pass_tour(&mut self, turn: &mut Turn, batch: Reference, trip: Trip, tally: Tally) {
-        let Some(Heard { submission, clerk, passed_to, .. }) = self.tours.heard.get(&batch) else { return };
-        let votes_wanted = (0..submission.batch.orders.len())
-            .map(|place| QUORUM.saturating_sub(tally.backers(place).count()));
-        let stops = votes_wanted.filter(|wanted| (1..=trip.visited.others().count()).contains(wanted)).max();
-        let Some(next) = stops.and_then(|stops| self.next_stop(turn, trip.visited, stops)) else {
-            turn.send(
-                *clerk,
-                Urgency::Payment,
-                &Message::Seal { ward: self.ward, batch, tally: tally.clone() },
-            );
-            return self.hear_seal(turn, None, batch, tally);
+    pub(super) fn pass_tour(&mut self, turn: &mut Turn, mut step: Step) {
+        let (batch, ward) = (step.batch, self.ward);
+        let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
+        let wanted = (0..submission.batch.orders.len())
+            .map(|place| QUORUM.saturating_sub(step.tally.backers(place).count()));
+        let stops = wanted.filter(|wanted| (1..=step.trip.visited.others().count()).contains(wanted)).max();
+        let ranked = stops.map(|stops| self.next_stops(turn, step.trip.visited, stops)).unwrap_or_default();
+        let Some(&next) = ranked.first() else {
+            turn.send(clerk, Urgency::Payment, &Message::Seal { ward, batch, tally: step.tally.clone() });
+            return self.hear_seal(turn, None, batch, step.tally);
         };
-        let to = self.address_of(next);
-        if passed_to.is_none() && trip.visited.count() == 1 {
-            turn.send(to, Urgency::Payment, &Message::Call { submission: submission.clone(), clerk: *clerk });
+        self.hearsay.note_tour(turn, batch, Seats::default());
+        step.takers = self.trips.takers(self.seat, &ranked);
+        let to = if step.takers.is_empty() { self.address_of(next) } else { Address::Nearby };
+        let is_called = self.trips.is_worth_calling(self.seat, step.callers, step.trip.visited, next);
+        if is_called {
+            step.callers = step.callers.with(self.seat);
+            turn.send(to, Urgency::Payment, &Message::Call { submission, clerk });
         }
-        turn.send(to, Urgency::Payment, &Message::Tour { ward: self.ward, batch, trip, tally });
-        self.tours.heard.entry(batch).and_modify(|heard| heard.passed_to = Some(next));
-    }
-
-    pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
-        if let Some(submission) = self.tours.submission(batch) {
-            let certificate = Certificate { batch: submission.batch.clone(), tally };
-            self.tours.stop_asking(batch);
-            self.learn(turn, Record::Certificate(certificate));
-        } else if let Some(from) =
-            from.filter(|_| tally.votes.len() >= QUORUM && self.tours.first_miss(turn.now, batch))
-        {
-            turn.send(
-                self.address_of(from),
-                Urgency::Text,
-                &Message::WantPaper { ward: self.ward, paper: batch },
-            );
+        turn.send(to, Urgency::Payment, &Message::Tour { ward, step: step.clone() });
+        if !step.takers.is_empty() {
+            let slots = step.takers.len() as u32 + 1 + u32::from(is_called);
+            self.tours.unanswered.insert(batch, (step, turn.now + SLOT * slots));
         }
-    }
-
-    pub(super) fn send_seal(&mut self, turn: &mut Turn, peer: Seat, batch: Reference) {
-        let record = self.tours.sealed.get(&batch).and_then(|(_, key)| self.books.record(key));
-        if let Some(Record::Certificate(Certificate { tally, .. })) = record {
-            let seal = Message::Seal { ward: self.ward, batch, tally: tally.clone() };
-            turn.send(self.address_of(peer), Urgency::Payment, &seal);
-        }
-    }
-
-    pub(super) fn send_paper(&mut self, turn: &mut Turn, peer: Seat, paper: Reference) {
-        let is_waking = self.catch_up.is_waking(turn.now, peer);
-        let sealed = self.tours.sealed.get(&paper).and_then(|(_, key)| self.books.record(key));
-        let message = match (self.locks.papers().get(&paper), sealed, self.tours.heard.get(&paper)) {
-            (Some(Paper::Opening(opening)), ..) => Message::Open { opening: *opening },
-            (Some(Paper::Submission(submission)), _, heard) if is_waking || heard.is_none() => {
-                Message::Submit { submission: submission.clone() }
-            }
-            (_, Some(record), _) => Message::Show { record: record.clone() },
-            (.., Some(heard)) => Message::Call { submission: heard.submission.clone(), clerk: heard.clerk },
-            _ => return,
-        };
-        turn.send(self.address_of(peer), Urgency::Payment, &message);
-    }
-
-    pub(super) fn tend_tours(&mut self, turn: &mut Turn) {
-        self.resume_tours(turn);
-        let now = turn.now;
-        let is_overdue = |heard: &Heard| heard.ask_for_seal_at.is_some_and(|at| at <= now);
-        let overdue: Vec<_> =
-            self.tours.heard.iter().filter(|(_, heard)| is_overdue(heard)).map(|(batch, _)| *batch).collect();
-        for batch in overdue {
-            let neighbour = self.cheapest_peer(turn, Seats::default());
-            let Some(heard) = self.tours.heard.get_mut(&batch) else { continue };
-            let peer = heard.passed_to.filter(|_| heard.asks == 0).or(neighbour);
-            heard.asks += 1;
-            // Only a witness that holds locks from the batch has reason to insist.
-            let insists = heard.asks == 1 && heard.passed_to.is_some();
-            heard.ask_for_seal_at = insists.then(|| turn.after_about(SEAL_PATIENCE * 4));
-            if let Some(peer) = peer {
-                turn.send(
-                    self.address_of(peer),
-                    Urgency::Text,
-                    &Message::WantSeal { ward: self.ward, batch },
-                );
-            }
-        }
-    }
-}
-
-impl Tours {
-    /// Whether this is the first sign of a batch that was missed altogether. A seal is overheard on several hops.
-    fn first_miss(&mut self, now: Time, batch: Reference) -> bool {
-        let is_first = !self.sealed.contains_key(&batch);
-        if is_first {
-            self.note_sealed(now, batch, RecordKey::default());
-        }
-        is_first
     }
 }

@@ -1,7 +1,8 @@
 //! What the three kinds of round trip through the ward have in common: a batch's tour, an inquiry and a
 //! draft statement. Each goes from seat to seat, and each costs every witness on the way a frame.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
@@ -9,7 +10,7 @@ use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
 use rand::Rng;
 
 use super::Witness;
-use crate::message::{Message, Trip};
+use crate::message::{Message, Step, Trip};
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
 
@@ -27,6 +28,16 @@ const LAST_RESORT: f32 = 1e6;
 /// What the last witness's frame is worth for each peer that cannot overhear it, and must be told.
 const TELLING_SHARE: f32 = 0.7;
 
+/// Two seats that hear each other this often can do without acks.
+const EARSHOT_CHANCE: f32 = 0.7;
+const TAKER_CHANCE_MIN: f32 = 0.55;
+/// A step that the mesh must carry, with acks and perhaps by way of other relays, costs this many times more.
+const DETOUR: f32 = 2.0;
+/// A batch is called out again if the next seat has this chance of lacking it,
+const CALL_FOR_NEXT: f32 = 0.45;
+/// or if that is expected to tell this many seats, each of which would otherwise have to ask.
+const CALL_FOR_OTHERS: f32 = 0.8;
+
 pub struct Trips {
     /// How far each lap had got when it was last here.
     progress: BTreeMap<(Reference, u8), (Time, usize)>,
@@ -35,8 +46,8 @@ pub struct Trips {
     pub began_at: Time,
     /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
     hops: [[f32; SEATS]; SEATS],
-    /// How many of the others are expected to miss a frame from each seat.
-    unheard_by: [f32; SEATS],
+    /// The chance that a frame said aloud by one seat is heard by another.
+    hears: [[f32; SEATS]; SEATS],
 }
 
 impl Trips {
@@ -59,9 +70,41 @@ impl Trips {
                 hops[from][to] = hops[from][to].min(hops[from][via] + hops[via][to]);
             }
         }
-        let misses = |from, to| if from == to { 0.0 } else { 1.0 - chance(from, to, SpreadingFactor::Sf7) };
-        let unheard_by = seats.map(|from| seats.iter().map(|&to| misses(from, to)).sum());
-        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, began_at: Time::ZERO, hops, unheard_by }
+        let hears = seats.map(|from| {
+            seats.map(|to| if from == to { 1.0 } else { chance(from, to, SpreadingFactor::Sf7) })
+        });
+        for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
+            hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
+        }
+        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, began_at: Time::ZERO, hops, hears }
+    }
+
+    pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {
+        self.hears[one][other].min(self.hears[other][one]) >= EARSHOT_CHANCE
+    }
+
+    /// Whom to name in a step that is said aloud, out of seats in order of preference. None of them, if
+    /// the first is out of earshot.
+    pub fn takers(&self, from: Seat, ranked: &[Seat]) -> Vec<Seat> {
+        let mut takers: Vec<Seat> = Vec::new();
+        for &seat in ranked.iter().skip_while(|_| self.hears[from][ranked[0]] < TAKER_CHANCE_MIN) {
+            // One that would not hear those before it go on would fork the tour.
+            let would_be_silenced = takers.iter().all(|&before| self.hears[before][seat] >= EARSHOT_CHANCE);
+            if self.hears[from][seat] >= TAKER_CHANCE_MIN
+                && would_be_silenced
+                && takers.len() < Step::TAKERS_MAX
+            {
+                takers.push(seat);
+            }
+        }
+        takers
+    }
+
+    /// Whether to call out the batch before a step: if the next seat may well lack it, or enough others do.
+    pub fn is_worth_calling(&self, from: Seat, callers: Seats, visited: Seats, next: Seat) -> bool {
+        let lacks = |seat: Seat| callers.iter().map(|caller| 1.0 - self.hears[caller][seat]).product::<f32>();
+        let told: f32 = visited.others().iter().map(|seat| lacks(seat) * self.hears[from][seat]).sum();
+        lacks(next) > CALL_FOR_NEXT || told > CALL_FOR_OTHERS
     }
 
     /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
@@ -79,20 +122,18 @@ impl Trips {
         is_ahead
     }
 
-    /// The cheapest way to visit `stops` more seats from `from` and leave: its cost and first stop.
-    fn plan(&self, from: Seat, free: Seats, stops: usize, prices: &Prices) -> (f32, Option<Seat>) {
+    /// The cheapest way to visit `stops` more seats from `from` and leave.
+    fn plan(&self, from: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
         if stops == 0 || free.count() == 0 {
             let frame_ms = 1000.0 * SpreadingFactor::Sf7.time_on_air(FRAME_BYTES).as_secs_f32();
-            return (
-                prices.leaving[from] + prices.usual * frame_ms * TELLING_SHARE * self.unheard_by[from],
-                None,
-            );
+            let unheard: f32 = self.hears[from].iter().map(|chance| 1.0 - chance).sum();
+            return prices.leaving[from] + prices.usual * frame_ms * TELLING_SHARE * unheard;
         }
-        let through = |next: Seat| {
-            let (onward, _) = self.plan(next, free.without(next), stops - 1, prices);
-            (prices.sending[from] * self.hops[from][next] + onward, Some(next))
-        };
-        free.iter().map(through).min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default()
+        free.iter().map(|next| self.plan_through(from, next, free, stops, prices)).fold(f32::MAX, f32::min)
+    }
+
+    fn plan_through(&self, from: Seat, next: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
+        prices.sending[from] * self.hops[from][next] + self.plan(next, free.without(next), stops - 1, prices)
     }
 }
 
@@ -124,7 +165,7 @@ impl Witness {
     }
 
     pub(super) fn note_trip(&mut self, turn: &Turn, message: &Message) {
-        if let Message::Tour { trip, .. }
+        if let Message::Tour { step: Step { trip, .. }, .. }
         | Message::Inquiry { trip, .. }
         | Message::Draft { trip, is_urgent: true, .. } = message
             && trip.visited.count() <= 2
@@ -137,13 +178,14 @@ impl Witness {
         match turn.carrier.price_of(self.seats[seat]) {
             None => 2.0 * LAST_RESORT,
             Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
-            Some(price) => price,
+            // At full strength, prices sent tours a long way round to whichever seat was idlest.
+            Some(price) => libm::sqrtf(price),
         }
     }
 
-    /// Where a trip goes next, if it has `stops` more to make. A little chance keeps one bad peer from
+    /// Where a trip may go next, best first, if it has `stops` more to make. A little chance keeps one bad peer from
     /// standing in the way of every try.
-    pub(super) fn next_stop(&self, turn: &mut Turn, visited: Seats, stops: usize) -> Option<Seat> {
+    pub(super) fn next_stops(&self, turn: &mut Turn, visited: Seats, stops: usize) -> Vec<Seat> {
         let sending =
             core::array::from_fn(|seat| self.price_of(turn, seat) * turn.dice.random_range(1.0..1.2));
         let usual = sending.into_iter().fold(f32::MAX, f32::min);
@@ -152,14 +194,11 @@ impl Witness {
         let leaving = core::array::from_fn(|seat| {
             sending[seat] * self.trips.hops[seat].into_iter().fold(f32::MAX, f32::min) + onward(seat)
         });
-        self.trips
-            .plan(
-                self.seat,
-                visited.with(self.seat).others(),
-                stops.max(1),
-                &Prices { sending, usual, leaving },
-            )
-            .1
+        let (free, prices) = (visited.with(self.seat).others(), Prices { sending, usual, leaving });
+        let cost =
+            |next| (self.trips.plan_through(self.seat, next, free, stops.max(1), &prices) as u64, next);
+        let ranked: BTreeSet<_> = free.iter().map(cost).collect();
+        ranked.into_iter().map(|(_, seat)| seat).collect()
     }
 
     /// The peer that is cheapest to ask for something, leaving some out.

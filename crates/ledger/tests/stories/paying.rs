@@ -1,3 +1,5 @@
+use harrow_charter::Address;
+use harrow_ledger::audit::open_votes;
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 
@@ -97,15 +99,18 @@ fn a_payment_stays_pending_until_the_payee_has_it() {
     assert_eq!((exchange.outcome(first), exchange.takings(BEN).len()), (Some(Completed), 1));
 }
 
-/// The tour is lost on its way to the witness after the `votes`th.
+/// The tour reaches only so many witnesses, and its seal nobody.
 fn release_after(votes: usize) -> Exchange {
     let mut exchange = Exchange::new();
-    exchange.lose(move |_, _, message| match message {
-        Message::Tour { tally, .. } => tally.votes.len() >= votes,
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, message| match message {
+        Message::Tour { step, .. } => step.tally.votes.len() >= votes || !witnesses[..votes].contains(&to),
         _ => matches!(message, Message::Seal { .. }),
     });
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(5);
+    let has_voted = |witness: &&Address| !open_votes(&exchange.disks[witness]).unwrap().is_empty();
+    assert_eq!(witnesses.iter().filter(has_voted).count() + exchange.audit().payments, votes);
     exchange.release(ANN, request);
     exchange.settle();
     exchange

@@ -38,7 +38,8 @@ fn an_emptied_witness_gets_the_whole_log_back_with_two_peers_down() {
 fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
     let mut exchange = Exchange::new();
     let first = exchange.witnesses(ANN)[0];
-    exchange.lose(|_, _, message| matches!(message, Message::Tour { tally, .. } if tally.votes.len() == 4));
+    exchange
+        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 4));
     exchange.pay(ANN, BEN, 100);
     exchange.switch_off(handset(ANN));
     exchange.wait_s(5);
@@ -54,7 +55,8 @@ fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
 #[test]
 fn a_ward_comes_back_after_all_seven_lost_power_in_mid_tour() {
     let mut exchange = Exchange::new();
-    exchange.lose(|_, _, message| matches!(message, Message::Tour { tally, .. } if tally.votes.len() == 3));
+    exchange
+        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 3));
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(1);
     let witnesses = exchange.witnesses(ANN);

@@ -1,0 +1,198 @@
+//! Every witness needs every batch and every seal, and gets most of them by overhearing. What it has
+//! missed it asks one peer for, aloud, so that the answer serves all who missed the same.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, QUORUM, Urgency};
+
+use super::books::Books;
+use super::locks::Paper;
+use super::{RECORDS_PER_ANSWER, Witness};
+use crate::message::{Message, Want};
+use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
+use crate::rules::Seq;
+use crate::turn::{Backoff, Turn};
+
+/// From the last sign of a tour to asking how it ended.
+const PATIENCE: Backoff = Backoff::secs(8, 120);
+const ASKS_MAX: u32 = 3;
+const BATCHES_MAX: usize = 128;
+
+#[derive(Default)]
+pub struct Hearsay(BTreeMap<Reference, Rumour>);
+
+/// What is known of a batch that was heard of lately.
+#[derive(Default)]
+struct Rumour {
+    at: Time,
+    /// The batch, if it was heard and is genuine, and its clerk.
+    submission: Option<(Submission, Address)>,
+    /// A seal that came before its batch.
+    tally: Option<Tally>,
+    sealed: Option<RecordKey>,
+    /// The peers that were heard to have a hand in its tour.
+    involved: Seats,
+    ask_at: Option<Time>,
+    asks: u32,
+}
+
+impl Hearsay {
+    pub fn due(&self) -> Option<Time> {
+        self.0.values().filter_map(|rumour| rumour.ask_at).min()
+    }
+
+    pub fn submission(&self, batch: Reference) -> Option<&(Submission, Address)> {
+        self.0.get(&batch)?.submission.as_ref()
+    }
+
+    pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
+        match books.record(self.0.get(&batch)?.sealed.as_ref()?)? {
+            Record::Certificate(certificate) => Some(certificate),
+            Record::Statement(_) => None,
+        }
+    }
+
+    /// Whether the books hold a certificate for the whole of this batch.
+    pub fn has_ended(&self, batch: Reference, books: &Books) -> bool {
+        self.certificate(batch, books).is_some_and(|it| it.certified().count() == it.batch.orders.len())
+    }
+
+    /// Whether any peer was heard to tour this batch since `time`.
+    pub fn is_touring_since(&self, batch: Reference, time: Time) -> bool {
+        self.0.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)
+    }
+
+    pub fn note_sealed(&mut self, now: Time, batch: Reference, key: RecordKey) {
+        let rumour = self.rumour(now, batch);
+        (rumour.sealed, rumour.ask_at) = (Some(key), None);
+    }
+
+    /// A tour is under way, so there will be a seal to learn of.
+    pub fn note_tour(&mut self, turn: &mut Turn, batch: Reference, involved: Seats) {
+        let rumour = self.rumour(turn.now, batch);
+        (rumour.at, rumour.involved) = (turn.now, rumour.involved.iter().chain(involved.iter()).collect());
+        if rumour.sealed.is_none() && rumour.asks == 0 {
+            rumour.ask_at = Some(turn.after_about(PATIENCE.first));
+        }
+    }
+
+    fn rumour(&mut self, now: Time, batch: Reference) -> &mut Rumour {
+        if self.0.len() >= BATCHES_MAX && !self.0.contains_key(&batch) {
+            let oldest = self.0.iter().min_by_key(|(_, rumour)| rumour.at).map(|(batch, _)| *batch);
+            oldest.map(|batch| self.0.remove(&batch));
+        }
+        self.0.entry(batch).or_insert_with(|| Rumour { at: now, ..Rumour::default() })
+    }
+}
+
+impl Witness {
+    /// Remembers a batch if it is genuine, and says whether it is.
+    pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
+        let batch = submission.batch.reference();
+        let is_known = self.hearsay.submission(batch).is_some_and(|(known, _)| *known == submission);
+        if !is_known && !submission.is_genuine(turn.charter, turn.verifier) {
+            return false;
+        }
+        let rumour = self.hearsay.rumour(turn.now, batch);
+        rumour.submission = Some((submission, clerk));
+        if let Some(tally) = rumour.tally.take() {
+            self.hear_seal(turn, None, batch, tally);
+        }
+        self.resume_tours(turn);
+        true
+    }
+
+    pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
+        self.tours.forget(batch);
+        let rumour = self.hearsay.rumour(turn.now, batch);
+        if tally.votes.len() < QUORUM {
+            rumour.ask_at = None;
+        } else if let Some((submission, _)) = &rumour.submission {
+            rumour.ask_at = None;
+            let certificate = Certificate { batch: submission.batch.clone(), tally };
+            self.learn(turn, Record::Certificate(certificate));
+        } else {
+            rumour.tally = Some(tally);
+            self.hearsay.note_tour(turn, batch, from.into_iter().collect());
+        }
+    }
+
+    pub(super) fn ask_for_the_missed(&mut self, turn: &mut Turn) {
+        let is_due = |rumour: &Rumour| rumour.ask_at.is_some_and(|at| at <= turn.now);
+        let due: Vec<_> = self
+            .hearsay
+            .0
+            .iter()
+            .filter(|(_, it)| is_due(it))
+            .map(|(batch, it)| (*batch, it.involved))
+            .collect();
+        for (batch, involved) in due {
+            let peer = self
+                .cheapest_peer(turn, involved.others().with(self.seat))
+                .filter(|&peer| self.trips.is_in_earshot(self.seat, peer));
+            let anyone = self.cheapest_peer(turn, Seats::default());
+            let rumour = self.hearsay.rumour(turn.now, batch);
+            let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
+            rumour.asks += 1;
+            rumour.ask_at =
+                (rumour.asks < ASKS_MAX).then(|| turn.after_about(PATIENCE.after(2 * rumour.asks - 1)));
+            let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch) };
+            // A ward that is short of airtime has better uses for it. What is needed will be asked for then.
+            if let Some(peer) = peer.filter(|_| turn.carrier.reserve() > Duration::from_secs(1)) {
+                self.want(turn, peer, want);
+            }
+        }
+    }
+
+    pub(super) fn want(&self, turn: &mut Turn, of: Seat, want: Want) {
+        turn.send(
+            self.aloud_to(of),
+            Urgency::Payment,
+            &Message::Want { ward: self.ward, of: Seats::default().with(of), want },
+        );
+    }
+
+    /// Said to all, with no ack, where the peer will most likely hear it.
+    fn aloud_to(&self, peer: Seat) -> Address {
+        if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
+    }
+
+    pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, want: Want) {
+        let (ward, to) = (self.ward, self.aloud_to(peer));
+        let message = match want {
+            Want::Account(payer, next) => return self.supply_account(turn, to, payer, next),
+            Want::Seal(batch) => self.hearsay.certificate(batch, &self.books).map(|it| Message::Seal {
+                ward,
+                batch,
+                tally: it.tally.clone(),
+            }),
+            Want::Batch(batch) => {
+                match (self.hearsay.certificate(batch, &self.books), self.hearsay.submission(batch)) {
+                    (Some(certificate), _) => {
+                        Some(Message::Show { record: Record::Certificate(certificate.clone()) })
+                    }
+                    (None, heard) => {
+                        heard.cloned().map(|(submission, clerk)| Message::Call { submission, clerk })
+                    }
+                }
+            }
+            Want::Paper(paper) => self.locks.papers().get(&paper).cloned().map(|paper| match paper {
+                Paper::Opening(opening) => Message::Open { opening },
+                Paper::Submission(submission) => Message::Submit { submission },
+            }),
+        };
+        if let Some(message) = message {
+            turn.send(to, Urgency::Payment, &message);
+        }
+    }
+
+    fn supply_account(&mut self, turn: &mut Turn, to: Address, payer: MemberId, next: Seq) {
+        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(RECORDS_PER_ANSWER).collect();
+        if keys.is_empty() {
+            keys.extend(self.books.latest_takings(payer));
+        }
+        self.send_records(turn, to, Urgency::Payment, keys);
+    }
+}
