@@ -34,6 +34,10 @@ The whole check takes 12 s, and 33 s of processor time.
 | The same, three rounds before, two values | 4,272,048 | Always |
 | Can two liars make an honest payer admit a split, or sign an order that it never made? | 1,288,224 sets of answers | No. Three can do both |
 
+Two longer checks are ignored by default, and were each run once. A third recovery round with two faulty: safe in 144,612,272
+states (18 min). Three rounds before, with three values: all 1,198,774,720 sets of votes settle (50 min of processor time).
+A third recovery round with one faulty witness was not tried.
+
 Settling is checked for every set of votes, reachable or not, so it holds whoever lied or forgot earlier.
 
 | weakened | requests to honest witnesses in the double spend found, with one faulty | with two |
@@ -64,3 +68,5 @@ easily have signed a second value.
 | The payer believes two witnesses | payer |
 | The payer believes only four | settling, payer |
 | The payer takes two values in different rounds for a split | payer |
+
+One more change was caught by nothing, and is no bug: a vote that does not raise the promise. Oaths rest on the promise alone.
