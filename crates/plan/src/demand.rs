@@ -21,10 +21,18 @@ pub struct Payment {
 }
 
 impl Demand {
-    /// An hour is the band's duty window: the time over which a relay's airtime is counted.
-    pub fn busiest(scenario: &Scenario) -> Self {
+    /// The hour with the most texts and the hour with the most payments. An hour is the band's duty
+    /// window: the time over which a relay's airtime is counted.
+    pub fn peaks(scenario: &Scenario) -> [Self; 2] {
+        [
+            Self::with_most(scenario, |action| matches!(action, Action::Request(_, Request::Text(..)))),
+            Self::with_most(scenario, |action| matches!(action, Action::Request(_, Request::Pay(..)))),
+        ]
+    }
+
+    fn with_most(scenario: &Scenario, counts: fn(&Action) -> bool) -> Self {
         let window = Duration::from_secs(scenario.charter.band.duty_window_s.into());
-        let requests = scenario.events.iter().filter(|event| matches!(event.action, Action::Request(..)));
+        let requests = scenario.events.iter().filter(|event| counts(&event.action));
         let times: Vec<_> = requests.map(|event| event.at).collect();
         let within = |&first: &usize| times.partition_point(|&at| at < times[first] + window) - first;
         let from = (0..times.len()).max_by_key(within).map_or(Time::ZERO, |first| times[first]);

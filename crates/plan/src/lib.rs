@@ -51,8 +51,9 @@ impl Plan {
     pub fn make(draft: &Draft) -> Result<Self, ScenarioError> {
         let scenario = Scenario::found(draft)?;
         let valley = Valley::of(&scenario.charter, draft.settings.nearby_km);
-        let demand = Demand::busiest(&scenario);
-        let loads = flow::route(&valley, &demand);
+        let [texting, paying] =
+            Demand::peaks(&scenario).map(|demand| (flow::route(&valley, &demand), demand));
+        let (loads, demand) = if paying.0.strain() > texting.0.strain() { paying } else { texting };
         let busiest: Vec<_> = loads.busiest().into_iter().take(BOTTLENECKS).collect();
         let bottleneck = |&(relay, load): &(usize, f64)| Bottleneck {
             relay: valley.survey.sites[relay].name.clone(),

@@ -105,3 +105,18 @@ fn a_second_relay_on_the_pass_halves_its_load_and_leaves_no_weak_point() {
     );
     assert!(after.losses.is_empty(), "{after}");
 }
+
+#[test]
+fn a_few_payments_can_make_a_busier_hour_than_more_texts() {
+    let mut draft = two_towns();
+    chat(&mut draft, 0, 60);
+    draft.events.extend((0..40).map(|n| {
+        let (id, payer, payee) = (format!("p{n}"), "eve".into(), "ann".into());
+        Line { t: (7200 + 60 * n).into(), verb: Verb::Pay { id, payer, payee, amount: 1, handset: None } }
+    }));
+    draft
+        .events
+        .insert(60, Line { t: 7000.0, verb: Verb::Move { handset: "eve".into(), spot: "market".into() } });
+    let plan = Plan::make(&draft).unwrap();
+    assert_eq!((plan.busiest_from_s, plan.payments, plan.texts), (7200, 40, 0));
+}
