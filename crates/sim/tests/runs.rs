@@ -2,7 +2,7 @@
 
 use harrow_base::radio::Command;
 use harrow_base::{Duration, Time};
-use harrow_scenario::draft::{Line, Verb};
+use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, NodeId, Scenario, promises};
@@ -95,4 +95,38 @@ fn a_handset_that_trips_before_a_write_does_nothing_more_until_it_reboots() {
     let run = Simulation::new(&scenario, Mischief { pranks, ..Mischief::default() }, &mut outputs).finish();
     assert!(!outputs.1.iter().any(|at| (asked..back).contains(at)));
     assert!(paid_at(&scenario, &run) > back);
+}
+
+#[test]
+fn the_edges_of_the_scenario_format_work_too() {
+    const MOST: u64 = (1 << 53) - 1;
+    let mut draft = Recipe { relays: 7, channels: 1, ..QUIET }.draw(1);
+    draft.handsets.push(HandsetRow { handset: "nobody's".into(), ..draft.handsets[0].clone() });
+    draft.members.push(MemberRow { member: "lodger".into(), handset: "h0".into(), credit_limit: 0 });
+    draft.members[0].credit_limit = MOST;
+    let text = |to: &str, body: String| Verb::Text {
+        id: format!("{to}{}", body.len()),
+        sender: "m0".into(),
+        recipient: to.into(),
+        body,
+    };
+    let pay = |payer: &str, payee: &str| Verb::Pay {
+        id: payer.into(),
+        payer: payer.into(),
+        payee: payee.into(),
+        amount: MOST,
+        handset: None,
+    };
+    let verbs = [
+        text("m1", String::new()),
+        text("m1", "🧀".repeat(250)),
+        text("lodger", "Supper!".into()),
+        text("m0", "Buy rennet".into()),
+        pay("m0", "lodger"),
+        pay("lodger", "m1"),
+    ];
+    draft.events = (0..).zip(verbs).map(|(turn, verb)| Line { t: 300.0 * f64::from(turn), verb }).collect();
+    let (scenario, run) = play(&draft);
+    assert_eq!((promises::check(&scenario, &run.record), run.troubles), (vec![], vec![]));
+    assert_eq!(Fates::of(&scenario, &run.record).certified.len(), 2);
 }

@@ -6,7 +6,7 @@ use harrow_air::RadioId;
 use harrow_base::Start;
 use harrow_charter::{Amount, Charter, RelayId};
 use harrow_node::Atlas;
-use harrow_scenario::{Action, NodeId, Seen};
+use harrow_scenario::{Action, NodeId, Part, Seen};
 use rand::Rng;
 
 use super::Simulation;
@@ -76,6 +76,12 @@ impl<W: Watcher> Simulation<'_, W> {
 
     /// Starts a node that is off, or wakes one that is paused.
     pub(super) fn switch_on(&mut self, id: NodeId, start: Start) {
+        // A handset that is nobody's has no key to start with.
+        if let Part::Handset(handset) = self.scenario.node(id).part
+            && self.scenario.charter.handset(handset).members.is_empty()
+        {
+            return;
+        }
         let atlas = if self.mischief.cheats.contains(&id) {
             doctored(&self.scenario.charter)
         } else {
