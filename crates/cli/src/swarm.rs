@@ -22,6 +22,9 @@ pub struct Args {
     /// How many seeds to play at once [default: one for each core]
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
+    /// Have a steward admit, curb, move and replace in the middle of each storm
+    #[arg(long)]
+    steward: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -46,7 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (began, count) = (Instant::now(), (args.seeds.end() - args.seeds.start()).saturating_add(1));
     let (bar, coverage) = (progress_bar(count), Mutex::new(Coverage::default()));
     let play = |seed| {
-        let verdict = Trial::draw(seed).play(());
+        let verdict = Trial::draw_with(seed, args.steward).play(());
         *coverage.lock().expect("adding does not panic") += verdict.coverage;
         let failure = verdict.failures.into_iter().next();
         bar.inc(1);
@@ -72,13 +75,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("{:>6}  {kind}: seeds {:?}", seeds.len(), &seeds[..seeds.len().min(SEEDS_LISTED_MAX)]);
     }
     match failed.first() {
-        Some(&(seed, _)) => bail!("replay the first failure with `{}`", replay_command(seed)),
+        Some(&(seed, _)) => {
+            let flag = if args.steward { " --steward" } else { "" };
+            bail!("replay the first failure with `{}{flag}`", replay_command(seed))
+        }
         None => Ok(()),
     }
 }
 
 fn replay(args: &Args) -> anyhow::Result<()> {
-    let trial = Trial::draw(*args.seeds.start());
+    let trial = Trial::draw_with(*args.seeds.start(), args.steward);
     let verdict = trial.play(args.trace.of(&trial.scenario)?);
     if let Some(folder) = &args.out {
         trial.draft.write(folder)?;

@@ -254,6 +254,8 @@ impl Nonce {
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.
 pub type Position = u64;
+/// The last of them.
+pub const LOG_END: Position = (1 << 48) - 1;
 
 /// What a witness holds of one stretch of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]

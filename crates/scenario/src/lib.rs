@@ -16,6 +16,7 @@ pub mod promises;
 mod record;
 mod scale;
 mod scenario;
+mod stewardship;
 
 pub use draft::Draft;
 pub use error::ScenarioError;

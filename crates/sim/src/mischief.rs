@@ -1,8 +1,12 @@
 //! Faults that are finer than a scenario's files can say.
 
+use std::sync::Arc;
+
 use harrow_base::{Duration, Time};
+use harrow_charter::Charter;
 use harrow_node::Output;
 use harrow_scenario::NodeId;
+use harrow_steward::desk::Task;
 
 #[derive(Clone, Debug, Default)]
 pub struct Mischief {
@@ -15,6 +19,9 @@ pub struct Mischief {
     pub echo_delay_max: Duration,
     /// No frame is echoed after this.
     pub echoes_end: Time,
+    /// The charter that nodes are given, where it is not the scenario's.
+    pub founding: Option<Arc<Charter>>,
+    pub tasks: Vec<Task>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +34,10 @@ pub enum Prank {
     Damage,
     /// From the node's next start, its clock is ahead by this many seconds more than usual.
     Skew(i32),
+    /// The steward gives their desk the one of [`Mischief::tasks`] at this place.
+    Task(usize),
+    /// From its next start the node has the steward's present charter, and the keys that it lists.
+    Refit,
 }
 
 /// Where a node stops. Each number counts those that it gets past first.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::RelayId;
 use harrow_charter::keys::Secret;
-use harrow_node::{Atlas, Boot, Handset, Node, Relay, Request};
+use harrow_node::{Atlas, Boot, Handset, Node, Owner, Relay, Request};
 use harrow_scenario::{NodeId, Part, Scenario};
 use rand::Rng;
 
@@ -21,7 +22,35 @@ pub enum Machine {
     Handset(Box<Handset>),
 }
 
+/// The seed of the relay that takes this one's place, if it is ever replaced.
+pub fn successor_seed(scenario: &Scenario, relay: RelayId) -> [u8; 32] {
+    blake3::derive_key("harrow 2027 successor", &scenario.relay_seed(relay))
+}
+
 impl Machine {
+    /// With the keys that the charter in `boot` lists for it.
+    fn new(scenario: &Scenario, id: NodeId, boot: Boot) -> Result<Self, Damaged> {
+        let (charter, part) = (boot.atlas.charter().clone(), scenario.node(id).part);
+        if let Part::Relay(relay) = part {
+            let is_replaced = charter.relay(relay) != scenario.charter.relay(relay);
+            let seed = if is_replaced { successor_seed(scenario, relay) } else { scenario.relay_seed(relay) };
+            return Ok(Self::Relay(Box::new(Relay::new(boot, relay, Secret::from_seed(&seed))?)));
+        }
+        let mut owner = scenario.owner(id).expect("a handset has an owner");
+        if let Owner::Household { members, .. } = &mut owner {
+            for (member, secret) in members.iter_mut().filter(|(member, _)| charter.moves(*member) > 0) {
+                *secret =
+                    Secret::from_seed(&scenario.member_words(*member).seed(charter.generation(*member)));
+            }
+        }
+        let Boot { disk, start, now, .. } = boot;
+        let mut handset = Handset::new(boot, owner)?;
+        if charter.steward().is_some_and(|steward| part == Part::Handset(steward.handset)) {
+            handset.open_desk(now, Secret::from_seed(&scenario.steward_seed()), disk, start)?;
+        }
+        Ok(Self::Handset(Box::new(handset)))
+    }
+
     pub fn node(&mut self) -> &mut dyn Node {
         match self {
             Self::Relay(relay) => &mut **relay,
@@ -53,6 +82,8 @@ pub struct Station {
     pub spins: u32,
     pub trip: Option<Trip>,
     pub meter: Meter,
+    /// Where it was set up after the founding, with a later charter.
+    pub own_atlas: Option<Arc<Atlas>>,
 }
 
 impl Station {
@@ -90,17 +121,10 @@ impl Station {
         self.clock_at_start =
             Duration::from_micros(scenario.clock_at_start.as_micros().saturating_add_signed(skew));
         let now = self.clock(now);
+        let atlas = self.own_atlas.as_ref().unwrap_or(atlas);
         let start_from = |disk: &Disk| {
             let boot = Boot { atlas: atlas.clone(), verifier: verifier.clone(), disk, start, entropy, now };
-            Ok(match (scenario.node(id).part, scenario.owner(id)) {
-                (Part::Relay(relay), _) => {
-                    let secret = Secret::from_seed(&scenario.relay_seed(relay));
-                    Machine::Relay(Box::new(Relay::new(boot, relay, secret)?))
-                }
-                (_, owner) => {
-                    Machine::Handset(Box::new(Handset::new(boot, owner.expect("a handset has an owner"))?))
-                }
-            })
+            Machine::new(scenario, id, boot)
         };
         let mut verdict = Ok(());
         let machine = start_from(&self.disk).or_else(|damaged: Damaged| {

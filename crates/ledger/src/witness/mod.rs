@@ -27,7 +27,7 @@ use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::tour::Tours;
 use self::trips::Trips;
-use crate::message::{Message, Position, Step, is_device};
+use crate::message::{LOG_END, Message, Position, Step, is_device};
 use crate::papers::{Certificate, Record, RecordKey, Seat};
 
 use crate::turn::{Turn, earliest};
@@ -107,7 +107,8 @@ impl Witness {
         from: Position,
         until: Position,
     ) -> impl Iterator<Item = (&RecordKey, &Certificate)> {
-        self.books.stretch(from, Some(until.max(from))).filter_map(|key| match self.books.record(key)? {
+        let (from, until) = (from.min(until).min(LOG_END), until.min(LOG_END));
+        self.books.stretch(from, Some(until)).filter_map(|key| match self.books.record(key)? {
             Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
                 Some((key, certificate))
             }

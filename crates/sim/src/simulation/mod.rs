@@ -2,6 +2,7 @@
 
 mod drive;
 mod play;
+mod steward;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -65,6 +66,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
                 scenario.node(id).site,
             );
         }
+        let founding = mischief.founding.clone().unwrap_or_else(|| scenario.charter.clone());
         let mut simulation = Self {
             scenario,
             mischief,
@@ -76,7 +78,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             stations: scenario.nodes.iter().map(|_| Station::new(&mut dice)).collect(),
             alarms: BinaryHeap::new(),
             echoes: BTreeMap::new(),
-            atlas: Arc::new(harrow_node::Atlas::new(scenario.charter.clone())),
+            atlas: Arc::new(harrow_node::Atlas::new(founding)),
             verifier: Arc::default(),
             dice,
             last_business: Time::ZERO,

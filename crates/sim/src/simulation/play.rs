@@ -65,6 +65,8 @@ impl<W: Watcher> Simulation<'_, W> {
             }
             Prank::Damage => station.damage_disk(),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
+            Prank::Task(task) => self.play_task(id, task),
+            Prank::Refit => self.refit(id),
         }
     }
 
@@ -113,7 +115,7 @@ impl<W: Watcher> Simulation<'_, W> {
     }
 
     pub(super) fn audit(&mut self) -> Seen {
-        let charter = &self.scenario.charter;
+        let charter = self.atlas.charter();
         let disks = (0..charter.relays.len()).map(|relay| (RelayId::at(relay), &self.stations[relay].disk));
         let audit = harrow_node::audit(charter, &*self.verifier, disks);
         // The auditor's checks are no node's work.

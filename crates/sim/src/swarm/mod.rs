@@ -5,6 +5,7 @@
 
 mod pranks;
 mod scrutineer;
+mod steward;
 mod wakes;
 
 use std::ops::AddAssign;
@@ -18,6 +19,7 @@ use harrow_scenario::{Draft, Scenario, promises};
 use rand::{Rng, SeedableRng};
 
 use self::scrutineer::Scrutineer;
+use self::steward::Plot;
 use self::wakes::Wakes;
 use crate::mischief::Mischief;
 use crate::{Run, Simulation, Watcher};
@@ -36,6 +38,7 @@ pub struct Trial {
     pub mischief: Mischief,
     /// When the coin sets out.
     coin_at: Time,
+    plot: Option<Plot>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -68,6 +71,11 @@ impl AddAssign for Coverage {
 
 impl Trial {
     pub fn draw(seed: u64) -> Self {
+        Self::draw_with(seed, false)
+    }
+
+    /// The same storm, and perhaps a steward at work in it.
+    pub fn draw_with(seed: u64, has_steward: bool) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
         dice.set_stream(1);
@@ -84,10 +92,12 @@ impl Trial {
         };
         let mut draft = recipe.draw(seed);
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
+        let plot = has_steward.then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
         send_coin_round(&mut draft);
-        let scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
-        let mischief = pranks::draw(&scenario, coin_at, &mut dice);
-        Self { draft, scenario, mischief, coin_at }
+        let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
+        let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
+        plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
+        Self { draft, scenario, mischief, coin_at, plot }
     }
 
     pub fn play(&self, watcher: impl Watcher) -> Verdict {
@@ -112,6 +122,7 @@ impl Trial {
         storm.events.retain(|event| event.at < self.coin_at);
         let mut run = simulation.take_stock();
         let mut failures = judge(&storm, &run, &simulation.watcher().0);
+        failures.extend(self.plot.iter().flat_map(|plot| plot.findings(&storm, &simulation, &run)));
 
         if failures.is_empty() {
             while simulation.advance() {}
@@ -154,7 +165,12 @@ fn send_coin_round(draft: &mut Draft) {
 fn judge(scenario: &Scenario, run: &Run, (scrutineer, wakes): &(Scrutineer, Wakes)) -> Vec<String> {
     let mut failures = scrutineer.findings(&run.record);
     failures.extend(wakes.findings.iter().chain(&run.troubles).cloned());
-    failures.extend(promises::check(scenario, &run.record).iter().map(ToString::to_string));
+    failures.extend(
+        promises::check(scenario, &run.record)
+            .iter()
+            .filter(|it| !Plot::excuses(it))
+            .map(ToString::to_string),
+    );
     let unsettled = run.unsettled.iter().map(|&node| &scenario.node(node).name);
     failures.extend(unsettled.map(|name| format!("broken: every node settles ({name})")));
     failures

@@ -37,6 +37,7 @@ pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Mischief {
         echo_delay_max: Duration::from_secs(3600),
         echoes_end: storm.last().map_or(Time::ZERO, |event| event.at + Duration::from_secs(600)),
         cheats: cheats(scenario, storm),
+        ..Mischief::default()
     }
 }
 

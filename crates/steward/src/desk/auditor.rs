@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, RelayId, SEATS, Urgency, WardId};
-use harrow_ledger::message::Position;
+use harrow_ledger::message::{LOG_END, Position};
 use harrow_ledger::papers::{Certificate, Record, RecordKey, Seat, Stamp, Wire};
 use harrow_ledger::{Backoff, Turn, position};
 
@@ -29,7 +29,6 @@ const AGAIN: Backoff = Backoff::secs(30, 1800);
 /// While a witness is answering, silence more likely means that errands have no airtime.
 const TRIES_MAX: u32 = 4;
 const TRIES_MAX_ONCE_HEARD: u32 = 12;
-const END: Position = 1 << 48;
 
 type Stretch = (Position, Position);
 
@@ -48,7 +47,7 @@ struct Visit {
 
 impl Visit {
     fn new(seat: Seat, moment: Position, due: Time) -> Self {
-        let stretches = [(moment, END), (0, moment)].into();
+        let stretches = [(moment, LOG_END), (0, moment)].into();
         Self { seat, stretches, asked: None, due, tries: 0, later_questions: 0, fruitless: 0 }
     }
 }
