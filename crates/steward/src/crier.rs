@@ -11,6 +11,7 @@ use harrow_charter::{Address, Charter, RelayId, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
+use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::Notice;
@@ -20,8 +21,12 @@ use crate::tree::Tree;
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
 const SKIP_AT_TRY: u32 = 3;
-/// Relays that share a spot should not cry at the same moment, and a run of amendments ends first.
-const CRY_DELAY: Duration = Duration::from_secs(10);
+/// Relays that share a spot should not cry at the same moment.
+const CRY_DELAY: Duration = Duration::from_secs(8);
+/// Neighbours often hear the cry, and then need no copy of their own.
+const CALL_DELAY: Duration = Duration::from_secs(10);
+/// A witness cannot wake while its edition differs from its fellows'.
+const WAKING_PATIENCE: Duration = Duration::from_secs(300);
 /// A longer run is a relay catching up on old news.
 const CRIED_MAX: usize = 3;
 const NOTICE_LIFE_S: u64 = 6 * 3600;
@@ -46,6 +51,8 @@ pub struct Crier {
     news: Option<(Time, u32)>,
     /// When each notice that has been passed on was issued.
     noted: BTreeSet<u32>,
+    /// When to wonder why a witness is still waking.
+    woken_by: Option<Time>,
     last_serial: u64,
     cries: Vec<(Time, Message)>,
 }
@@ -62,14 +69,15 @@ impl Crier {
             doubts: Doubts::default(),
             news: None,
             noted: BTreeSet::new(),
+            woken_by: None,
             last_serial: 0,
             cries: Vec::new(),
         };
         if start == Start::Restart {
-            crier
-                .peers(turn.charter)
-                .into_iter()
-                .for_each(|peer| crier.gossip.call(Address::Relay(peer), turn.now));
+            for &peer in crier.tree.neighbours(id) {
+                crier.gossip.call(Address::Relay(peer), turn.now);
+            }
+            crier.woken_by = Some(turn.now + WAKING_PATIENCE);
         }
         Some(crier)
     }
@@ -93,12 +101,18 @@ impl Crier {
             Message::Edition { edition, is_question } => {
                 self.gossip.hear_edition(turn, from, edition, is_question)
             }
+            Message::Want { number } => self.gossip.hear_want(turn, from, number),
             Message::Amendment(amendment) => {
-                let charter = self.gossip.hear_amendment(turn, from, &amendment)?;
+                let charter = self.gossip.hear_amendment(turn, &amendment)?;
                 let others = self.tree.neighbours(self.id).iter().map(|&relay| Address::Relay(relay));
-                others.filter(|&peer| peer != from).for_each(|peer| self.gossip.call(peer, turn.now));
-                let since = self.news.map_or(turn.charter.edition(), |(_, since)| since);
-                (self.news, self.doubts) = (Some((turn.after_about(CRY_DELAY), since)), Doubts::default());
+                others
+                    .filter(|&peer| peer != from)
+                    .for_each(|peer| self.gossip.call(peer, turn.after_about(CALL_DELAY)));
+                self.news.get_or_insert((
+                    turn.now + CRY_DELAY.mul_f32(turn.dice.random()),
+                    turn.charter.edition(),
+                ));
+                self.doubts = Doubts::default();
                 return Some(charter);
             }
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
@@ -113,12 +127,19 @@ impl Crier {
     /// A handset that does not know this relay's new key cannot get a parcel taken by it, so what it asks
     /// in vain is answered all the same.
     pub fn handle_overheard(&mut self, turn: &mut Turn, from: Address, message: &Message) {
-        let Message::Edition { edition, .. } = *message else { return };
+        let edition = match *message {
+            Message::Edition { edition, is_question: true } => edition,
+            Message::Want { number } => number.saturating_sub(1),
+            _ => return,
+        };
         let mut unknown = turn.charter.amendments().iter().skip(edition as usize);
-        if is_device(from)
-            && unknown.any(|it| matches!(it.change, Change::Replace { relay, .. } if relay == self.id))
-        {
-            self.gossip.hear_edition(turn, from, edition, false);
+        let is_own = |change: &Change| matches!(*change, Change::Replace { relay, .. } if relay == self.id);
+        if is_device(from) && unknown.any(|amendment| is_own(&amendment.change)) {
+            if let Message::Want { number } = *message {
+                self.gossip.hear_want(turn, from, number);
+            } else {
+                self.gossip.hear_edition(turn, from, edition, true);
+            }
         }
     }
 
@@ -150,14 +171,14 @@ impl Crier {
         let source = if let Address::Relay(relay) = from { Some(relay) } else { None };
         let mut onward: Vec<_> =
             self.tree.beyond(self.id, source).filter(|_| notice.village.is_none()).collect();
-        let message = Message::Notice(notice);
+        let message = Message::Notice(notice.clone());
         while let Some(next) = onward.pop() {
             message.send(turn, Address::Relay(next), Urgency::Text);
             if turn.carrier.price_of(next).is_none() {
                 onward.extend(self.tree.beyond(next, Some(self.id)));
             }
         }
-        self.cries.push((turn.after_about(CRY_DELAY), message));
+        self.cries.push((turn.now + CRY_DELAY.mul_f32(turn.dice.random()), Message::Cried(notice)));
     }
 
     fn answer(
@@ -200,13 +221,15 @@ impl Crier {
     }
 
     /// Returns what is now to be said to the handsets in earshot.
-    pub fn handle_timeout(&mut self, turn: &mut Turn) -> Vec<Vec<u8>> {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, witnesses: &[Witness]) -> Vec<Vec<u8>> {
+        if self.woken_by.take_if(|by| *by <= turn.now).is_some() && !witnesses.iter().all(Witness::is_awake) {
+            self.woken_by = Some(turn.now + WAKING_PATIENCE);
+            self.doubt(turn);
+        }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
             if let (Address::Relay(silent), SKIP_AT_TRY) = (peer, tries) {
                 for next in self.tree.beyond(silent, Some(self.id)).map(Address::Relay) {
-                    if !self.gossip.is_calling(next) {
-                        self.gossip.call(next, turn.now);
-                    }
+                    self.gossip.call(next, turn.now);
                 }
             }
         }
@@ -214,14 +237,24 @@ impl Crier {
             .news
             .take_if(|(at, _)| *at <= turn.now)
             .map(|(_, since)| &turn.charter.amendments()[since as usize..]);
-        let news =
-            news.into_iter().filter(|news| news.len() <= CRIED_MAX).flatten().cloned().map(Message::Cried);
+        let news = news
+            .into_iter()
+            .filter(|news| news.len() <= CRIED_MAX)
+            .flatten()
+            .cloned()
+            .map(Message::Amendment);
         let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now).map(|(_, message)| message);
         news.chain(notices).map(|message| message.to_bytes()).collect()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.cries.iter().map(|(at, _)| *at).chain(self.news.map(|(at, _)| at)).chain(self.gossip.due()).min()
+        self.cries
+            .iter()
+            .map(|(at, _)| *at)
+            .chain(self.news.map(|(at, _)| at))
+            .chain(self.gossip.due())
+            .chain(self.woken_by)
+            .min()
     }
 }
 

@@ -1,7 +1,7 @@
-//! How two nodes come to hold the same amendments. One tells the other its edition, and whichever is
-//! ahead sends the next amendment each time that the other says where it has got to.
+//! How two nodes come to hold the same amendments. One calls the other with its edition, which takes four
+//! bytes. Whichever is behind then asks for the amendments, one at a time and of one peer at a time.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
@@ -11,17 +11,20 @@ use harrow_charter::stewardship::{Amendment, AmendmentError};
 use harrow_charter::{Address, Charter, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
+use rand::Rng;
 
 use crate::message::Message;
+use crate::pace::after_patience;
 
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 
-const AGAIN: Backoff = Backoff::secs(30, 3600);
-/// A device that has not answered in this many tries, about six hours, is left to ask for itself.
-const DEVICE_TRIES_MAX: u32 = 10;
+const AGAIN: Backoff = Backoff::secs(45, 1800);
+/// A device that has not answered in this many tries is left to ask for itself.
+const DEVICE_TRIES_MAX: u32 = 8;
 /// After this many tries nobody is likely to be waiting.
 const PROMPT_TRIES: u32 = 4;
 const DEVICES_MAX: usize = 64;
+const SOURCES_MAX: usize = 4;
 
 /// The charter with the amendments on the disk, or `None` if they add nothing to it.
 pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Result<Option<Charter>, Damaged> {
@@ -51,22 +54,29 @@ struct Call {
 pub struct Gossip {
     /// Those who have yet to say that they hold the same edition.
     calls: BTreeMap<Address, Call>,
+    /// Those who say that they are ahead, and at what edition. The first is being asked.
+    sources: VecDeque<(Address, u32)>,
+    /// When to give the first up.
+    wanted_by: Option<Time>,
+    /// Sources that have sent nothing since the last amendment came.
+    misses: u32,
     allowances: Allowances,
 }
 
 impl Gossip {
-    /// Compares editions with `peer` from `at` on, until they are level.
+    /// Compares editions with `peer` from `at` on, until they are level. A call under way keeps its pace.
     pub fn call(&mut self, peer: Address, at: Time) {
-        let has_room =
-            !is_device(peer) || self.calls.keys().filter(|&&peer| is_device(peer)).count() < DEVICES_MAX;
-        if has_room || self.is_calling(peer) {
-            let due = self.calls.get(&peer).map_or(at, |call| call.due.min(at));
-            self.calls.insert(peer, Call { due, tries: 0 });
+        if !is_device(peer) || self.calls.keys().filter(|&&peer| is_device(peer)).count() < DEVICES_MAX {
+            self.calls.entry(peer).or_insert(Call { due: at, tries: 0 });
         }
     }
 
     pub fn is_calling(&self, peer: Address) -> bool {
-        self.calls.contains_key(&peer)
+        self.calls.contains_key(&peer) || self.sources.iter().any(|&(source, _)| source == peer)
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.wanted_by.is_some()
     }
 
     pub fn hang_up(&mut self, peer: Address) {
@@ -75,61 +85,89 @@ impl Gossip {
 
     pub fn hear_edition(&mut self, turn: &mut Turn, from: Address, edition: u32, is_question: bool) {
         let own = turn.charter.edition();
-        if edition == own {
+        if edition >= own {
             self.hang_up(from);
         }
-        let is_asked = edition != own || is_question;
-        if !is_asked || !self.may_answer(turn.now, from) {
-            return;
-        }
-        if let Some(amendment) = turn.charter.amendments().get(edition as usize) {
-            Message::Amendment(amendment.clone()).send(turn, from, Urgency::Text);
-        } else {
+        if edition > own {
+            self.add_source(turn, from, edition);
+        } else if is_question && self.may_answer(turn.now, from) {
             Message::Edition { edition: own, is_question: false }.send(turn, from, Urgency::Text);
         }
-        if let Some(call) = self.calls.get_mut(&from) {
-            call.due = turn.after_about(AGAIN.after(call.tries.min(PROMPT_TRIES)));
+    }
+
+    fn add_source(&mut self, turn: &mut Turn, peer: Address, edition: u32) {
+        if let Some((_, known)) = self.sources.iter_mut().find(|(source, _)| *source == peer) {
+            *known = edition.max(*known);
+        } else if self.sources.len() < SOURCES_MAX {
+            self.sources.push_back((peer, edition));
+        } else {
+            // By chance, so that false claims cannot keep a true one out for good.
+            self.sources[turn.dice.random_range(1..SOURCES_MAX)] = (peer, edition);
+        }
+        if self.wanted_by.is_none() {
+            self.want_after(turn, turn.charter.edition());
         }
     }
 
-    /// An amendment takes two or three frames, so it counts as two of a device's requests.
+    /// Tells the sources that it has caught up with, and asks the first of the rest for more.
+    fn want_after(&mut self, turn: &mut Turn, edition: u32) {
+        for &(source, _) in self.sources.iter().filter(|(_, theirs)| *theirs <= edition) {
+            Message::Edition { edition, is_question: false }.send(turn, source, Urgency::Text);
+        }
+        self.sources.retain(|(_, theirs)| *theirs > edition);
+        self.wanted_by = self.sources.front().map(|&(source, _)| {
+            Message::Want { number: edition + 1 }.send(turn, source, Urgency::Text);
+            after_patience(turn, AGAIN.after(self.misses))
+        });
+    }
+
+    pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
+        let wanted = turn.charter.amendments().get((number as usize).wrapping_sub(1));
+        // An amendment takes two or three frames, so it counts as two of a device's requests.
+        if let Some(amendment) =
+            wanted.filter(|_| self.may_answer(turn.now, from) && self.may_answer(turn.now, from))
+        {
+            Message::Amendment(amendment.clone()).send(turn, from, Urgency::Text);
+        }
+        if let Some(call) = self.calls.get_mut(&from) {
+            call.due = call.due.max(after_patience(turn, AGAIN.after(1)));
+        }
+    }
+
     fn may_answer(&mut self, now: Time, asker: Address) -> bool {
-        !is_device(asker) || self.allowances.draw(now, asker) && self.allowances.draw(now, asker)
+        !is_device(asker) || self.allowances.draw(now, asker)
     }
 
-    pub fn hear_amendment(
-        &mut self,
-        turn: &mut Turn,
-        from: Address,
-        amendment: &Amendment,
-    ) -> Option<Charter> {
+    /// From anyone, asked for or not.
+    pub fn hear_amendment(&mut self, turn: &mut Turn, amendment: &Amendment) -> Option<Charter> {
         let charter = accept(turn, amendment).ok()?;
-        Message::Edition { edition: charter.edition(), is_question: self.is_calling(from) }.send(
-            turn,
-            from,
-            Urgency::Text,
-        );
-        if let Some(call) = self.calls.get_mut(&from) {
-            *call = Call { due: turn.after_about(AGAIN.first), tries: 0 };
-        }
+        self.misses = 0;
+        self.want_after(turn, charter.edition());
         Some(charter)
     }
 
     /// Returns those that were called just now, with how often each has been.
     pub fn handle_timeout(&mut self, turn: &mut Turn) -> Vec<(Address, u32)> {
         let (now, mut called) = (turn.now, Vec::new());
+        if self.wanted_by.is_some_and(|by| by <= now) {
+            self.misses += 1;
+            if let Some((relay @ Address::Relay(_), _)) = self.sources.pop_front() {
+                self.calls.entry(relay).or_insert(Call { due: now, tries: self.misses });
+            }
+            self.want_after(turn, turn.charter.edition());
+        }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
             let urgency = if call.tries < PROMPT_TRIES { Urgency::Text } else { Urgency::Errand };
             Message::Edition { edition: turn.charter.edition(), is_question: true }.send(turn, peer, urgency);
-            *call = Call { due: turn.after_about(AGAIN.after(call.tries)), tries: call.tries + 1 };
+            *call = Call { due: after_patience(turn, AGAIN.after(call.tries)), tries: call.tries + 1 };
             called.push((peer, call.tries));
         }
         called
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.calls.values().map(|call| call.due).min()
+        self.calls.values().map(|call| call.due).chain(self.wanted_by).min()
     }
 }
 
@@ -142,7 +180,7 @@ pub struct Doubts {
 }
 
 impl Doubts {
-    const GAP: Backoff = Backoff::secs(60, 1800);
+    const GAP: Backoff = Backoff::secs(120, 1800);
 
     pub fn heeds(&mut self, turn: &Turn) -> bool {
         let heeds = turn.charter.steward().is_some() && turn.now >= self.deaf_until;

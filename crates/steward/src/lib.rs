@@ -15,6 +15,7 @@ pub mod desk;
 mod gossip;
 pub mod message;
 mod notice;
+mod pace;
 mod reader;
 mod tree;
 

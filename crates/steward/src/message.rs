@@ -23,11 +23,14 @@ pub enum Message {
         edition: u32,
         is_question: bool,
     },
-    /// To someone who lacks it.
+    Want {
+        number: u32,
+    },
+    /// To someone who lacks it, or cried to whoever hears.
     Amendment(Amendment),
-    /// A relay to whichever handsets hear it.
-    Cried(Amendment),
+    /// To a relay, for it to cry and perhaps pass on.
     Notice(Notice),
+    Cried(Notice),
     /// A relay to the desk: it has the notice that was issued then.
     Noted {
         issued_s: u32,

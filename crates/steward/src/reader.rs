@@ -11,7 +11,7 @@ use harrow_ledger::Turn;
 use rand::Rng;
 
 use crate::Notice;
-use crate::gossip::{Doubts, Gossip, accept};
+use crate::gossip::{Doubts, Gossip};
 use crate::message::Message;
 use crate::tree::keeper;
 
@@ -86,20 +86,26 @@ impl Reader {
                 }
                 None
             }
-            Message::Amendment(ref amendment) => self.gossip.hear_amendment(turn, from, amendment),
-            Message::Cried(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
+            Message::Want { number } => {
+                self.gossip.hear_want(turn, from, number);
+                None
+            }
+            Message::Amendment(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
                 if !self.is_asking() {
                     let wait = LEISURE.mul_f32(turn.dice.random());
                     self.ask(turn, wait);
                 }
                 None
             }
-            Message::Cried(ref amendment) => accept(turn, amendment).ok(),
-            Message::Notice(ref notice) => {
+            Message::Amendment(ref amendment) => self.gossip.hear_amendment(turn, amendment),
+            Message::Cried(ref notice) => {
                 self.keep(turn, notice);
                 None
             }
-            Message::Noted { .. } | Message::Question { .. } | Message::Answer { .. } => None,
+            Message::Notice(_)
+            | Message::Noted { .. }
+            | Message::Question { .. }
+            | Message::Answer { .. } => None,
         }?;
         self.doubts = Doubts::default();
         Some(charter)
@@ -135,14 +141,14 @@ impl Reader {
     /// A text or a payment has passed between this handset and `peer`, which may not know its key.
     pub fn meet(&mut self, now: Time, peer: HandsetId) {
         let is_stranger = self.acquainted.as_ref().is_some_and(|acquainted| !acquainted.contains(&peer));
-        if is_stranger && !self.gossip.is_calling(Address::Handset(peer)) {
+        if is_stranger {
             self.gossip.call(Address::Handset(peer), now);
         }
     }
 
     /// Something has failed that an amendment might explain, or a member wants today's directory.
     pub fn doubt(&mut self, turn: &mut Turn) {
-        if self.doubts.heeds(turn) {
+        if !self.gossip.is_fetching() && self.doubts.heeds(turn) {
             self.ask(turn, Duration::ZERO);
         }
     }

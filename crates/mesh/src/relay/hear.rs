@@ -88,7 +88,7 @@ impl Relay {
         if is_relayed {
             self.learn_from(now, piece);
         }
-        if piece.to == End::Nearby {
+        if piece.to == End::Nearby || matches!((hop, piece.to), (Hop::Pocket, End::Around(_))) {
             if is_relayed {
                 self.core.arrive(now, piece.clone());
             }

@@ -59,7 +59,7 @@ impl Relay {
             self.chassis.with_turn(now, |turn| crier.doubt(turn));
         }
         if is_due(crier.poll_timeout(), now) {
-            for bytes in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn)) {
+            for bytes in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses)) {
                 let parcel =
                     Parcel { to: Address::Nearby, urgency: Urgency::Text, purpose: Purpose::Upkeep, bytes };
                 self.chassis.mesh.cry(now, Port::Ledger, &parcel);

@@ -14,6 +14,7 @@ use harrow_ledger::{Backoff, Turn, position};
 use super::Asker;
 use super::reckoning::{Audit, Verdict, reckon};
 use crate::message::{Question, Summary, short};
+use crate::pace::after_patience;
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 
@@ -102,7 +103,8 @@ impl Auditor {
                     let serial =
                         asker.ask(turn, relay, Question::Books { ward, from, until, held }, Urgency::Errand);
                     visit.asked.get_or_insert((serial, is_listed));
-                    (visit.due, visit.tries) = (turn.after_about(AGAIN.after(visit.tries)), visit.tries + 1);
+                    (visit.due, visit.tries) =
+                        (after_patience(turn, AGAIN.after(visit.tries)), visit.tries + 1);
                 }
                 None if visit.seat + 1 < SEATS => visit = Visit::new(visit.seat + 1, self.moment(), turn.now),
                 None => continue,

@@ -9,7 +9,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Start, Time};
+use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
 use harrow_charter::{Address, Charter, QUORUM, RelayId, SiteId, Urgency, WardId};
@@ -20,6 +20,7 @@ pub use self::reckoning::{Audit, Entry, Verdict};
 use self::reports::Reports;
 use crate::gossip::accept;
 use crate::message::{Answer, Message, Question, Report, tag};
+use crate::pace::after_patience;
 use crate::tree::keeper;
 use crate::{NOTICE_BYTES_MAX, Notice, Reader};
 
@@ -27,6 +28,8 @@ const ISSUED: Table<u32, Notice> = Table::new(0x72);
 
 const NOTICE_AGAIN: Backoff = Backoff::secs(40, 1800);
 const NOTICE_TRIES_MAX: u32 = 8;
+/// A member is told of their own limit or freeze, once they have had the chance to hear it cried.
+const CRY_WAIT: Duration = Duration::from_secs(40);
 const ISSUED_MAX: usize = 50;
 /// A serial counts these.
 const SERIAL_MICROS: u64 = 100_000;
@@ -135,7 +138,7 @@ impl Desk {
         if let Change::Limit { member, .. } | Change::Freeze { member, .. } = amendment.change
             && Some(charter.member(member).handset) != charter.steward().map(|steward| steward.handset)
         {
-            reader.gossip.call(Address::Handset(charter.member(member).handset), turn.now);
+            reader.gossip.call(Address::Handset(charter.member(member).handset), turn.now + CRY_WAIT);
         }
         self.reports.follow(turn, &amendment);
         Ok(charter)
@@ -208,10 +211,8 @@ impl Desk {
             {
                 match *answer {
                     Answer::Report(report) => {
-                        if self.reports.hear(turn, relay, serial, report)
-                            && report.edition != turn.charter.edition()
-                        {
-                            reader.gossip.call(from, turn.now);
+                        if self.reports.hear(turn, relay, serial, report) {
+                            self.level_with(turn, reader, relay, report.edition);
                         }
                     }
                     Answer::Books { ward, summary, ref certificates } => {
@@ -220,6 +221,18 @@ impl Desk {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Gossip can be fooled by a stolen relay, so one that still lags after a while is sent what it lacks.
+    fn level_with(&self, turn: &mut Turn, reader: &mut Reader, relay: RelayId, edition: u32) {
+        let to = Address::Relay(relay);
+        if let Some(next) =
+            turn.charter.amendments().get(edition as usize).filter(|_| self.reports.is_overdue(relay))
+        {
+            Message::Amendment(next.clone()).send(turn, to, Urgency::Text);
+        } else if edition > turn.charter.edition() {
+            reader.gossip.hear_edition(turn, to, edition, false);
         }
     }
 
@@ -233,7 +246,7 @@ impl Desk {
                 own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats[*tries as usize % QUORUM]);
             let to = stand_in.filter(|_| notice.village.is_none() && *tries % 2 == 1).unwrap_or(relay);
             Message::Notice(notice.clone()).send(turn, Address::Relay(to), Urgency::Text);
-            (*due, *tries) = (turn.after_about(NOTICE_AGAIN.after(*tries)), *tries + 1);
+            (*due, *tries) = (after_patience(turn, NOTICE_AGAIN.after(*tries)), *tries + 1);
         }
         self.reports.handle_timeout(turn, &mut self.asker);
         self.auditor.handle_timeout(turn, &mut self.asker);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Asker, own_ward, wards_concerned};
 use crate::message::{Question, Report};
+use crate::pace::after_patience;
 
 const HEARD: Table<RelayId, Heard> = Table::new(0x73);
 
@@ -22,8 +23,10 @@ const ROUTINE_GAP: Duration = Duration::from_secs(19 * 3600);
 const FIRST_PACE: Duration = Duration::from_secs(60);
 const ASKED_PACE: Duration = Duration::from_secs(2);
 /// Time for an amendment to cross a ward.
-const SPREADING: Duration = Duration::from_secs(10);
-const AGAIN: Backoff = Backoff::secs(20, 4 * 3600);
+const SPREADING: Duration = Duration::from_secs(25);
+const AGAIN: Backoff = Backoff::secs(40, 3600);
+/// A relay that still lags at this many askings has been passed over by the gossip.
+const OVERDUE_TRIES: u32 = 4;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Heard {
@@ -74,17 +77,14 @@ impl Reports {
 
     /// Asks those whom the amendment concerns until they hold it.
     pub fn follow(&mut self, turn: &mut Turn, amendment: &Amendment) {
+        let at = after_patience(turn, SPREADING);
         for ward in wards_concerned(&amendment.change, turn.charter) {
-            turn.charter
-                .ward(ward)
-                .seats
-                .into_iter()
-                .for_each(|seat| self.ask_by(seat, turn.now + SPREADING));
+            turn.charter.ward(ward).seats.into_iter().for_each(|seat| self.ask_by(seat, at));
         }
         if let Change::Replace { relay, .. } = amendment.change {
             HEARD.remove(turn.writes(), &relay);
             self.heard.remove(&relay);
-            self.ask_by(relay, turn.now + SPREADING);
+            self.ask_by(relay, at);
         }
     }
 
@@ -115,7 +115,7 @@ impl Reports {
         for (relay, round) in (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, round)| round.due <= now) {
             let serial = asker.ask(turn, relay, Question::Report, Urgency::Text);
             round.since.get_or_insert(serial);
-            (round.due, round.tries) = (turn.after_about(AGAIN.after(round.tries)), round.tries + 1);
+            (round.due, round.tries) = (after_patience(turn, AGAIN.after(round.tries)), round.tries + 1);
         }
     }
 
@@ -133,6 +133,10 @@ impl Reports {
 
     pub fn holds(&self, relay: RelayId, amendment: u32, charter: &Charter) -> bool {
         self.last(relay).is_some_and(|(_, report)| report.edition >= amendment && report.agrees_with(charter))
+    }
+
+    pub fn is_overdue(&self, relay: RelayId) -> bool {
+        self.rounds[relay.index()].tries >= OVERDUE_TRIES
     }
 
     pub fn has_woken(&self, relay: RelayId, amendment: u32) -> bool {
