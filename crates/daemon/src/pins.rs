@@ -18,7 +18,7 @@ use crate::{Folder, write_durably};
 
 const FILE: &str = "pins.json";
 const DIGITS: RangeInclusive<usize> = 4..=12;
-/// The leanest of OWASP's equally strong settings, which keeps a handset under 16 MiB.
+/// The leanest of OWASP's equally strong settings, since a handset has little memory.
 const HASH_MEMORY_KIB: u32 = 7 << 10;
 const HASH_PASSES: u32 = 5;
 /// After this many wrong PINs in a row there is a wait, which doubles with each further one. That allows

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
@@ -151,10 +152,16 @@ struct Cursor {
     wait_s: u64,
 }
 
-async fn feed(caller: Caller, cursor: Result<Query<Cursor>, QueryRejection>) -> Reply<forms::Feed> {
+async fn feed(
+    State(home): State<Arc<Household>>,
+    mut request: Parts,
+    cursor: Result<Query<Cursor>, QueryRejection>,
+) -> Reply<forms::Feed> {
     let Query(Cursor { after, wait_s }) = cursor?;
     let wait = Duration::from_secs(wait_s).min(FEED_WAIT_MAX);
-    let _ = tokio::time::timeout(wait, caller.handle.feed_moves_from(after)).await;
+    let _ = tokio::time::timeout(wait, home.handle.feed_moves_from(after)).await;
+    // Only now, since a member may have locked the handset during the wait.
+    let caller = Caller::from_request_parts(&mut request, &home).await?;
     let sees = caller.sees();
     let sees_all = caller.members.iter().all(|&own| sees(own));
     let ask = move |turn: Turn<Handset>| {

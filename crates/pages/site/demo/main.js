@@ -8,6 +8,8 @@ import { phones } from "./phones.js";
 
 const LOOK_MS = 300;
 const QUORUM = 5;
+/** Three witnesses that were restarted together took from 6 to 11 minutes to sign again. */
+const CATCH_UP_MS = 11 * 60_000;
 
 const trouble = h("p.trouble", { role: "alert" });
 const outlook = h("div", { role: "status" });
@@ -16,8 +18,12 @@ let valley = await get("/v1/valley").catch((error) => {
   throw error;
 });
 
+let restartedAt = -Infinity;
+
 async function mischief(order) {
+  const dead = valley.nodes.filter((node) => !node.on).length;
   valley = await post("/v1/mischief", order);
+  if (valley.nodes.filter((node) => !node.on).length < dead) restartedAt = Date.now();
   draw();
 }
 
@@ -30,14 +36,15 @@ const reachable = () => {
 const map = valleyMap(valley, (relay) => mischief({ do: relay.on ? "kill" : "start", node: relay.name }));
 const handsets = phones(valley, mischief);
 
-const drawOutlook = (count) => count >= QUORUM
-  ? h("p.note.good", {}, `The market can reach ${count} of its 7 witnesses. Five are enough to pay.`)
+const drawOutlook = ([count, isCatchingUp]) => count >= QUORUM
+  ? h("p.note.good", {}, `The market can reach ${count} of its 7 witnesses. `,
+    isCatchingUp ? "A restarted one takes some minutes to catch up and sign again." : "Five are enough to pay.")
   : h("p.note.waiting", {}, `The market can reach only ${count} of its 7 witnesses. Payments stay pending until there are five.`);
 
 function draw() {
   map.draw(valley);
   handsets.draw(valley);
-  show(outlook, reachable().length, drawOutlook);
+  show(outlook, [reachable().length, Date.now() - restartedAt < CATCH_UP_MS], drawOutlook);
 }
 
 const button = (look, label, order) => h(`button.small${look}`, { onclick: () => mischief(order()) }, label);
@@ -51,7 +58,7 @@ document.body.prepend(
     h("section.guide", { "aria-label": "Things to try" },
       h("ol", {},
         h("li", {}, `Key in a price at ${valley.stallholder}’s till and show its code. Have ${valley.shopper} scan it and pay.`),
-        h("li", {}, "Cut the link, or click three witnesses to kill them, and pay again."),
+        h("li", {}, "Kill a relay, and paying still works. Cut the link, and it waits."),
         h("li", {}, "Heal the valley, and watch pending turn to paid.")),
       h("div.pair", {},
         button(".danger", "Cut the link", () => ({ do: "cut", villages: [homeOf(valley.shopper).village] })),
