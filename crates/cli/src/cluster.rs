@@ -83,7 +83,11 @@ pub fn run(args: Args) -> Result<()> {
             () = show_progress(layout.clock(), end) => false,
         };
         let hours = layout.clock().now().as_secs_f64() / 3600.0;
-        let state = if is_settled { ", until all was settled" } else { "" };
+        let state = match (is_settled, end < scenario.end) {
+            (true, _) => ", until all was settled",
+            (false, true) => ", and stopped early: whatever was unfinished will count as broken",
+            (false, false) => "",
+        };
         println!("played {hours:.1} h in {:.1?}{state}", began.elapsed());
         cluster.finish().await
     };
