@@ -1,6 +1,6 @@
 //! How short of airtime a relay is. It says so in every frame, and its neighbours route by it.
 
-/// Each level makes airtime this much dearer, so a spent relay costs as much as eighteen idle ones.
+/// Each level makes airtime this much dearer, so a busy relay costs as much as thirteen idle ones.
 const PRICE_STEP: f32 = 1.335;
 const LEVELS_TO_SPENT: f32 = 10.0;
 
@@ -9,6 +9,10 @@ pub struct Scarcity(u8);
 
 impl Scarcity {
     pub const BITS: u32 = 4;
+    /// Up to here the level is the pace of sending. The next three tell of a backlog of texts, which is
+    /// nothing to a payment, and the last three that the payments' own reserve is going.
+    pub const BUSY: u8 = 9;
+    pub const BACKLOG_LONG: u8 = 12;
 
     pub fn from_level(level: u8) -> Self {
         Self(level.min((1 << Self::BITS) - 1))
@@ -27,8 +31,20 @@ impl Scarcity {
         f32::from(self.0) / LEVELS_TO_SPENT
     }
 
+    /// How much dearer it is for a piece that must queue.
+    pub fn backlog_factor(self) -> f32 {
+        match self.0 {
+            ..=Self::BUSY => 1.0,
+            10 => 1.5,
+            11 => 2.7,
+            Self::BACKLOG_LONG => 5.0,
+            _ => 2.0,
+        }
+    }
+
     /// What a millisecond of this relay's airtime is worth, in milliseconds of an idle relay's.
     pub fn price(self) -> f32 {
-        (0..self.0).fold(1.0, |price, _| price * PRICE_STEP)
+        (0..if self.0 <= Self::BACKLOG_LONG { self.0.min(Self::BUSY) } else { self.0 })
+            .fold(1.0, |price, _| price * PRICE_STEP)
     }
 }

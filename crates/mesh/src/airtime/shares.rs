@@ -6,12 +6,18 @@ use harrow_charter::Urgency;
 
 use super::{Duty, Scarcity};
 
-/// The share of the burst that texts leave for a rush of payments.
-const RESERVE_SHARE: f32 = 0.5;
-/// The share of the burst that errands leave for the other two.
-const ERRAND_RESERVE_SHARE: f32 = 0.51;
+/// The share of the burst that texts leave for payments, where there is no trade and where it is brisk.
+/// A reserve is airtime that is never used, so keeping the larger one always cost texts a fifth.
+const RESERVE_SHARES: (f32, f32) = (0.17, 0.55);
+/// Trade is brisk once this many payment frames have been heard lately.
+const BRISK_FRAMES: f32 = 25.0;
+const TRADE_MEMORY: Duration = Duration::from_secs(900);
+/// The further share of the burst that errands leave for texts.
+const ERRAND_RESERVE_SHARE: f32 = 0.01;
+/// The backlogs, as shares of the burst, at which a relay says that it has one, a longer one and a long one.
+const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 /// The share of the budget that texts get however many payments there are.
-const TEXT_FLOOR_SHARE: f32 = 0.25;
+const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 /// What payments leave for a text that is waiting on its floor: a full frame at SF7.
@@ -25,6 +31,7 @@ const LATELY_SHARE: f32 = 0.2;
 pub struct Shares {
     duty: Duty,
     text_credit: (Time, Duration),
+    trade: (Time, f32),
 }
 
 /// The longest frame that each urgency may start now.
@@ -42,7 +49,7 @@ impl Allowance {
 
 impl Shares {
     pub fn new(band: &Band, start: Start, now: Time) -> Self {
-        Self { duty: Duty::new(band, start, now), text_credit: (now, TEXT_CREDIT_MAX) }
+        Self { duty: Duty::new(band, start, now), text_credit: (now, TEXT_CREDIT_MAX), trade: (now, 0.0) }
     }
 
     pub fn allowance(&self, now: Time, texts_wait: bool) -> Allowance {
@@ -50,10 +57,14 @@ impl Shares {
         let above = |share| headroom.saturating_sub(self.duty.burst().mul_f32(share));
         let credit = self.text_credit(now);
         let turn = if texts_wait && credit >= TEXT_TURN { TEXT_TURN } else { Duration::ZERO };
-        let text = above(RESERVE_SHARE).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
+        let text = above(self.reserve_share(now)).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {
             headroom,
-            by_urgency: [headroom.saturating_sub(turn + ACK_RESERVE), text, above(ERRAND_RESERVE_SHARE)],
+            by_urgency: [
+                headroom.saturating_sub(turn + ACK_RESERVE),
+                text,
+                above(self.reserve_share(now) + ERRAND_RESERVE_SHARE),
+            ],
         }
     }
 
@@ -66,11 +77,34 @@ impl Shares {
     /// `backlog` is the airtime that waiting payments and texts will take.
     pub fn scarcity(&self, now: Time, backlog: Duration) -> Scarcity {
         let burst = self.duty.burst();
-        // This is 1 where the reserve begins, and 2 when that is gone too.
-        let drained = (1.0 - self.duty.headroom(now).div_duration_f32(burst)) / (1.0 - RESERVE_SHARE);
-        let pace = self.duty.pace(now, 1.0).max(self.duty.pace(now, LATELY_SHARE));
-        let busy = (0.9 * pace.max(drained)).min(0.9) + (backlog.div_duration_f32(burst) / 2.0).min(0.2);
-        Scarcity::from_share(busy + 0.5 * (drained - 1.0).max(0.0))
+        let (left, reserve) = (self.duty.headroom(now).div_duration_f32(burst), self.reserve_share(now));
+        let gone = [0.75, 0.45, 0.2].into_iter().filter(|share| left < reserve * share).count() as u8;
+        let backlogs =
+            BACKLOG_SHARES.into_iter().filter(|&share| backlog > burst.mul_f32(share)).count() as u8;
+        let pace = self
+            .duty
+            .pace(now, 1.0)
+            .max(self.duty.pace(now, LATELY_SHARE))
+            .max((1.0 - left) / (1.0 - reserve));
+        match (gone, backlogs) {
+            (0, 0) => Scarcity::from_share(0.9 * pace.min(1.0)),
+            (0, _) if pace < 0.9 => Scarcity::from_share(0.9 * pace),
+            (0, _) => Scarcity::from_level(Scarcity::BUSY + backlogs),
+            _ => Scarcity::from_level(Scarcity::BACKLOG_LONG + gone),
+        }
+    }
+
+    pub fn hear_trade(&mut self, now: Time) {
+        self.trade = (now, self.trade(now) + 1.0);
+    }
+
+    fn trade(&self, now: Time) -> f32 {
+        self.trade.1 * libm::expf(-now.since(self.trade.0).div_duration_f32(TRADE_MEMORY))
+    }
+
+    fn reserve_share(&self, now: Time) -> f32 {
+        let (least, most) = RESERVE_SHARES;
+        least + (most - least) * (self.trade(now) / BRISK_FRAMES).min(1.0)
     }
 
     /// The share of the budget that the last window has used.

@@ -7,7 +7,7 @@ use harrow_charter::SiteId;
 
 use super::speak::Owed;
 use super::{Carried, Handset};
-use crate::hop::{Held, patience};
+use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
 use crate::wire::{self, Badge, End, Header, Hint, Hop, Opened, Piece, Pocket, Porter, Speaker, Who};
 
@@ -57,7 +57,8 @@ impl Handset {
         if self.locator.place() != before {
             // The relays that did not answer were not down but out of earshot.
             self.core.neighbours = Neighbours::default();
-            for held in &mut self.core.custody.waiting {
+            let Custody { waiting, flights } = &mut self.core.custody;
+            for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {

@@ -136,7 +136,7 @@ impl Handset {
             } else {
                 f32::from(1u16 << (2 * held.sendings.saturating_sub(held.pocket_misses + 1).min(5)))
             };
-            held.put_off(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
+            held.try_again(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
             if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX {
                 self.core.give_up(now, held);
             } else {

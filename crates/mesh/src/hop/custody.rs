@@ -9,7 +9,7 @@ use harrow_charter::{RelayId, Urgency};
 use super::patience;
 use crate::handset::Carried;
 use crate::route::Route;
-use crate::wire::{End, Piece, Receipt, Who};
+use crate::wire::{End, Hop, Piece, Receipt, Who};
 
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
@@ -69,6 +69,25 @@ impl Held {
         self.route.map_or(SpreadingFactor::Sf9, |(route, _)| route.sf).time_on_air(self.piece.bytes.len() + 8)
     }
 
+    /// Whether its route is that of a first sending, which may well have got there. Trying the same relay
+    /// again cannot make a twin.
+    pub fn sticks(&self) -> bool {
+        let taker = self.route.and_then(|(route, _)| {
+            if let Hop::Relay { near, .. } = route.hop { Some(Who::Relay(near)) } else { None }
+        });
+        self.sendings == 1
+            && self.piece.urgency != Urgency::Payment
+            && taker.is_some()
+            && taker == self.last.map(|(_, who)| who)
+    }
+
+    /// After a sending that was not acked.
+    pub fn try_again(&mut self, at: Time) {
+        let route = self.route.filter(|_| self.sticks());
+        self.put_off(at);
+        self.route = route;
+    }
+
     pub fn put_off(&mut self, until: Time) {
         (self.ready, self.due, self.route) = (until, until, None);
     }
@@ -109,6 +128,14 @@ impl Custody {
 
     pub fn all(&self) -> impl Iterator<Item = &Held> {
         self.waiting.iter().chain(self.flights.iter().flat_map(|flight| &flight.pieces))
+    }
+
+    pub fn let_go(&mut self, is_done: impl Fn(&Held) -> bool) {
+        self.waiting.retain(|held| !is_done(held));
+        for flight in &mut self.flights {
+            flight.pieces.retain(|held| !is_done(held));
+        }
+        self.flights.retain(|flight| !flight.pieces.is_empty());
     }
 
     pub fn holds(&self, gist: u64) -> bool {

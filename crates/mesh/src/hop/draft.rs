@@ -21,13 +21,15 @@ pub struct Draft {
     pub tuning: Tuning,
     pub speaker: Speaker,
     pub body: Body,
+    /// It is sent for the sake of a payment's ack.
+    pub is_prompt: bool,
     /// In the order of the body's pieces.
     taken: Vec<(Route, Held)>,
 }
 
 impl Draft {
     pub fn new(tuning: Tuning, speaker: Speaker, body: Body) -> Self {
-        Self { tuning, speaker, body, taken: Vec::new() }
+        Self { tuning, speaker, body, is_prompt: false, taken: Vec::new() }
     }
 
     pub fn bytes(&self, atlas: &Atlas) -> usize {
@@ -69,7 +71,13 @@ impl Draft {
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);
         let slow_share = slow.map(|(_, held)| weight(held)).sum::<usize>() as f32 / bytes.len() as f32;
-        core.shares.spend(now, airtime, airtime.mul_f32(slow_share.min(1.0)));
+        let is_for_payment =
+            self.is_prompt || self.taken.iter().any(|(_, held)| held.urgency == Urgency::Payment);
+        core.shares.spend(
+            now,
+            airtime,
+            if is_for_payment { airtime.mul_f32(slow_share.min(1.0)) } else { airtime },
+        );
 
         let purpose = |held: &Held| if held.sendings > 0 { Purpose::Retries } else { held.purpose };
         let mut purposes: Vec<_> =
@@ -80,13 +88,19 @@ impl Draft {
             purposes.push((Purpose::Upkeep, 1));
         }
         let tuning = self.tuning;
-        let scarcity = core.neighbours.usual_scarcity(now);
+        let scarcity = |who| {
+            if let Who::Relay(relay) = who {
+                core.neighbours.scarcity_of(now, relay)
+            } else {
+                Scarcity::default()
+            }
+        };
         core.custody.flights.extend(self.into_flights(now + TURNAROUND + airtime, receipt, scarcity));
         core.await_answer();
         (Command::Send(Frame { tuning, bytes, purposes }), receipt)
     }
 
-    fn into_flights(self, ended: Time, receipt: Receipt, scarcity: Scarcity) -> Vec<Flight> {
+    fn into_flights(self, ended: Time, receipt: Receipt, scarcity: impl Fn(Who) -> Scarcity) -> Vec<Flight> {
         let mut flights: Vec<Flight> = Vec::new();
         let mut pocket_turns = 0;
         for (route, mut held) in self.taken {
@@ -102,7 +116,7 @@ impl Draft {
                 (patience::pocket_ack_turn(route.ack_sf) * pocket_turns + patience::SLACK, true)
             } else {
                 (
-                    patience::ack_wait(urgency, route.ack_sf, far.is_some(), scarcity),
+                    patience::ack_wait(urgency, route.ack_sf, far.is_some(), scarcity(taker)),
                     urgency == Urgency::Payment,
                 )
             };

@@ -19,11 +19,13 @@ pub const LATE_ACK: Duration = Duration::from_secs(100);
 const POCKET_ACK_BYTES: usize = 13;
 
 /// How long a relay waits for a frame that an ack can ride on.
-pub fn ack_delay(urgency: Urgency) -> Duration {
+pub fn ack_delay(urgency: Urgency, scarcity: Scarcity) -> Duration {
+    let share = scarcity.share().min(1.0);
+    let longer = LATE_ACK.mul_f32(share * share / 2.0);
     match urgency {
         Urgency::Payment => Duration::from_millis(150),
-        Urgency::Text => Duration::from_secs(30),
-        Urgency::Errand => Duration::from_secs(90),
+        Urgency::Text => Duration::from_secs(30) + longer,
+        Urgency::Errand => Duration::from_secs(90) + longer,
     }
 }
 
@@ -31,7 +33,8 @@ pub fn ack_delay(urgency: Urgency) -> Duration {
 ///
 /// The ack goes on riding after its delay. Where airtime is scarce, that is worth waiting for.
 pub fn ack_wait(urgency: Urgency, ack_sf: SpreadingFactor, has_far: bool, scarcity: Scarcity) -> Duration {
-    let wait = ack_delay(urgency) + PROMPT_FRAME + ack_sf.time_on_air(ACK_FRAME_BYTES) + SLACK;
+    let wait =
+        ack_delay(urgency, Scarcity::default()) + PROMPT_FRAME + ack_sf.time_on_air(ACK_FRAME_BYTES) + SLACK;
     match urgency {
         Urgency::Payment if has_far => wait + far_wait(urgency, scarcity),
         Urgency::Payment => wait,

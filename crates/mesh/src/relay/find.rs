@@ -63,7 +63,10 @@ impl Relay {
             None => held.since - TEXT_AGE * 3,
         };
         if known != place && Moment::of(as_of).time(now) > believed {
+            // The commonest turn, from home to market, can do without a date, since the next must have one.
+            let is_first = held.piece.as_of.is_none() && held.piece.to.home(&self.core.atlas) == Some(place);
             turn(held, End::Pocket(pocket, known), as_of);
+            held.piece.as_of.take_if(|_| is_first);
         }
     }
 

@@ -26,6 +26,9 @@ impl Relay {
         if heard.tuning.channel == COMMON && self.crowd.heard(now, heard) {
             self.core.wake_at(now);
         }
+        if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment) {
+            self.core.shares.hear_trade(now);
+        }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
         if self.core.note_porter(now, &frame) {
@@ -33,6 +36,9 @@ impl Relay {
         }
         for (hop, piece) in &frame.body.pieces {
             self.overhear(now, frame.speaker, *hop, piece);
+            if let Speaker::Relay { id, .. } = frame.speaker {
+                self.drop_twin(now, id, *hop, piece);
+            }
         }
         self.take_pieces(now, heard.tuning, frame);
         true
@@ -152,7 +158,7 @@ impl Relay {
             }
             owed_to.push(to);
             let is_prompt = piece.urgency == Urgency::Payment;
-            let mut due = now + patience::ack_delay(piece.urgency);
+            let mut due = now + patience::ack_delay(piece.urgency, self.scarcity);
             if is_prompt && near == self.id && far.is_some() {
                 due += patience::far_wait(piece.urgency, self.scarcity);
             }
@@ -180,7 +186,7 @@ impl Relay {
             far: None,
             chance: None,
             settled: now + patience::SLACK,
-            until: now + patience::far_wait(urgency, self.scarcity),
+            until: now + patience::far_wait(urgency, self.core.neighbours.scarcity_of(now, far)),
             is_prompt: urgency == Urgency::Payment,
             pieces: [held].into(),
         });

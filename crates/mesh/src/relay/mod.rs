@@ -7,6 +7,7 @@ mod fairness;
 mod find;
 mod hear;
 mod speak;
+mod twins;
 
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
@@ -30,7 +31,7 @@ const SENDINGS_MAX: u8 = 40;
 /// How many porters in a row a piece may pass between two relays.
 const PORTERS_MAX: u8 = 2;
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
-const COMPANY_WAIT_MAX: Duration = Duration::from_secs(40);
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(60);
 const ERRAND_WAIT_FACTOR: u32 = 8;
 
 pub struct Relay {
@@ -105,6 +106,12 @@ impl Relay {
         }
     }
 
+    /// For a piece that must queue here, this relay's own airtime is dearer by its backlog.
+    fn sender_of(&self, now: Time, urgency: Urgency) -> Sender<'_> {
+        let factor = if urgency == Urgency::Payment { 1.0 } else { self.scarcity.backlog_factor() };
+        Sender { price: self.scarcity.price() * factor, ..self.sender(now) }
+    }
+
     fn is_end_of(&self, to: End) -> bool {
         match to {
             End::Relay(relay) => relay == self.id,
@@ -124,8 +131,7 @@ impl Relay {
 
     fn company_wait(&mut self, urgency: Urgency) -> Duration {
         let share = self.scarcity.share().min(1.0);
-        let wait = COMPANY_WAIT_MAX.mul_f32(share * libm::sqrtf(share))
-            + self.core.jitter(Duration::from_millis(600));
+        let wait = COMPANY_WAIT_MAX.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
         match urgency {
             Urgency::Payment => Duration::ZERO,
             Urgency::Text => wait,
@@ -144,7 +150,7 @@ impl Relay {
         let again =
             now + flight.chance.map_or(Duration::ZERO, |_| self.core.jitter(Duration::from_millis(300)));
         for mut held in flight.pieces {
-            held.put_off(again);
+            held.try_again(again);
             held.due += self.company_wait(held.urgency) / 2;
             let most =
                 if held.piece.urgency == Urgency::Payment { PAYMENT_SENDINGS_MAX } else { SENDINGS_MAX };

@@ -152,11 +152,14 @@ impl Relay {
         let trunk = self.core.atlas.channels.trunk(&mut self.core.dice);
         let due = self.acks.pressing().filter(|owed| is_due(owed.due, owed.is_prompt));
         let owed = due.min_by_key(|owed| (!owed.is_prompt, owed.tuning.is_none()))?;
+        let is_prompt = owed.is_prompt;
+        let allowed = if is_prompt { allowance.headroom } else { allowance.of(Urgency::Text) };
         let (receipt, to, tuning) =
             (owed.receipt, owed.to, owed.tuning(&self.core.atlas, self.id.into(), trunk));
         let airtime = tuning.sf.time_on_air(cost::ACK_FRAME_BYTES + 2);
         let mut draft = self.empty_draft(tuning);
-        let may_start = self.may_start(now, tuning.channel, airtime, allowance.headroom);
+        draft.is_prompt = is_prompt;
+        let may_start = self.may_start(now, tuning.channel, airtime, allowed);
         (may_start && draft.add_ack(&self.core.atlas, receipt, allowance.headroom)).then(|| {
             self.acks.settle(receipt, to);
             draft
@@ -231,7 +234,8 @@ impl Relay {
     fn route(&mut self, now: Time, index: usize) -> Option<Route> {
         let held = &self.core.custody.waiting[index];
         if let Some((route, _)) = held.route.filter(|&(route, at)| {
-            now.since(at) < ROUTE_LIFE && self.core.neighbours.porters.still_take(now, route.hop)
+            (now.since(at) < ROUTE_LIFE || held.sticks())
+                && self.core.neighbours.porters.still_take(now, route.hop)
         }) {
             return Some(route);
         }
@@ -239,8 +243,9 @@ impl Relay {
         self.redirect(now, &mut held);
         let route = match held.piece.to {
             End::Nearby => Some(Route::direct(Hop::All, SpreadingFactor::Sf7)),
-            _ => (self.route_of_cry(&held.piece))
-                .or_else(|| self.sender(now).route(&mut held.piece, held.pocket_misses)),
+            _ => (self.route_of_cry(&held.piece)).or_else(|| {
+                self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
+            }),
         };
         held.route = route.map(|route| (route, now));
         if route.is_none() {

@@ -79,7 +79,10 @@ impl Sender<'_> {
     /// If every way downhill is dead, the piece is told which relays to go round. Every relay after
     /// this one then sees the same new slope.
     pub fn route(&self, piece: &mut Piece, pocket_misses: u8) -> Option<Route> {
-        let prices = self.prices();
+        let mut prices = self.prices();
+        if piece.urgency != Urgency::Payment {
+            self.neighbours.add_backlogs(self.now, &mut prices);
+        }
         let slope = self.slope(piece.to, &piece.avoid, &prices);
         if let Some(route) = self.cheapest(piece, &slope, &prices, pocket_misses) {
             return Some(route);
@@ -104,6 +107,12 @@ impl Sender<'_> {
             Some((seat, if self.site == seat.into() { 0.0 } else { route?.cost_ms }))
         });
         costs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(seat, _)| seat)
+    }
+
+    /// Whether this relay is further from the piece's end than another.
+    pub fn is_above(&self, other: RelayId, piece: &Piece) -> bool {
+        let slope = self.slope(piece.to, &piece.avoid, &self.prices());
+        slope.height(other) < self.height(&slope)
     }
 
     fn prices(&self) -> Vec<f32> {

@@ -119,6 +119,18 @@ impl Neighbours {
         Scarcity::from_share(sum / f32::max(count, 1.0))
     }
 
+    pub fn scarcity_of(&self, now: Time, relay: RelayId) -> Scarcity {
+        let heard = self.known.get(&relay).and_then(|neighbour| neighbour.scarcity(now));
+        heard.unwrap_or_else(|| self.usual_scarcity(now))
+    }
+
+    /// Turns the prices for a payment into those for a piece that must queue.
+    pub fn add_backlogs(&self, now: Time, prices: &mut [f32]) {
+        for (relay, neighbour) in &self.known {
+            prices[relay.index()] *= neighbour.scarcity(now).map_or(1.0, Scarcity::backlog_factor);
+        }
+    }
+
     /// One for each relay. Those out of earshot are taken to be like those within it.
     pub fn prices(&self, atlas: &Atlas, now: Time) -> Vec<f32> {
         let mut prices = vec![self.usual_scarcity(now).price(); atlas.charter().relays.len()];

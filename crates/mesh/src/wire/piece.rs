@@ -110,9 +110,11 @@ impl Piece {
     /// The same only for duplicates. A piece that was turned round may pass a relay twice.
     pub fn name(&self, gist: u64) -> u64 {
         let as_of = self.as_of.map_or(0, |moment| u64::from(moment.0) + 1);
+        let spot = if let End::Pocket(_, place) = self.to { u64::from(place.spot.0) } else { 0 };
         let avoided = self.avoid.iter().fold(0, |all, relay| all * 4099 + u64::from(relay.0) + 1);
         gist ^ u64::from(self.serial)
             ^ as_of << SERIAL_BITS
+            ^ spot << 48
             ^ avoided << 20
             ^ u64::from(self.is_returned) << 19
     }
