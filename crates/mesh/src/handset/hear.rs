@@ -3,7 +3,9 @@
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 
-use harrow_charter::SiteId;
+use harrow_charter::{SiteId, Urgency};
+
+use super::porter::COMPANY_WAIT;
 
 use super::speak::Owed;
 use super::{Carried, Handset};
@@ -108,7 +110,13 @@ impl Handset {
     }
 
     fn take_to_carry(&mut self, now: Time, piece: Piece, carried: Carried) {
-        let held = Held { carried: Some(carried), ..Held::new(now, piece) };
+        let waits = piece.urgency != Urgency::Payment && carried.below.is_none();
+        let due = if waits {
+            now + COMPANY_WAIT.mul_f32(self.core.neighbours.usual_scarcity(now).share())
+        } else {
+            now
+        };
+        let held = Held { carried: Some(carried), due, ..Held::new(now, piece) };
         if !self.core.is_new(now, &held) {
             return;
         }
@@ -123,7 +131,7 @@ impl Handset {
     fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
         let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
         let is_relayed = is_relay || frame.body.porter.is_some();
-        let (mut turn, mut own_turn) = (0, None);
+        let (mut turn, mut own_turn, mut is_refused) = (0, None, false);
         for (hop, piece) in frame.body.pieces {
             match (hop, piece.to) {
                 (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
@@ -138,10 +146,14 @@ impl Handset {
                 }
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
                 (Hop::Porter { spot, badge, below }, _) if self.is_porter_for(spot, badge) => {
-                    own_turn.get_or_insert(turn);
-                    let from = self.core.atlas.relay_at(frame.speaker.site());
-                    if let Some(below) = from.or(below) {
-                        self.take_to_carry(now, piece, Carried { below, is_first: from.is_some() });
+                    let is_own = piece.from.pocket().map(Who::Pocket) == Some(frame.speaker.who());
+                    let sender = piece.from.pocket().filter(|_| is_own || !is_relayed);
+                    is_refused |=
+                        sender.is_some_and(|sender| !self.shifts.admit(sender, piece.bytes.len() + 8));
+                    if !is_refused {
+                        own_turn.get_or_insert(turn);
+                        let below = self.core.atlas.relay_at(frame.speaker.site()).or(below);
+                        self.take_to_carry(now, piece, Carried { below, is_first: is_relay || is_own });
                     }
                 }
                 (Hop::Pocket | Hop::Porter { .. }, _) => turn += 1,
@@ -150,7 +162,7 @@ impl Handset {
                 _ => {}
             }
         }
-        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return false };
+        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX && !is_refused) else { return false };
         let (receipt, channel) = (frame.receipt, self.core.atlas.channels.ack(frame.receipt.0));
         let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
         let mut owed =

@@ -3,13 +3,15 @@
 //!
 //! There is a contest for every shift. A few handsets stand, by chance, and the first to say so serves.
 
+use alloc::collections::BTreeMap;
+
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, SiteId};
 use rand::Rng;
 
 use crate::hop::Core;
 use crate::route::SHIFT;
-use crate::wire::{Place, Porter};
+use crate::wire::{Place, Pocket, Porter};
 
 /// How many of a spot's residents stand in a contest, if all are at home.
 const CANDIDATES: f32 = 5.0;
@@ -33,11 +35,16 @@ const OWN_RESERVE: Duration = Duration::from_millis(2500);
 /// A handset that has paid or been paid this lately keeps its ear free.
 const TRADE_MEMORY: Duration = Duration::from_secs(900);
 
+/// What one handset may hand to a porter in one shift.
+pub const HANDSET_BYTES_MAX: usize = 120;
+/// How long a text waits at a porter for others to share its frame, and the relay's ack, with.
+pub const COMPANY_WAIT: Duration = Duration::from_secs(12);
+
 /// A piece that is carried for someone else.
 #[derive(Clone, Copy, Debug)]
 pub struct Carried {
-    /// The relay that it came from. It must go back to the relays further downhill than that.
-    pub below: RelayId,
+    /// The relay that it came from, if any. It must go back to the relays further downhill than that.
+    pub below: Option<RelayId>,
     /// It has not yet been through another porter.
     pub is_first: bool,
 }
@@ -57,7 +64,10 @@ pub struct Shifts {
     /// `None` for a handset that never forwards.
     until: Option<Time>,
     spot: Option<SiteId>,
-    calls: [Option<Time>; 2],
+    /// When to call: twice where porters listen, and once on the common channel if that is elsewhere.
+    calls: [Option<Time>; 3],
+    /// How many bytes each handset has handed over in this shift.
+    taken: BTreeMap<Pocket, usize>,
     gift: (Time, Duration),
     traded: Option<Time>,
 }
@@ -65,7 +75,15 @@ pub struct Shifts {
 impl Shifts {
     pub fn new(forwards: bool, now: Time) -> Self {
         let (stage, until) = (Stage::Resting, forwards.then_some(now));
-        Self { stage, until, spot: None, calls: [None; 2], gift: (now, TO_STAND), traded: None }
+        Self {
+            stage,
+            until,
+            spot: None,
+            calls: [None; 3],
+            taken: BTreeMap::new(),
+            gift: (now, TO_STAND),
+            traded: None,
+        }
     }
 
     /// What this handset's frames say of it. One that still has pieces to see off goes on listening
@@ -105,8 +123,16 @@ impl Shifts {
     }
 
     /// Whether it is time to say that it serves, or that it is full.
-    pub fn must_call(&self, now: Time) -> bool {
-        self.calls.iter().flatten().any(|&due| due <= now)
+    /// And if so, whether on the common channel.
+    pub fn must_call(&self, now: Time) -> Option<bool> {
+        self.calls.iter().position(|call| call.is_some_and(|due| due <= now)).map(|call| call == 2)
+    }
+
+    /// Whether a handset may hand over this much more.
+    pub fn admit(&mut self, from: Pocket, bytes: usize) -> bool {
+        let taken = self.taken.entry(from).or_default();
+        *taken += bytes;
+        *taken <= HANDSET_BYTES_MAX
     }
 
     /// Any frame says as much as a call.
@@ -128,7 +154,7 @@ impl Shifts {
             let carried = core.custody.waiting.iter().filter(|held| held.carried.is_some());
             let owed = carried.map(|held| held.airtime()).sum::<Duration>();
             if !is_free || self.spare(core, now) < owed + TO_SERVE {
-                (self.stage, self.calls) = (Stage::Serving { is_full: true }, [Some(now), None]);
+                (self.stage, self.calls) = (Stage::Serving { is_full: true }, [Some(now), None, None]);
             }
         }
         if self.until.is_none_or(|until| now < until) {
@@ -141,12 +167,14 @@ impl Shifts {
                 (Stage::Standing, shift + core.jitter(CONTEST))
             }
             Stage::Standing if is_free => {
-                self.calls = [Some(now), Some(now + SECOND_CALL)];
+                let is_apart = core.atlas.porter_tuning(spot) != Some(place.tuning());
+                self.calls = [Some(now), Some(now + SECOND_CALL), is_apart.then_some(now + SECOND_CALL / 2)];
+                self.taken.clear();
                 (Stage::Serving { is_full: false }, shift + SHIFT)
             }
             Stage::Serving { is_full: false } => (Stage::Serving { is_full: true }, now + CONTEST + SKEW),
             _ => {
-                (self.spot, self.calls) = (Some(spot), [None; 2]);
+                (self.spot, self.calls) = (Some(spot), [None; 3]);
                 (Stage::Resting, shift + SHIFT * shifts_to_sit_out(core, spot) - SKEW)
             }
         };

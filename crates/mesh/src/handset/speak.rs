@@ -168,9 +168,11 @@ impl Handset {
                 return Some(draft.send(&mut self.core, now).0);
             }
         }
-        if let Some(tuning) =
-            self.core.atlas.porter_tuning(self.locator.place().spot).filter(|_| self.shifts.must_call(now))
+        let place = self.locator.place();
+        if let (Some(is_common), Some(tuning)) =
+            (self.shifts.must_call(now), self.core.atlas.porter_tuning(place.spot))
         {
+            let tuning = if is_common { place.tuning() } else { tuning };
             let draft = self.empty_draft(tuning, Hint::ALL);
             self.can_pay(now, Urgency::Payment, draft.airtime(&self.core.atlas))?;
             return if clear == Some(tuning) {

@@ -5,9 +5,10 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
+use super::porter::HANDSET_BYTES_MAX;
 use super::{Carried, Handset};
 use crate::hop::{Flight, Held};
-use crate::route::{PORTER_PRICE, Route, Sender};
+use crate::route::{PORTER_PRICE, PORTERS_MAX, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
 
 /// People come and go at a market, so older word of a contact's place is not relied on.
@@ -36,6 +37,7 @@ impl Handset {
             listening: Some(place.sf),
             below: None,
             porters: 0,
+            is_porter: false,
             is_foresight: false,
         }
     }
@@ -98,14 +100,19 @@ impl Handset {
             Some(_) if self.market().is_some() => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
             _ => {}
         }
-        self.sender(now).route(&mut held.piece, 0)
+        // A payment goes straight to a relay, which is quicker and owes it more.
+        let is_light =
+            held.piece.urgency != Urgency::Payment && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2;
+        let porters = if is_light && held.sendings < held.pocket_misses + 3 { PORTERS_MAX } else { 0 };
+        Sender { porters, ..self.sender(now) }.route(&mut held.piece, 0)
     }
 
     /// The way on for someone else's piece. Failing one, it goes back to any relay.
     fn carry(&self, now: Time, held: &mut Held, carried: Carried) -> Option<Route> {
         let price = PORTER_PRICE * self.core.neighbours.usual_scarcity(now).price();
         let sender = Sender { price, ..self.sender(now) };
-        let onward = Sender { below: Some(carried.below), porters: carried.is_first.into(), ..sender };
+        let onward =
+            Sender { below: carried.below, porters: carried.is_first.into(), is_porter: true, ..sender };
         let is_hopeful = !held.piece.is_returned && held.pocket_misses < CARRIED_TRIES;
         is_hopeful.then(|| onward.route(&mut held.piece, 0)).flatten().or_else(|| {
             held.piece.is_returned = true;

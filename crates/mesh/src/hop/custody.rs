@@ -72,8 +72,10 @@ impl Held {
     /// Whether its route is that of a first sending, which may well have got there. Trying the same relay
     /// again cannot make a twin.
     pub fn sticks(&self) -> bool {
-        let taker = self.route.and_then(|(route, _)| {
-            if let Hop::Relay { near, .. } = route.hop { Some(Who::Relay(near)) } else { None }
+        let taker = self.route.and_then(|(route, _)| match route.hop {
+            Hop::Relay { near, .. } => Some(Who::Relay(near)),
+            Hop::Porter { spot, .. } => Some(Who::Porter(spot)),
+            _ => None,
         });
         self.sendings == 1
             && self.piece.urgency != Urgency::Payment

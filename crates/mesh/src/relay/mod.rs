@@ -20,7 +20,7 @@ use self::speak::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held};
-use crate::route::{Sender, Whereabouts};
+use crate::route::{PORTERS_MAX, Sender, Whereabouts};
 use crate::wire::{End, Who};
 
 /// Room for guests, beside every handset of the directory.
@@ -28,8 +28,7 @@ const GUESTS_MAX: usize = 256;
 /// A payment's piece that has failed this often here is stale, and its sender will try again.
 const PAYMENT_SENDINGS_MAX: u8 = 10;
 const SENDINGS_MAX: u8 = 40;
-/// How many porters in a row a piece may pass between two relays.
-const PORTERS_MAX: u8 = 2;
+
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(60);
 const ERRAND_WAIT_FACTOR: u32 = 8;
@@ -102,6 +101,7 @@ impl Relay {
             listening: None,
             below: Some(self.id),
             porters: PORTERS_MAX,
+            is_porter: false,
             is_foresight: false,
         }
     }

@@ -61,6 +61,7 @@ pub struct Sender<'a> {
     pub below: Option<RelayId>,
     /// Through how many more porters the piece may go.
     pub porters: u8,
+    pub is_porter: bool,
     /// It is not this node, but a porter whose choice this node is working out.
     pub is_foresight: bool,
 }
@@ -173,12 +174,12 @@ impl Sender<'_> {
                 let spot = link.to;
                 let keep = PORTER_AWAKE / f32::from(1 + porters.misses(spot));
                 let chance = keep * self.atlas.chance_over(link, Sf7, self.neighbours.weather_db());
-                let is_first = self.atlas.relay_at(self.site).is_some();
+
                 // A relay hears few of the porters that its own porters hear, and takes them to be there.
                 let is_foreseen = self.is_foresight && self.atlas.residents(spot) >= RESIDENTS_MIN;
                 let id = porters.at(self.now, spot).or(is_foreseen.then_some(HandsetId(0)))?;
                 let tuning = self.atlas.porter_tuning(spot).filter(|_| chance >= CHANCE_MIN)?;
-                if !is_first && (self.atlas.porter_tuning(self.site) != Some(tuning) || chance < 0.5) {
+                if self.is_porter && (self.atlas.porter_tuning(self.site) != Some(tuning) || chance < 0.5) {
                     return None;
                 }
                 let porter = Sender {
@@ -186,12 +187,14 @@ impl Sender<'_> {
                     price,
                     listening: Some(Sf7),
                     porters: self.porters - 1,
+                    is_porter: true,
                     is_foresight: true,
                     ..*self
                 };
                 let onward_ms = porter.cheapest(piece, slope, prices, 0)?.cost_ms;
                 let hop_ms = self.price * size * airtime_ms(Sf7, USUAL_BYTES) / chance;
-                let hop = Hop::Porter { spot, badge: Badge::of(id), below: self.below.filter(|_| !is_first) };
+                let hop =
+                    Hop::Porter { spot, badge: Badge::of(id), below: self.below.filter(|_| self.is_porter) };
                 Some(Route { cost_ms: hop_ms + onward_ms + DELAY_MS, ..Route::direct(hop, Sf7) })
             });
         routes.min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
@@ -207,7 +210,7 @@ impl Sender<'_> {
             // A porter can afford to try again.
             let chance = self.atlas.chance(self.site, place.spot, place.sf);
             let cost_ms = self.price * size * airtime_ms(place.sf, USUAL_BYTES) / (chance * chance);
-            let is_porter = self.below.is_some() && hop == Hop::Pocket;
+            let is_porter = self.is_porter && hop == Hop::Pocket;
             return (is_porter && chance >= 0.45)
                 .then_some(Route { cost_ms, ..Route::direct(hop, place.sf) });
         };

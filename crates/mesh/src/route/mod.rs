@@ -10,5 +10,5 @@ mod whereabouts;
 
 pub use choice::{PORTER_PRICE, Route, Sender};
 pub use neighbours::Neighbours;
-pub use porters::SHIFT;
+pub use porters::{PORTERS_MAX, SHIFT};
 pub use whereabouts::Whereabouts;

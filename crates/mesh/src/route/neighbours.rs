@@ -25,8 +25,13 @@ const DOWN_FIRST: Duration = Duration::from_secs(6);
 const DOWN_MAX: Duration = Duration::from_secs(600);
 /// Each missed ack counts as this much fading, so that a retry picks a stronger or a shorter hop.
 const MISS_DB: f32 = 1.0;
+/// A longer run than luck explains counts as this much more for each.
+const MISSES_BY_LUCK: f32 = 3.0;
+const RUN_OF_MISSES_DB: f32 = 2.5;
 /// And as this much loss, for a link that is strong but deaf.
 const MISS_KEEP: f32 = 0.93;
+const MISSES_MAX: f32 = 8.0;
+const FAINTEST_DB: f32 = -13.5;
 const MISS_FORGOTTEN: Duration = Duration::from_secs(60);
 /// The weather is judged by links that are strong enough for their weak frames to be heard too.
 const WEATHER_LINK_DB_MIN: f32 = 2.0;
@@ -91,7 +96,7 @@ impl Neighbours {
     /// `chance` is that which the frame and its ack were thought to have.
     pub fn missed(&mut self, now: Time, relay: RelayId, chance: f32) {
         let neighbour = self.known.entry(relay).or_default();
-        neighbour.misses = (neighbour.misses(now) + 1.0, now);
+        neighbour.misses = ((neighbour.misses(now) + 1.0).min(MISSES_MAX), now);
         neighbour.doubt = 1.0 - (1.0 - neighbour.doubt) * (1.0 - chance).max(MISS_CHANCE_MIN);
         if 1.0 - neighbour.doubt < SILENCE_CHANCE && now >= neighbour.down_until {
             neighbour.down_until = now + (DOWN_FIRST * 3u32.pow(neighbour.downs.min(8).into())).min(DOWN_MAX);
@@ -108,8 +113,11 @@ impl Neighbours {
     pub fn chances(&self, atlas: &Atlas, now: Time, link: &Link) -> [(SpreadingFactor, f32); 4] {
         let misses = self.known.get(&RelayId(link.to.0)).map_or(0.0, |neighbour| neighbour.misses(now));
         let keep = if misses > 0.0 { libm::powf(MISS_KEEP, misses) } else { 1.0 };
-        SpreadingFactor::ALL
-            .map(|sf| (sf, keep * atlas.chance_over(link, sf, self.weather_db() + misses * MISS_DB)))
+        let missed_db = misses * MISS_DB + (misses - MISSES_BY_LUCK).max(0.0) * RUN_OF_MISSES_DB;
+        // It is never written off at SF10, or it would not be tried again.
+        let weaker_db =
+            self.weather_db() + missed_db.min(link.snr_db - self.weather_db() - FAINTEST_DB).max(0.0);
+        SpreadingFactor::ALL.map(|sf| (sf, keep * atlas.chance_over(link, sf, weaker_db)))
     }
 
     pub fn usual_scarcity(&self, now: Time) -> Scarcity {

@@ -9,6 +9,8 @@ use crate::wire::{Badge, Hop, Porter};
 
 /// How long one handset is porter. The busiest spend their whole burst in about this time.
 pub const SHIFT: Duration = Duration::from_secs(60);
+/// How many porters in a row a piece may pass.
+pub const PORTERS_MAX: u8 = 2;
 /// A porter is deaf while it sends, so one miss says little.
 const MISSES_MAX: u8 = 2;
 

@@ -74,6 +74,9 @@ impl Hop {
                 links.len(),
             );
             out.fixed(badge.0.into(), Badge::BITS);
+            if atlas.relay_at(speaker).is_none() {
+                out.flag(below.is_some());
+            }
             if let Some(below) = below {
                 out.index(below.index(), atlas.charter().relays.len());
             }
@@ -95,8 +98,8 @@ impl Hop {
             let (links, relays) = (atlas.spot_links(speaker), atlas.charter().relays.len());
             let spot = links[input.index(links.len())?].to;
             let badge = Badge(input.fixed(Badge::BITS)? as u8);
-            let below =
-                atlas.relay_at(speaker).is_none().then(|| input.index(relays)).transpose()?.map(RelayId::at);
+            let has_below = atlas.relay_at(speaker).is_none() && input.flag()?;
+            let below = has_below.then(|| input.index(relays)).transpose()?.map(RelayId::at);
             return Ok(Self::Porter { spot, badge, below });
         }
         let links = atlas.relay_links(speaker);
