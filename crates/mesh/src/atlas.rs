@@ -17,14 +17,26 @@ const UNHEARD_DB: f32 = -21.0;
 /// A spot listens at the lowest spreading factor at which some relay reaches it this often.
 const LISTENING_CHANCE_MIN: f32 = 0.6;
 
+/// A long link that happens to be good would put its near end below all its neighbours, and leave
+/// pieces there with no other way on. So a hop falls at least this much for each kilometre.
+const FALL_PER_KM: f32 = 75.0;
+
+/// A hop from one relay to another.
+pub(crate) struct Way {
+    pub from: RelayId,
+    pub airtime_ms: f32,
+    /// How much higher `from` stands, if this is its best way.
+    pub fall: f32,
+}
+
 /// What every node works out from the charter alone. Nodes in one process can share it.
 pub struct Atlas {
     charter: Arc<Charter>,
     /// Who hears each site, in the order of their numbers. A market's spots are too close for a
     /// handset to tell apart, so the first stands for them all and the others have no links.
     links: Vec<Vec<Link>>,
-    /// For each relay, the relays that it hears and what a hop from each costs, in milliseconds.
-    hops_into: Vec<Vec<(RelayId, f32)>>,
+    /// For each relay, the relays that it hears .
+    hops_into: Vec<Vec<Way>>,
     /// For each site, the spots of its market, or itself alone.
     groups: Vec<Vec<SiteId>>,
     residents: Vec<u32>,
@@ -136,7 +148,7 @@ impl Atlas {
         Link { snr_db: link.snr_db - weaker_db, ..*link }.delivery(sf, self.charter.band.fading_db)
     }
 
-    pub(crate) fn hops_into(&self, relay: RelayId) -> &[(RelayId, f32)] {
+    pub(crate) fn hops_into(&self, relay: RelayId) -> &[Way] {
         &self.hops_into[relay.index()]
     }
 
@@ -163,8 +175,13 @@ impl Atlas {
         chatter.any(|link| link.snr_db + CAPTURE_DB > wanted_db)
     }
 
-    fn find_hops_into(&self, relay: RelayId) -> Vec<(RelayId, f32)> {
-        self.relays().filter_map(|from| Some((from, cost::hop_ms(self, from, relay)?))).collect()
+    fn find_hops_into(&self, relay: RelayId) -> Vec<Way> {
+        let way = |from: RelayId| {
+            let airtime_ms = cost::hop_ms(self, from, relay)?;
+            let km = self.charter.survey.km(from.into(), relay.into()) as f32;
+            Some(Way { from, airtime_ms, fall: airtime_ms.max(FALL_PER_KM * km) })
+        };
+        self.relays().filter_map(way).collect()
     }
 
     fn find_keeper(&self, spot: SiteId) -> Option<RelayId> {

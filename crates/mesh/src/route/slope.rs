@@ -13,6 +13,7 @@ use harrow_charter::RelayId;
 
 use super::cost;
 use crate::Atlas;
+use crate::atlas::Way;
 use crate::wire::End;
 
 /// What the witness that takes a parcel for its ward will spend on it, as far as the choice of
@@ -46,15 +47,15 @@ impl Slope {
             if height > slope.height(relay) {
                 continue;
             }
-            for &(from, airtime) in atlas.hops_into(relay) {
+            for &Way { from, airtime_ms, fall } in atlas.hops_into(relay) {
                 if slope.height(from) <= height || avoid.contains(&from) {
                     continue;
                 }
-                let cost = slope.cost(relay) + airtime * prices[from.index()];
+                let cost = slope.cost(relay) + airtime_ms * prices[from.index()];
                 slope.cost[from.index()] = slope.cost(from).min(cost);
-                if height + airtime < slope.height(from) {
-                    slope.height[from.index()] = height + airtime;
-                    frontier.push(Reverse(((height + airtime).to_bits(), from)));
+                if height + fall < slope.height(from) {
+                    slope.height[from.index()] = height + fall;
+                    frontier.push(Reverse(((height + fall).to_bits(), from)));
                 }
             }
         }
