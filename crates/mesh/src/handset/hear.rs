@@ -117,7 +117,10 @@ impl Handset {
             now
         };
         let held = Held { carried: Some(carried), due, ..Held::new(now, piece) };
-        if !self.core.is_new(now, &held) {
+        // A piece may come by again from a relay further on.
+        let name = held.piece.name(held.gist).rotate_left(1)
+            ^ carried.below.map_or(0, |relay| u64::from(relay.0) + 1);
+        if !self.core.seen.insert(now, name, patience::memory(held.urgency)) {
             return;
         }
         if held.piece.to.pocket() == Some(self.pocket()) {

@@ -231,8 +231,7 @@ impl Handset {
     fn route_at(&mut self, now: Time, index: usize) -> Option<Route> {
         let mut held = self.core.custody.waiting[index].clone();
         let fresh = held.route.filter(|&(route, at)| {
-            (now.since(at) < NO_WAY_PAUSE || held.sticks())
-                && self.core.neighbours.porters.still_take(now, route.hop)
+            (now.since(at) < NO_WAY_PAUSE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
         });
         held.route = fresh.or_else(|| Some((self.route(now, &mut held)?, now)));
         if held.route.is_none() {

@@ -101,8 +101,9 @@ impl Handset {
             _ => {}
         }
         // A payment goes straight to a relay, which is quicker and owes it more.
-        let is_light =
-            held.piece.urgency != Urgency::Payment && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2;
+        let is_light = (held.pocket_misses == 0 || self.market().is_some())
+            && held.piece.urgency != Urgency::Payment
+            && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2;
         let porters = if is_light && held.sendings < held.pocket_misses + 3 { PORTERS_MAX } else { 0 };
         Sender { porters, ..self.sender(now) }.route(&mut held.piece, 0)
     }
@@ -113,9 +114,10 @@ impl Handset {
         let sender = Sender { price, ..self.sender(now) };
         let onward =
             Sender { below: carried.below, porters: carried.is_first.into(), is_porter: true, ..sender };
-        let is_hopeful = !held.piece.is_returned && held.pocket_misses < CARRIED_TRIES;
+        let is_hopeful = !held.piece.is_returned
+            && held.pocket_misses < if carried.below.is_some() { CARRIED_TRIES } else { 2 };
         is_hopeful.then(|| onward.route(&mut held.piece, 0)).flatten().or_else(|| {
-            held.piece.is_returned = true;
+            held.piece.is_returned = carried.below.is_some();
             sender.route(&mut held.piece, 0)
         })
     }

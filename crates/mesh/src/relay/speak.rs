@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::airtime::Allowance;
+use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
 use crate::route::{Route, cost};
@@ -136,6 +136,9 @@ impl Relay {
             }
             let mut draft = self.empty_draft(Tuning { channel, sf: route.sf });
             if draft.add_piece(&mut self.core, index - 1, route, allowance.headroom) {
+                if let Hop::Relay { near, .. } = route.hop {
+                    self.core.neighbours.probe(near, now + patience::ack_delay(urgency, Scarcity::default()));
+                }
                 return Some(draft);
             }
             self.core.custody.waiting[index - 1].put_off(now + NO_WAY_PAUSE);
@@ -234,8 +237,7 @@ impl Relay {
     fn route(&mut self, now: Time, index: usize) -> Option<Route> {
         let held = &self.core.custody.waiting[index];
         if let Some((route, _)) = held.route.filter(|&(route, at)| {
-            (now.since(at) < ROUTE_LIFE || held.sticks())
-                && self.core.neighbours.porters.still_take(now, route.hop)
+            (now.since(at) < ROUTE_LIFE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
         }) {
             return Some(route);
         }

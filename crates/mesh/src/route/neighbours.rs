@@ -11,6 +11,7 @@ use harrow_charter::{Link, RelayId};
 use super::porters::Porters;
 use crate::Atlas;
 use crate::airtime::Scarcity;
+use crate::wire::{Badge, Hop};
 
 /// A relay that has been silent for this long has had time to recover its airtime.
 const SCARCITY_LIFE: Duration = Duration::from_secs(900);
@@ -101,6 +102,22 @@ impl Neighbours {
         if 1.0 - neighbour.doubt < SILENCE_CHANCE && now >= neighbour.down_until {
             neighbour.down_until = now + (DOWN_FIRST * 3u32.pow(neighbour.downs.min(8).into())).min(DOWN_MAX);
             neighbour.downs = neighbour.downs.saturating_add(1);
+        }
+    }
+
+    /// A relay that was down is tried with one piece, and counts as down again until `until`.
+    pub fn probe(&mut self, relay: RelayId, until: Time) {
+        if let Some(neighbour) = self.known.get_mut(&relay).filter(|neighbour| neighbour.downs > 1) {
+            neighbour.down_until = until;
+        }
+    }
+
+    /// Whether a hop that was chosen a while ago has not lost its taker since.
+    pub fn still_take(&self, now: Time, hop: Hop) -> bool {
+        match hop {
+            Hop::Relay { near, .. } => self.known.get(&near).is_none_or(|near| now >= near.down_until),
+            Hop::Porter { spot, badge, .. } => self.porters.at(now, spot).map(Badge::of) == Some(badge),
+            _ => true,
         }
     }
 

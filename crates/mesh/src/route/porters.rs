@@ -5,7 +5,7 @@ use alloc::collections::BTreeMap;
 use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, SiteId};
 
-use crate::wire::{Badge, Hop, Porter};
+use crate::wire::Porter;
 
 /// How long one handset is porter. The busiest spend their whole burst in about this time.
 pub const SHIFT: Duration = Duration::from_secs(60);
@@ -45,12 +45,6 @@ impl Porters {
 
     pub fn at(&self, now: Time, spot: SiteId) -> Option<HandsetId> {
         self.0.get(&spot).filter(|known| now < known.until && known.misses < MISSES_MAX).map(|known| known.id)
-    }
-
-    /// Whether a hop that was chosen a while ago has not lost its porter since.
-    pub fn still_take(&self, now: Time, hop: Hop) -> bool {
-        let Hop::Porter { spot, badge, .. } = hop else { return true };
-        self.at(now, spot).map(Badge::of) == Some(badge)
     }
 
     pub fn misses(&self, spot: SiteId) -> u8 {
