@@ -17,6 +17,8 @@ use crate::wire::{self, Badge, End, Header, Hint, Hop, Opened, Piece, Pocket, Po
 const ACK_MARGIN_DB: f32 = 6.0;
 /// The second ack to a relay follows within this.
 const SECOND_ACK: Duration = Duration::from_millis(60);
+/// A handset that has just restarted cannot afford it.
+const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
 const OWED_MAX: usize = 16;
 const CARRIED_MAX: usize = 64;
 /// How old a sender's place is taken to be when its piece has come through the relays.
@@ -172,7 +174,7 @@ impl Handset {
             Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
         if let Who::Pocket(speaker) = frame.speaker.who() {
             owed.hint = Hint::of(speaker);
-        } else {
+        } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
             self.owed.push(owed);
             let strong_enough = |sf: &SpreadingFactor| heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
             owed.tuning.sf =

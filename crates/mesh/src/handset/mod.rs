@@ -26,8 +26,6 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
-/// The share of the time that the common channel is busy in the smallest crowd.
-const CROWD_LOAD: f32 = 0.04;
 
 #[derive(Clone, Copy)]
 enum Name {
@@ -132,7 +130,7 @@ impl Handset {
         self.core.give_up_stale(now);
         self.shifts.handle_timeout(&mut self.core, now, self.locator.place());
         self.locator.handle_timeout(&mut self.core, now);
-        if self.access.load(now) > CROWD_LOAD && self.market().is_some() {
+        if self.in_crowd(now) {
             self.locator.call_off_search(now);
         }
         for place in self.locator.poll_places_to_tell(now) {

@@ -33,6 +33,8 @@ pub struct Access {
     last_end: Time,
     /// The share of the last seconds that the channel was busy, as of `last_end`.
     load: f32,
+    /// When the load was last that of a crowd.
+    pub crowd_heard: Option<Time>,
     /// Busy answers in a row.
     busy: u8,
     not_before: Time,
@@ -43,6 +45,8 @@ pub struct Access {
 
 impl Access {
     const MEMORY_S: f32 = 8.0;
+    /// More than one full frame makes.
+    const CROWD_LOAD: f32 = 0.1;
     /// A relay that starts in the gap can be sensed after this.
     const FIRST_GAP: Duration = Duration::from_millis(16);
     const GAP: Duration = Duration::from_millis(50);
@@ -56,6 +60,9 @@ impl Access {
         self.load =
             self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
         self.last_end = now;
+        if self.load > Self::CROWD_LOAD {
+            self.crowd_heard = Some(now);
+        }
     }
 
     pub fn load(&self, now: Time) -> f32 {

@@ -19,6 +19,8 @@ const DIRECT_CHANCE_MIN: f32 = 0.12;
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// One certificate sets many stallholders sending at once.
 const CROWD_SPREAD: Duration = Duration::from_millis(1500);
+/// A crowd is still there when it has been quiet for a while.
+const CROWD_MEMORY: Duration = Duration::from_secs(120);
 const PAYMENT_SENDINGS_MAX: u8 = 16;
 /// How often a porter tries a handset.
 const CARRIED_TRIES: u8 = 5;
@@ -54,13 +56,17 @@ impl Handset {
     }
 
     /// The market that this handset can be heard in, if any.
-    pub(super) fn market(&self) -> Option<Place> {
+    fn market(&self) -> Option<Place> {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         atlas
             .markets
             .iter()
             .find(|&&market| atlas.chance(here, market, Sf7) > 0.5)
             .map(|&market| atlas.place(market))
+    }
+
+    pub(super) fn in_crowd(&self, now: Time) -> bool {
+        self.access.crowd_heard.is_some_and(|at| now.since(at) < CROWD_MEMORY) && self.market().is_some()
     }
 
     /// Where to try a handset directly, and how many times.
@@ -73,10 +79,11 @@ impl Handset {
         }
         let chance = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf);
         let is_payment = held.piece.urgency == Urgency::Payment;
+        let in_crowd = self.in_crowd(now);
         match self.market() {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
-            Some(market) if is_payment && (heard.is_none() || chance > 0.5) => Some((market, 8)),
-            _ if chance >= DIRECT_CHANCE_MIN => Some((place, if chance > 0.85 { 4 } else { 5 })),
+            Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),
+            _ if chance >= DIRECT_CHANCE_MIN => Some((place, if is_payment { 3 } else { 5 })),
             Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
             None => None,
         }
@@ -97,7 +104,7 @@ impl Handset {
                 return Some(Route::direct(Hop::Pocket, place.sf));
             }
             // A rush must not push a market's receipts onto the relays ahead of its payments.
-            Some(_) if self.market().is_some() => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
+            Some(_) if self.in_crowd(now) => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
             _ => {}
         }
         // A payment goes straight to a relay, which is quicker and owes it more.

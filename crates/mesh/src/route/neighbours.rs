@@ -26,7 +26,9 @@ const DOWN_FIRST: Duration = Duration::from_secs(6);
 const DOWN_MAX: Duration = Duration::from_secs(600);
 /// Each missed ack counts as this much fading, so that a retry picks a stronger or a shorter hop.
 const MISS_DB: f32 = 1.0;
-/// A longer run than luck explains counts as this much more for each.
+/// When no relay at all has been heard for this long, it is the weather and not a dead relay, and a
+/// longer run of misses than luck explains counts as this much more for each.
+const ALL_SILENT: Duration = Duration::from_secs(240);
 const MISSES_BY_LUCK: f32 = 3.0;
 const RUN_OF_MISSES_DB: f32 = 2.5;
 /// And as this much loss, for a link that is strong but deaf.
@@ -69,6 +71,7 @@ impl Neighbour {
 pub struct Neighbours {
     known: BTreeMap<RelayId, Neighbour>,
     weather_db: f32,
+    last_heard: Time,
     pub porters: Porters,
 }
 
@@ -76,6 +79,7 @@ impl Neighbours {
     /// Whether it had been given up on.
     pub fn heard(&mut self, now: Time, relay: RelayId, scarcity: Scarcity) -> bool {
         let neighbour = self.known.entry(relay).or_default();
+        self.last_heard = now;
         let was_down = neighbour.downs > 0;
         let misses = if was_down { Default::default() } else { neighbour.misses };
         *neighbour = Neighbour { scarcity: Some((scarcity, now)), misses, ..Default::default() };
@@ -85,7 +89,7 @@ impl Neighbours {
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {
         if link.snr_db >= WEATHER_LINK_DB_MIN {
             let news_db = link.snr_db - snr_db - self.weather_db;
-            self.weather_db += news_db / if news_db.abs() > CLOUDBURST_DB { 3.0 } else { WEATHER_FRAMES };
+            self.weather_db += news_db / if news_db.abs() > CLOUDBURST_DB { 2.0 } else { WEATHER_FRAMES };
         }
     }
 
@@ -130,7 +134,9 @@ impl Neighbours {
     pub fn chances(&self, atlas: &Atlas, now: Time, link: &Link) -> [(SpreadingFactor, f32); 4] {
         let misses = self.known.get(&RelayId(link.to.0)).map_or(0.0, |neighbour| neighbour.misses(now));
         let keep = if misses > 0.0 { libm::powf(MISS_KEEP, misses) } else { 1.0 };
-        let missed_db = misses * MISS_DB + (misses - MISSES_BY_LUCK).max(0.0) * RUN_OF_MISSES_DB;
+        let run =
+            if now.since(self.last_heard) > ALL_SILENT { (misses - MISSES_BY_LUCK).max(0.0) } else { 0.0 };
+        let missed_db = misses * MISS_DB + run * RUN_OF_MISSES_DB;
         // It is never written off at SF10, or it would not be tried again.
         let weaker_db =
             self.weather_db() + missed_db.min(link.snr_db - self.weather_db() - FAINTEST_DB).max(0.0);
