@@ -29,6 +29,9 @@ impl Handset {
         self.access.heard(now, heard);
         let atlas = &self.core.atlas;
         let Ok((header, _)) = Header::parse(atlas, heard.bytes) else { return false };
+        if atlas.markets.contains(&header.speaker.site()) {
+            self.access.heard_market(now);
+        }
         if let Speaker::Handset { spot, hint, .. } | Speaker::Guest { spot, hint, .. } = header.speaker
             && !self.locator.is_surprising(atlas, spot, heard.snr_db)
         {

@@ -45,8 +45,7 @@ pub struct Access {
 
 impl Access {
     const MEMORY_S: f32 = 8.0;
-    /// More than one full frame makes.
-    const CROWD_LOAD: f32 = 0.1;
+    const CROWD_LOAD: f32 = 0.04;
     /// A relay that starts in the gap can be sensed after this.
     const FIRST_GAP: Duration = Duration::from_millis(16);
     const GAP: Duration = Duration::from_millis(50);
@@ -60,6 +59,10 @@ impl Access {
         self.load =
             self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
         self.last_end = now;
+    }
+
+    /// The last frame came from a market.
+    pub fn heard_market(&mut self, now: Time) {
         if self.load > Self::CROWD_LOAD {
             self.crowd_heard = Some(now);
         }

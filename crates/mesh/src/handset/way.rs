@@ -22,7 +22,7 @@ const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
 const CROWD_MEMORY: Duration = Duration::from_secs(120);
 const PAYMENT_SENDINGS_MAX: u8 = 16;
-/// How often a porter tries a handset.
+/// How often a porter tries a handset with a text that the relays have paid to bring. Else it tries twice.
 const CARRIED_TRIES: u8 = 5;
 
 impl Handset {
@@ -36,6 +36,7 @@ impl Handset {
             now,
             site: place.spot,
             price,
+            usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
             below: None,
             porters: 0,
@@ -117,12 +118,13 @@ impl Handset {
 
     /// The way on for someone else's piece. Failing one, it goes back to any relay.
     fn carry(&self, now: Time, held: &mut Held, carried: Carried) -> Option<Route> {
-        let price = PORTER_PRICE * self.core.neighbours.usual_scarcity(now).price();
-        let sender = Sender { price, ..self.sender(now) };
+        let own = self.sender(now);
+        let sender = Sender { price: PORTER_PRICE * own.usual_price, ..own };
         let onward =
             Sender { below: carried.below, porters: carried.is_first.into(), is_porter: true, ..sender };
         let is_hopeful = !held.piece.is_returned
-            && held.pocket_misses < if carried.below.is_some() { CARRIED_TRIES } else { 2 };
+            && held.pocket_misses
+                < if carried.below.is_some() && held.urgency != Urgency::Payment { CARRIED_TRIES } else { 2 };
         is_hopeful.then(|| onward.route(&mut held.piece, 0)).flatten().or_else(|| {
             held.piece.is_returned = carried.below.is_some();
             sender.route(&mut held.piece, 0)

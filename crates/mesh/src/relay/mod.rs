@@ -98,6 +98,7 @@ impl Relay {
             now,
             site: self.id.into(),
             price: self.scarcity.price(),
+            usual_price: neighbours.usual_scarcity(now).price(),
             listening: None,
             below: Some(self.id),
             porters: PORTERS_MAX,

@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::airtime::{Allowance, Scarcity};
+use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
 use crate::route::{Route, cost};
@@ -137,7 +137,9 @@ impl Relay {
             let mut draft = self.empty_draft(Tuning { channel, sf: route.sf });
             if draft.add_piece(&mut self.core, index - 1, route, allowance.headroom) {
                 if let Hop::Relay { near, .. } = route.hop {
-                    self.core.neighbours.probe(near, now + patience::ack_delay(urgency, Scarcity::default()));
+                    self.core
+                        .neighbours
+                        .probe(near, now + patience::ack_wait(urgency, route.ack_sf, true, self.scarcity));
                 }
                 return Some(draft);
             }

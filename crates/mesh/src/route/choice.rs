@@ -55,6 +55,8 @@ pub struct Sender<'a> {
     pub site: SiteId,
     /// What its own airtime is worth.
     pub price: f32,
+    /// And that of the relays around it.
+    pub usual_price: f32,
     /// For a handset, the only spreading factor at which it hears acks.
     pub listening: Option<SpreadingFactor>,
     /// The relay that the piece must get below: itself for a relay, and the last one for a porter.
@@ -116,6 +118,12 @@ impl Sender<'_> {
         slope.height(other) < self.height(&slope)
     }
 
+    fn delay_ms(&self, urgency: Urgency) -> f32 {
+        // A payment is in as much of a hurry when airtime is dear.
+        let hurry = if urgency == Urgency::Payment { 0.4 * self.usual_price } else { 1.0 };
+        DELAY_MS * hurry.max(1.0)
+    }
+
     fn prices(&self) -> Vec<f32> {
         let mut prices = self.neighbours.prices(self.atlas, self.now);
         if let Some(this) = self.atlas.relay_at(self.site) {
@@ -150,7 +158,7 @@ impl Sender<'_> {
                 cost_ms: slope.cost(relay) * size,
             })
             .collect();
-        let mut best = self.last_hop(piece.to, size, pocket_misses);
+        let mut best = self.last_hop(piece, size, pocket_misses);
         for near in &steps {
             self.weigh(piece, size, near, &steps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
@@ -168,7 +176,7 @@ impl Sender<'_> {
             return None;
         }
         let porters = &self.neighbours.porters;
-        let price = PORTER_PRICE * self.neighbours.usual_scarcity(self.now).price();
+        let price = PORTER_PRICE * self.usual_price;
         let routes =
             self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site).filter_map(|link| {
                 let spot = link.to;
@@ -195,23 +203,26 @@ impl Sender<'_> {
                 let hop_ms = self.price * size * airtime_ms(Sf7, USUAL_BYTES) / chance;
                 let hop =
                     Hop::Porter { spot, badge: Badge::of(id), below: self.below.filter(|_| self.is_porter) };
-                Some(Route { cost_ms: hop_ms + onward_ms + DELAY_MS, ..Route::direct(hop, Sf7) })
+                Some(Route {
+                    cost_ms: hop_ms + onward_ms + self.delay_ms(piece.urgency),
+                    ..Route::direct(hop, Sf7)
+                })
             });
         routes.min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
-    fn last_hop(&self, to: End, size: f32, pocket_misses: u8) -> Option<Route> {
-        let (hop, place) = match to {
+    fn last_hop(&self, piece: &Piece, size: f32, pocket_misses: u8) -> Option<Route> {
+        let (hop, place) = match piece.to {
             End::Pocket(_, place) => (Hop::Pocket, place),
             End::Around(place) => (Hop::All, place),
             _ => return None,
         };
         let Some(this) = self.atlas.relay_at(self.site) else {
-            // A porter can afford to try again.
+            // A porter can afford to try again, but a payment cannot wait for that.
             let chance = self.atlas.chance(self.site, place.spot, place.sf);
             let cost_ms = self.price * size * airtime_ms(place.sf, USUAL_BYTES) / (chance * chance);
             let is_porter = self.is_porter && hop == Hop::Pocket;
-            return (is_porter && chance >= 0.45)
+            return (is_porter && chance >= if piece.urgency == Urgency::Payment { 0.8 } else { 0.45 })
                 .then_some(Route { cost_ms, ..Route::direct(hop, place.sf) });
         };
         cost::last_hop_ms(self.atlas, this, place, 0.0)?;
@@ -234,7 +245,7 @@ impl Sender<'_> {
             }
             let sendings = cost::sendings(chance, ack_chance);
             let hop_ms = sendings * self.price * airtime_ms(sf, piece.bytes.len() + OVERHEAD_BYTES)
-                + (sendings - 1.0) * DELAY_MS
+                + (sendings - 1.0) * self.delay_ms(piece.urgency)
                 + near.price * cost::ack_ms(ack_sf) / ack_chance;
             let route = |far, onward_ms: f32| Route {
                 hop: Hop::Relay { near: near.relay, far },

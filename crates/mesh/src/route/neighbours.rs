@@ -49,6 +49,7 @@ struct Neighbour {
     /// One less the chance of its silence so far, were it working.
     doubt: f32,
     downs: u8,
+    is_probed: bool,
     down_until: Time,
 }
 
@@ -103,7 +104,9 @@ impl Neighbours {
         let neighbour = self.known.entry(relay).or_default();
         neighbour.misses = ((neighbour.misses(now) + 1.0).min(MISSES_MAX), now);
         neighbour.doubt = 1.0 - (1.0 - neighbour.doubt) * (1.0 - chance).max(MISS_CHANCE_MIN);
-        if 1.0 - neighbour.doubt < SILENCE_CHANCE && now >= neighbour.down_until {
+        if 1.0 - neighbour.doubt < SILENCE_CHANCE
+            && (core::mem::take(&mut neighbour.is_probed) || now >= neighbour.down_until)
+        {
             neighbour.down_until = now + (DOWN_FIRST * 3u32.pow(neighbour.downs.min(8).into())).min(DOWN_MAX);
             neighbour.downs = neighbour.downs.saturating_add(1);
         }
@@ -112,7 +115,7 @@ impl Neighbours {
     /// A relay that was down is tried with one piece, and counts as down again until `until`.
     pub fn probe(&mut self, relay: RelayId, until: Time) {
         if let Some(neighbour) = self.known.get_mut(&relay).filter(|neighbour| neighbour.downs > 1) {
-            neighbour.down_until = until;
+            (neighbour.down_until, neighbour.is_probed) = (until, true);
         }
     }
 
