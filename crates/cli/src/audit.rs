@@ -2,7 +2,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use harrow_charter::MemberId;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::{Folder, Snapshot, relay_of};
 use serde_json::json;
@@ -25,7 +24,7 @@ pub fn run(args: Args) -> Result<()> {
     let (mut disks, mut unread) = (BTreeMap::new(), Vec::new());
     for folder in args.folders.iter().map(Folder::at) {
         if folder.settings()?.relay.is_some() {
-            let (relay, _) = relay_of(&folder, &charter)?;
+            let (relay, _) = relay_of(&folder, &folder.charter()?)?;
             match Snapshot::take(&folder.database()).and_then(|snapshot| snapshot.open()?.disk()) {
                 Ok(disk) => _ = disks.insert(relay, disk),
                 Err(error) => unread.push(format!("{}: {error}", folder.database().display())),
@@ -33,11 +32,11 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     disks.keys().next().context("no relay's disk could be read: name the relays' folders")?;
+    let charter = harrow_node::latest_charter(&charter, &Pairings, disks.values()).unwrap_or(charter);
     let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
     audit.findings.append(&mut unread);
 
-    let balance = |index| audit.balances.get(&MemberId::at(index)).copied().unwrap_or(0);
-    let balances = charter.members.iter().enumerate().map(|(index, member)| (&member.name, balance(index)));
+    let balances = audit.balances.iter().map(|(&member, &balance)| (&charter.member(member).name, balance));
     let (sum, read, relays) = (audit.balances.values().sum::<i128>(), disks.len(), charter.relays.len());
     if args.json {
         let report = json!({

@@ -12,6 +12,7 @@ mod node;
 mod plan;
 mod scale;
 mod sim;
+mod steward;
 mod summary;
 mod swarm;
 mod verify;
@@ -29,6 +30,8 @@ enum Command {
     #[command(flatten)]
     Member(member::Command),
     Verify(verify::Args),
+    Keys(steward::keys::Args),
+    Steward(steward::Args),
     /// Run a relay, behind a Semtech packet forwarder
     Relay(node::Args),
     /// Run a handset, behind a KISS modem
@@ -50,6 +53,8 @@ fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Demo(args) => demo::run(args),
         Command::Member(command) => member::run(command),
+        Command::Keys(args) => steward::keys::run(args),
+        Command::Steward(args) => steward::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Relay(args) => node::relay(args),
         Command::Handset(args) => node::handset(args),

@@ -105,7 +105,13 @@ impl Stage {
                 [member].iter().map(key).collect()
             }
         };
-        self.folder(node).create(&settings, &keys, start)
+        self.folder(node).create(&settings, &keys, start)?;
+        match scenario.charter.steward() {
+            Some(steward) if scenario.node(node).part == Part::Handset(steward.handset) => {
+                self.folder(node).set_steward_key(&scenario.steward_seed())
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -12,6 +12,7 @@ mod household;
 pub mod locks;
 mod problem;
 pub mod relay;
+pub mod steward;
 mod till;
 
 use axum::Json;

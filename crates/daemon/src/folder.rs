@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use harrow_base::Start;
 use harrow_charter::Charter;
 use harrow_charter::keys::Secret;
+use harrow_charter::signature::Pairings;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,9 @@ use crate::settings::Settings;
 const SETTINGS: &str = "settings.toml";
 const KEYS: &str = "keys.toml";
 const DATABASE: &str = "node.redb";
+const STEWARD_KEY: &str = "steward.key";
+/// A later charter than the one that the settings name, given to a blank handset.
+const LATER_CHARTER: &str = "later-charter.bin";
 const TOKEN: &str = "token";
 const ADDRESS: &str = "address";
 /// Made with the keys, and removed before they are first used.
@@ -96,7 +100,7 @@ impl Folder {
     }
 
     /// Gives a blank node keys that have been used before.
-    pub(crate) fn recover(&self, keys: &Keys) -> Result<()> {
+    pub fn recover(&self, keys: &Keys) -> Result<()> {
         self.take_start()?;
         write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())
     }
@@ -108,7 +112,36 @@ impl Folder {
     }
 
     pub fn charter(&self) -> Result<Charter> {
-        read_charter(&self.0.join(self.settings()?.charter))
+        let (named, later) =
+            (read_charter(&self.0.join(self.settings()?.charter))?, self.0.join(LATER_CHARTER));
+        let later = later.exists().then(|| read_charter(&later)).transpose()?;
+        Ok(later.filter(|later| later.id == named.id && later.edition() > named.edition()).unwrap_or(named))
+    }
+
+    /// Takes from a charter's file the amendments that follow on from this folder's charter, and nothing else.
+    pub(crate) fn amend_charter(&self, file: &[u8]) -> Result<Charter> {
+        let (mut charter, offered) =
+            (self.charter()?, parse_charter(file).context("it is not a charter, or is damaged")?);
+        ensure!(offered.id == charter.id, "it is the charter of another exchange");
+        for amendment in offered.amendments().iter().skip(charter.edition() as usize) {
+            charter = charter.amended(amendment, &Pairings)?;
+        }
+        write_charter(&self.0.join(LATER_CHARTER), &charter).map(|()| charter)
+    }
+
+    /// Only the steward's handset has one.
+    pub fn steward_key(&self) -> Result<Option<Secret>> {
+        let path = self.0.join(STEWARD_KEY);
+        let read =
+            || anyhow::Ok(Secret::from_seed(&hex::FromHex::from_hex(fs::read_to_string(&path)?.trim())?));
+        path.exists()
+            .then(read)
+            .transpose()
+            .with_context(|| format!("cannot read {}: put a copy back", path.display()))
+    }
+
+    pub fn set_steward_key(&self, seed: &[u8; 32]) -> Result<()> {
+        write_durably(&self.0.join(STEWARD_KEY), hex::encode(seed).as_bytes())
     }
 
     /// Answers [`Start::Founding`] once in the life of the keys. An empty database proves nothing, since
@@ -149,7 +182,7 @@ impl Folder {
     }
 }
 
-pub(crate) fn entropy() -> [u8; 32] {
+pub fn entropy() -> [u8; 32] {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).expect("the operating system has a random source");
     bytes
@@ -158,14 +191,22 @@ pub(crate) fn entropy() -> [u8; 32] {
 pub fn read_charter(path: &Path) -> Result<Charter> {
     let cure = || format!("cannot read the charter {}: get a copy from the steward", path.display());
     let bytes = fs::read(path).with_context(cure)?;
-    let sound = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
-    sound.and_then(|(body, _)| postcard::from_bytes(body).ok()).context("it is damaged").with_context(cure)
+    parse_charter(&bytes).context("it is damaged").with_context(cure)
+}
+
+fn parse_charter(file: &[u8]) -> Option<Charter> {
+    let (body, _) = file.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash)?;
+    postcard::from_bytes(body).ok()
 }
 
 pub fn write_charter(path: &Path, charter: &Charter) -> Result<()> {
+    write_durably(path, &charter_file(charter))
+}
+
+pub(crate) fn charter_file(charter: &Charter) -> Vec<u8> {
     let mut bytes = postcard::to_allocvec(charter).expect("a charter is plain data");
     bytes.extend(*blake3::hash(&bytes).as_bytes());
-    write_durably(path, &bytes)
+    bytes
 }
 
 /// A file's own sync does not cover its name: making, renaming or removing it needs this too.

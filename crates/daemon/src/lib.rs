@@ -9,6 +9,7 @@ mod client;
 mod clock;
 pub mod driver;
 mod folder;
+mod journal;
 pub mod money;
 pub mod pins;
 mod run;
@@ -20,6 +21,6 @@ pub mod words;
 
 pub use client::{Client, ClientError, Visit};
 pub use clock::{Clock, Lag};
-pub use folder::{Folder, Keys, read_charter, sync_parent, write_charter, write_durably};
+pub use folder::{Folder, Keys, entropy, read_charter, sync_parent, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};
 pub use store::{Dated, Snapshot, Store, StoreError};

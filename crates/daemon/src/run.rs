@@ -10,6 +10,7 @@ use harrow_base::disk::Disk;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::Steward;
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
 use harrow_radio::kiss::Modem;
@@ -48,28 +49,40 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
 }
 
 pub fn run_handset(folder: &Folder) -> Result<()> {
-    let (settings, charter) = read(folder)?;
+    let (settings, mut charter) = read(folder)?;
     let place = folder.path().display();
     let own =
         settings.handset.as_ref().with_context(|| format!("{place}: add [handset] to settings.toml"))?;
     let listener = listen(folder, &settings)?;
     if folder.is_blank()? {
         await_keys(folder, &settings, &charter, listener.try_clone()?)?;
+        charter = Arc::new(folder.charter()?);
     }
     let members = members_of(folder, &charter)?;
     let household = members.iter().map(|&(member, _)| member).collect();
     let owner = owner_of(members, own, &charter).with_context(|| format!("{place}: keys.toml"))?;
+    let steward = steward_of(folder, &owner, &charter)?;
 
     let shared = Arc::new(Atlas::new(charter.clone()));
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
-        move |disk, start, now| Handset::new(boot(&shared, disk, start, now), owner.clone()),
+        move |disk, start, now| {
+            let mut handset = Handset::new(boot(&shared, disk, start, now), owner.clone())?;
+            steward.clone().map(|secret| handset.open_desk(now, secret, disk, start)).transpose()?;
+            Ok(handset)
+        },
         |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), patience(&settings), signal)),
     )?;
     let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
-    let household =
-        api::Household { handle, charter, members: household, folder: folder.clone(), clock, pins };
+    let household = api::Household {
+        handle,
+        charter: charter.into(),
+        members: household,
+        folder: folder.clone(),
+        clock,
+        pins,
+    };
     serve_on(listener, folder, api::handset::routes(household))?;
     driver.run().with_context(|| place.to_string())
 }
@@ -147,6 +160,18 @@ fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &C
         bail!("this handset needs the keys of {} and no others", names.join(", "));
     }
     Ok(Owner::Household { members, forwards: own.forwards })
+}
+
+fn steward_of(folder: &Folder, owner: &Owner, charter: &Charter) -> Result<Option<Secret>> {
+    let Some(secret) = folder.steward_key()? else { return Ok(None) };
+    let is_appointed = |steward: &Steward| {
+        let is_theirs = |member| charter.member(member).handset == steward.handset;
+        steward.key == secret.enrol().key
+            && matches!(owner, Owner::Household { members, .. } if is_theirs(members[0].0))
+    };
+    let cure = "the charter names another key or handset as the steward's: remove steward.key";
+    ensure!(charter.steward().is_some_and(is_appointed), "{}: {cure}", folder.path().display());
+    Ok(Some(secret))
 }
 
 fn serve(folder: &Folder, settings: &Settings, routes: Router) -> Result<()> {

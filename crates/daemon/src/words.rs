@@ -40,5 +40,7 @@ pub fn holder(words: &Words, charter: &Charter) -> Option<(MemberId, [u8; 32])> 
     let (member, _) = charter.directory().find(|(id, member)| {
         member.key == first_key || charter.stewardship.recovery.get(id) == Some(&fingerprint)
     })?;
-    Some((member, charter.seed_from(member, words)?))
+    // A charter that lets other words move the account is not one to join.
+    let is_safe = charter.stewardship.recovery.get(&member).is_none_or(|listed| *listed == fingerprint);
+    Some((member, charter.seed_from(member, words).filter(|_| is_safe)?))
 }

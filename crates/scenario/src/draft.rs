@@ -193,7 +193,10 @@ fn read(folder: &Path, file: &str) -> Result<String, ScenarioError> {
         .at(path.display())
 }
 
-fn read_table<Row: DeserializeOwned>(folder: &Path, file: &str) -> Result<Vec<Row>, ScenarioError> {
+pub(crate) fn read_table<Row: DeserializeOwned>(
+    folder: &Path,
+    file: &str,
+) -> Result<Vec<Row>, ScenarioError> {
     let text = read(folder, file)?;
     let mut table = csv::Reader::from_reader(text.as_bytes());
     let header = table.headers().at(file)?.clone();

@@ -10,6 +10,7 @@ mod error;
 mod events;
 pub mod fates;
 pub mod figures;
+pub mod founding;
 mod join;
 mod names;
 pub mod promises;

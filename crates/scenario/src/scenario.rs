@@ -72,6 +72,17 @@ pub(crate) struct Directory {
     pub members: Names<MemberId>,
 }
 
+impl Directory {
+    pub fn new() -> Self {
+        Self {
+            sites: Names::new("site", "list it in sites.csv"),
+            spots: Names::new("spot", "list it in sites.csv, with kind `spot`"),
+            nodes: Names::new("relay or handset", "list it in sites.csv or handsets.csv, or clone it first"),
+            members: Names::new("member", "list them in members.csv"),
+        }
+    }
+}
+
 impl Scenario {
     /// `seed` overrides the scenario's own.
     pub fn load(folder: &Path, seed: Option<u64>) -> Result<Self, ScenarioError> {
@@ -84,12 +95,7 @@ impl Scenario {
     pub fn found(draft: &Draft) -> Result<Self, ScenarioError> {
         let settings = &draft.settings;
         check_settings(settings).at(SETTINGS)?;
-        let mut directory = Directory {
-            sites: Names::new("site", "list it in sites.csv"),
-            spots: Names::new("spot", "list it in sites.csv, with kind `spot`"),
-            nodes: Names::new("relay or handset", "list it in sites.csv or handsets.csv, or clone it first"),
-            members: Names::new("member", "list them in members.csv"),
-        };
+        let mut directory = Directory::new();
         let mut nodes = Vec::new();
         let survey = survey(draft, &mut directory, &mut nodes)?;
         let charter = Arc::new(charter(draft, survey, &mut directory, &mut nodes)?);
@@ -163,7 +169,9 @@ pub(crate) fn time(seconds: f64) -> Time {
     Time::ZERO + Duration::from_micros((seconds * 1e6).round() as u64)
 }
 
-fn check_settings(Settings { start_hour, end_s, nearby_km, radio, .. }: &Settings) -> Result<(), String> {
+pub(crate) fn check_settings(
+    Settings { start_hour, end_s, nearby_km, radio, .. }: &Settings,
+) -> Result<(), String> {
     demand((0.0..=24.0).contains(start_hour), "set `start_hour` from 0 to 24")?;
     demand((0.0..1e10).contains(end_s), "set `end_s` to the seconds that the run lasts")?;
     demand(*nearby_km >= 0.0, "set `nearby_km` to 0 or more")?;
@@ -177,7 +185,11 @@ fn check_settings(Settings { start_hour, end_s, nearby_km, radio, .. }: &Setting
     demand((0.0..100.0).contains(&radio.fading_db), "set `fading_db` to 0 or more, and below 100")
 }
 
-fn survey(draft: &Draft, directory: &mut Directory, nodes: &mut Vec<Node>) -> Result<Survey, ScenarioError> {
+pub(crate) fn survey(
+    draft: &Draft,
+    directory: &mut Directory,
+    nodes: &mut Vec<Node>,
+) -> Result<Survey, ScenarioError> {
     demand(draft.sites.len() <= usize::from(u16::MAX), "keep to 65,535 sites").at(SITES)?;
     let mut rows: Vec<_> = draft.sites.iter().enumerate().collect();
     rows.sort_by_key(|(_, site)| site.kind != SiteKind::Relay);

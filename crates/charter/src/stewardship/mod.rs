@@ -5,6 +5,7 @@
 
 mod amendment;
 pub(crate) mod cards;
+mod slips;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MAX, is_fit_name};
 use self::cards::{Fingerprint, Words};
+pub use self::slips::{BadSlip, Slip};
 use crate::keys::{PublicKey, Secret};
 use crate::{Amount, Charter, Handset, HandsetId, Member, MemberId, RelayId, SiteId, WardId};
 

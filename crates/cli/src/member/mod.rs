@@ -1,6 +1,6 @@
 //! What a member does from the command line, through the API of a running handset.
 
-mod handset;
+pub mod handset;
 mod keeping;
 mod paying;
 mod selling;

@@ -1,5 +1,6 @@
 use anyhow::Result;
 use harrow_daemon::api::forms::{Incoming, NewText, Outgoing};
+use harrow_daemon::api::steward::forms::Notice;
 
 use super::handset::{Handset, Request};
 
@@ -18,6 +19,10 @@ pub enum Command {
     Sent(Handset),
     /// List every member's name
     Directory(Handset),
+    /// Ask a relay for any changes to the directory that this handset has missed
+    Refresh(Handset),
+    /// List the steward's notices
+    Notices(Handset),
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -28,6 +33,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Inbox(handset) => handset.list("/v1/inbox", incoming).await,
         Command::Sent(handset) => handset.list("/v1/texts", outgoing).await,
         Command::Directory(handset) => handset.list("/v1/directory", String::clone).await,
+        Command::Refresh(handset) => handset.post("/v1/directory/refresh", &(), |()| "asked".into()).await,
+        Command::Notices(handset) => handset.list("/v1/notices", |it: &Notice| it.body.clone()).await,
     }
 }
 

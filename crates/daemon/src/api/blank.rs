@@ -24,6 +24,7 @@ use crate::{Clock, Folder, Keys, Store, backup, words};
 
 /// Ten years at the busiest stall.
 const BACKUP_BYTES_MAX: usize = 512 << 20;
+const CHARTER_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,6 +55,7 @@ pub fn routes(
     Router::new()
         .route("/v1/household", get(async |blank: Shared| Json(hold(&blank).door())))
         .route("/v1/recovery/words", post(claim))
+        .route("/v1/recovery/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
         .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
         .with_state(Arc::new(Mutex::new(Blank {
             folder,
@@ -86,6 +88,16 @@ impl Blank {
         let members = self.household().iter().copied().map(resident).collect();
         Door { exchange: self.charter.name.clone(), blank: true, members, clock: self.clock }
     }
+}
+
+/// A member who has just been admitted, or moved to a new key, is only in the steward's latest charter.
+async fn take_charter(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
+    let (file, mut blank) = (file?, hold(&blank));
+    let cure = |error| Problem::invalid(format!("charter: {error}: get a copy from the steward"));
+    blank.charter = Arc::new(blank.folder.amend_charter(&file).map_err(cure)?);
+    // Any of them may be a key that has now been moved.
+    blank.seeds.clear();
+    Ok(Json(blank.door()))
 }
 
 async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply<Door> {

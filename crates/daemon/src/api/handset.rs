@@ -15,7 +15,7 @@ use harrow_charter::{Amount, MemberId};
 use harrow_node::{Handset, Notice, OutboxEntry, Payment, Purchase, Request, Text};
 use serde::Deserialize;
 
-use super::{Caller, Household, Problem, Reply, account, forms, locks, till};
+use super::{Caller, Household, Problem, Reply, account, forms, locks, steward, till};
 use crate::Dated;
 use crate::driver::Turn;
 
@@ -35,6 +35,7 @@ pub fn routes(household: Household) -> Router {
         .route("/v1/feed", get(feed))
         .merge(account::routes())
         .merge(locks::routes())
+        .merge(steward::routes())
         .merge(till::routes())
         .with_state(Arc::new(household))
         .merge(harrow_pages::routes("member"))

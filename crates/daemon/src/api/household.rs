@@ -19,7 +19,8 @@ pub const SESSION_HEADER: &str = "harrow-session";
 /// What a handset's handlers share.
 pub struct Household {
     pub handle: Handle<Handset>,
-    pub charter: Arc<Charter>,
+    /// As the node had it at the last request.
+    pub charter: Mutex<Arc<Charter>>,
     /// Those whose keys are on this handset.
     pub members: Vec<MemberId>,
     pub folder: Folder,
@@ -29,7 +30,7 @@ pub struct Household {
 
 impl Household {
     pub(super) fn charter(&self) -> Arc<Charter> {
-        self.charter.clone()
+        self.charter.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     pub(super) fn pins(&self) -> MutexGuard<'_, Pins> {
@@ -102,6 +103,10 @@ impl FromRequestParts<Arc<Household>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
+        if home.charter().steward().is_some() {
+            let latest = home.handle.ask(|turn| turn.node.charter().clone()).await?;
+            *home.charter.lock().unwrap_or_else(PoisonError::into_inner) = latest;
+        }
         let pins = home.pins();
         let holder = |key: &[u8]| pins.holder(key, Clock::unix_now().as_secs()).ok_or_else(locked);
         let session = request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?;

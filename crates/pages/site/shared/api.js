@@ -4,7 +4,7 @@
 const [, token, view = ""] = location.hash.match(/^#token=(\w+)(\/.*)?$/) ?? [];
 if (token) {
   localStorage.token = token;
-  history.replaceState(null, "", `/#${view}`);
+  history.replaceState(null, "", `${location.pathname}#${view}`);
 }
 
 /** `status` is 0 if the node did not answer. */

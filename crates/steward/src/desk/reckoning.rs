@@ -6,7 +6,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
+use harrow_charter::{Amount, Charter, MemberId, QUORUM, RelayId, WardId};
 use harrow_ledger::papers::{Certificate, Order, Stamp};
 use harrow_ledger::rules::Seq;
 
@@ -44,6 +44,18 @@ pub enum Verdict {
         claims: u32,
         proven: u32,
     },
+}
+
+impl Audit {
+    /// Whether it is finished, found nothing, and has five witnesses of each ward that agree and none that do not.
+    pub fn is_in_order(&self) -> bool {
+        let agreeing =
+            |ward| self.witnesses.iter().filter(|it| (it.0, it.2) == (ward, Verdict::Agrees)).count();
+        let is_sound = |&(ward, _, verdict): &(WardId, RelayId, Verdict)| {
+            !matches!(verdict, Verdict::Disagrees { .. }) && agreeing(ward) >= QUORUM
+        };
+        self.is_finished && self.findings.is_empty() && self.witnesses.iter().all(is_sound)
+    }
 }
 
 /// The certificates must have been verified.

@@ -1,0 +1,206 @@
+//! What a steward does from the command line: found an exchange, and work the desk on a running handset.
+
+pub mod keys;
+mod wording;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use harrow_charter::keys::Secret;
+use harrow_daemon::api::steward::forms::{
+    Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
+};
+use harrow_daemon::{Folder, entropy, money, write_charter, write_durably};
+use serde_json::json;
+
+use crate::member::handset::{Handset, lines};
+
+const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
+
+/// Found an exchange and keep it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make the charter and the steward's key from a folder of files, as docs/steward.md lists them
+    Found {
+        folder: PathBuf,
+        /// The folder of the steward's own handset. It gets charter.bin and steward.key
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Admit a member, with a handset of their own
+    Admit {
+        name: String,
+        /// What `harrow keys apply` printed for them
+        application: String,
+        /// A spot with a vacancy
+        #[arg(long, value_name = "SPOT")]
+        home: String,
+        #[arg(long, value_parser = money::parse, default_value = "0")]
+        limit: u64,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Raise or lower a member's credit limit
+    Limit {
+        name: String,
+        #[arg(value_parser = money::parse)]
+        limit: u64,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Stop an account from paying. It can still be paid
+    Freeze {
+        name: String,
+        /// Let it pay again, with the same key
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Move an account to a new key
+    Move {
+        /// What `harrow keys move` printed for the member
+        proof: String,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Give a dead or stolen relay's seats to a new one
+    Replace {
+        relay: String,
+        /// What `harrow keys relay` printed for the new one
+        card: String,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Broadcast a short notice
+    Notice {
+        body: String,
+        /// To this village alone
+        #[arg(long)]
+        village: Option<String>,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// List the amendments, how far each has got, and the vacancies
+    Log(Handset),
+    /// List the members, with their limits
+    Members(Handset),
+    /// List what each relay last reported
+    Relays {
+        /// Ask them all afresh. The answers take a few minutes
+        #[arg(long)]
+        ask: bool,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Audit the books over the radio, and wait for the result
+    Audit {
+        /// Also write a journal for hledger
+        #[arg(long, value_name = "FILE")]
+        journal: Option<PathBuf>,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Save today's charter, for a new handset or relay. It holds the network's key: keep it among members
+    Charter {
+        file: PathBuf,
+        #[command(flatten)]
+        desk: Handset,
+    },
+}
+
+pub fn run(args: Args) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work(args.command))
+}
+
+async fn work(command: Command) -> Result<()> {
+    match command {
+        Command::Found { folder, out, json } => found(&folder, &out, json),
+        Command::Admit { name, application, home, limit, desk } => {
+            desk.post("/v1/steward/admit", &Admission { name, home, limit, application }, wording::entry)
+                .await
+        }
+        Command::Limit { name, limit, desk } => {
+            desk.post("/v1/steward/limit", &NewLimit { member: name, limit }, wording::entry).await
+        }
+        Command::Freeze { name, undo, desk } => {
+            desk.post("/v1/steward/freeze", &Freeze { member: name, frozen: !undo }, wording::entry).await
+        }
+        Command::Move { proof, desk } => {
+            desk.post("/v1/steward/move", &NewKey { proof }, wording::entry).await
+        }
+        Command::Replace { relay, card, desk } => {
+            desk.post("/v1/steward/replace", &Replacement { relay, card }, wording::entry).await
+        }
+        Command::Notice { body, village, desk } => {
+            desk.post("/v1/steward/notice", &NewNotice { village, body }, wording::notice_sent).await
+        }
+        Command::Log(desk) => desk.get("/v1/steward", wording::overview).await,
+        Command::Members(desk) => desk.list("/v1/steward/members", wording::member).await,
+        Command::Relays { ask: false, desk } => desk.list("/v1/steward/relays", wording::relay).await,
+        Command::Relays { ask: true, desk } => {
+            desk.post("/v1/steward/relays", &(), |relays: &Vec<Relay>| lines(relays, wording::relay)).await
+        }
+        Command::Audit { journal, desk } => audit(&desk, journal.as_deref()).await,
+        Command::Charter { file, desk } => {
+            write_durably(&file, &desk.visit(async |visit| visit.download("/v1/charter").await).await?)?;
+            desk.print(&json!({ "file": file }), |_| format!("saved {}", file.display()))
+        }
+    }
+}
+
+fn found(folder: &Path, out: &Path, as_json: bool) -> Result<()> {
+    let (desk, seed, file) = (Folder::at(out), entropy(), out.join("charter.bin"));
+    ensure!(
+        !file.exists() && desk.steward_key()?.is_none(),
+        "{} belongs to an exchange already: give another --out",
+        out.display()
+    );
+    let charter = harrow_scenario::founding::found(folder, entropy(), Secret::from_seed(&seed).enrol().key)?;
+    std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+    desk.set_steward_key(&seed)?;
+    write_charter(&file, &charter)?;
+    let (members, vacancies, wards) =
+        (charter.directory().count(), charter.vacancies().count(), charter.wards.len());
+    if as_json {
+        println!(
+            "{:#}",
+            json!({ "charter": file, "members": members, "vacancies": vacancies, "wards": wards })
+        );
+    } else {
+        println!("founded {}: {members} members, {vacancies} vacancies, {wards} wards", charter.name);
+        println!(
+            "Give every relay and handset a copy of {}. Keep a copy of steward.key somewhere safe.",
+            file.display()
+        );
+    }
+    Ok(())
+}
+
+async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {
+    let gather = async |visit: &harrow_daemon::Visit| {
+        let mut audit: Option<Audit> = visit.post("/v1/steward/audit", &()).await?;
+        while audit.as_ref().is_some_and(|audit| !audit.finished) {
+            tokio::time::sleep(AUDIT_LOOK_GAP).await;
+            audit = visit.get("/v1/steward/audit").await?;
+        }
+        if let Some(file) = journal {
+            write_durably(file, &visit.download("/v1/steward/journal").await?)?;
+        }
+        audit.context("the handset restarted: begin again, and it will fetch only what it lacks")
+    };
+    let audit = desk.visit(gather).await?;
+    desk.print(&audit, wording::audit)?;
+    ensure!(audit.in_order, "the books are not shown to be in order: see what was found");
+    Ok(())
+}

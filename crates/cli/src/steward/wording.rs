@@ -1,0 +1,63 @@
+//! The desk's answers in plain words.
+
+use harrow_daemon::api::steward::forms::{Audit, Entry, Member, Overview, Relay, Report, Witness};
+use harrow_daemon::money;
+
+use crate::member::handset::lines;
+
+pub fn entry(Entry { number, kind, name, limit, witnesses, in_force }: &Entry) -> String {
+    let limit = limit.map_or(String::new(), |limit| format!(", limit {}", money::show(limit)));
+    let state = if *in_force { "in force" } else { "on its way" };
+    format!("amendment {number}: {kind} {name}{limit}: {state}, held by {witnesses} of 7 witnesses")
+}
+
+pub fn notice_sent(_: &Overview) -> String {
+    "the notice is on its way".into()
+}
+
+pub fn overview(Overview { exchange, amendments, vacancies, .. }: &Overview) -> String {
+    let vacancies: Vec<_> = vacancies.iter().map(|(spot, count)| format!("{count} at {spot}")).collect();
+    let vacancies = if vacancies.is_empty() { "none".into() } else { vacancies.join(", ") };
+    format!("{exchange}\n{}\nvacancies: {vacancies}", lines(amendments, entry))
+}
+
+pub fn member(Member { member, village, limit, frozen }: &Member) -> String {
+    format!("{member}, {village}: limit {}{}", money::show(*limit), if *frozen { ", FROZEN" } else { "" })
+}
+
+pub fn relay(Relay { relay, village, awaited, report, .. }: &Relay) -> String {
+    let said = report.as_ref().map_or("no report yet".into(), |report| {
+        let Report { heard_s, airtime_left_percent, queued, awake, behind, differs } = *report;
+        let troubles = [(!awake, ", catching up"), (behind > 0, ", lacks amendments"), (differs, ", HOLDS OTHER AMENDMENTS")];
+        let troubles: String = troubles.into_iter().filter_map(|(is_so, words)| is_so.then_some(words)).collect();
+        let (day, minutes) = (heard_s as u64 / 86_400, heard_s as u64 % 86_400 / 60);
+        format!(
+            "{airtime_left_percent}% airtime left, {queued} queued, heard on day {day} at {:02}:{:02}{troubles}",
+            minutes / 60,
+            minutes % 60
+        )
+    });
+    format!("{relay}, {village}: {said}{}", if *awaited { " (asked, and no answer yet)" } else { "" })
+}
+
+pub fn audit(Audit { payments, sum, balances, findings, witnesses, .. }: &Audit) -> String {
+    let mut all: Vec<_> =
+        balances.iter().map(|(name, &sum)| format!("{name:<20} {:>14}", money::show(sum))).collect();
+    all.push(format!("{:<20} {:>14}", "sum", money::show(*sum)));
+    let agreeing = witnesses.iter().filter(|witness| witness.verdict == "agrees").count();
+    all.push(format!("payments verified: {payments}; {agreeing} of {} witnesses agree", witnesses.len()));
+    all.extend(witnesses.iter().filter(|witness| witness.verdict != "agrees").map(dissent));
+    all.extend(findings.iter().map(|finding| format!("FOUND: {finding}")));
+    lines(&all, String::clone)
+}
+
+fn dissent(Witness { relay, ward, claims, proven, .. }: &Witness) -> String {
+    match claims.zip(*proven) {
+        Some((claims, proven)) => {
+            format!(
+                "DISAGREES: {relay} says that it holds {claims} certificates of ward {ward}, and {proven} were shown"
+            )
+        }
+        None => format!("no answer from {relay}, of ward {ward}"),
+    }
+}

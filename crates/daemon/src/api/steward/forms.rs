@@ -1,0 +1,265 @@
+//! The JSON of the steward's API. Amounts are hundredths, and times are seconds on the exchange's clock.
+
+use std::collections::BTreeMap;
+
+use harrow_base::Time;
+use harrow_charter::stewardship::{Amendment, Change};
+use harrow_charter::{Charter, MemberId, RelayId};
+use harrow_steward::Desk;
+use harrow_steward::desk::{self, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::Clock;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Admission {
+    pub name: String,
+    /// A spot with a vacancy.
+    pub home: String,
+    pub limit: u64,
+    pub application: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewLimit {
+    pub member: String,
+    pub limit: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Freeze {
+    pub member: String,
+    pub frozen: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewKey {
+    pub proof: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replacement {
+    pub relay: String,
+    pub card: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewNotice {
+    /// Left out for the whole valley.
+    pub village: Option<String>,
+    pub body: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    pub issued_s: u32,
+    pub village: Option<String>,
+    pub body: String,
+}
+
+impl Notice {
+    pub fn new(charter: &Charter, notice: &harrow_steward::Notice) -> Self {
+        let village = notice.village_name(charter).map(Into::into);
+        Self { issued_s: notice.issued_s, village, body: notice.body.clone() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    pub exchange: String,
+    pub currency: String,
+    pub clock: Clock,
+    pub now_s: f64,
+    /// False just after a start, until the relays have confirmed that the desk knows every amendment.
+    pub ready: bool,
+    pub villages: Vec<String>,
+    /// How many more members each spot has room for.
+    pub vacancies: BTreeMap<String, usize>,
+    /// Oldest first, like the notices.
+    pub amendments: Vec<Entry>,
+    pub notices: Vec<Notice>,
+    /// The last notice has yet to reach its relays.
+    pub notice_waiting: bool,
+}
+
+impl Overview {
+    pub fn new(desk: &Desk, charter: &Charter, clock: Clock, now: Time) -> Self {
+        let mut villages: Vec<_> = charter.survey.sites.iter().map(|site| site.village.clone()).collect();
+        villages.sort();
+        villages.dedup();
+        let mut vacancies = BTreeMap::new();
+        for (_, spot) in charter.vacancies() {
+            *vacancies.entry(charter.survey.site(spot).name.clone()).or_default() += 1;
+        }
+        let (notices, notice_waiting) = desk.notices();
+        Self {
+            exchange: charter.name.clone(),
+            currency: charter.stewardship.currency.clone(),
+            clock,
+            now_s: now.as_secs_f64(),
+            ready: desk.is_ready(charter),
+            villages,
+            vacancies,
+            amendments: charter.amendments().iter().map(|it| Entry::new(desk, charter, it)).collect(),
+            notices: notices.map(|notice| Notice::new(charter, notice)).collect(),
+            notice_waiting,
+        }
+    }
+}
+
+/// One amendment in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub number: u32,
+    /// `admit`, `limit`, `freeze`, `thaw`, `move` or `replace`.
+    pub kind: String,
+    /// The member or the relay.
+    pub name: String,
+    pub limit: Option<u64>,
+    /// How many of the seven witnesses have said that they hold it.
+    pub witnesses: usize,
+    pub in_force: bool,
+}
+
+impl Entry {
+    pub fn new(desk: &Desk, charter: &Charter, amendment: &Amendment) -> Self {
+        let name = |member: MemberId| charter.member(member).name.as_str();
+        let (kind, name, limit) = match amendment.change {
+            Change::Admit { member, limit, .. } => ("admit", name(member), Some(limit)),
+            Change::Limit { member, limit } => ("limit", name(member), Some(limit)),
+            Change::Freeze { member, is_frozen } => {
+                (if is_frozen { "freeze" } else { "thaw" }, name(member), None)
+            }
+            Change::Move(ref proof) => ("move", name(proof.member), None),
+            Change::Replace { relay, .. } => ("replace", charter.relay_name(relay), None),
+        };
+        let desk::Progress { witnesses, is_in_force: in_force } = desk.progress(amendment, charter);
+        let limit = limit.map(|limit| limit.hundredths());
+        Self { number: amendment.number, kind: kind.into(), name: name.into(), limit, witnesses, in_force }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub member: String,
+    pub village: String,
+    pub limit: u64,
+    pub frozen: bool,
+}
+
+impl Member {
+    pub fn new(charter: &Charter, id: MemberId) -> Self {
+        let member = charter.member(id);
+        let village = charter.survey.site(charter.handset(member.handset).home).village.clone();
+        let (limit, frozen) = (member.credit_limit.hundredths(), charter.is_frozen(id));
+        Self { member: member.name.clone(), village, limit, frozen }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    pub relay: String,
+    pub village: String,
+    pub x_km: f64,
+    pub y_km: f64,
+    pub witness: bool,
+    /// It has been asked for a report, and has not answered.
+    pub awaited: bool,
+    pub report: Option<Report>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub heard_s: f64,
+    pub airtime_left_percent: u8,
+    pub queued: u16,
+    pub awake: bool,
+    /// How many amendments it lacked.
+    pub behind: u32,
+    /// It holds amendments that the desk does not.
+    pub differs: bool,
+}
+
+impl Relay {
+    pub fn new(desk: &Desk, charter: &Charter, id: RelayId) -> Self {
+        let site = charter.survey.site(id.into());
+        let report = desk.report(id).map(|(at, report)| Report {
+            heard_s: at.as_secs_f64(),
+            airtime_left_percent: report.airtime_left_percent,
+            queued: report.queued,
+            awake: report.is_awake,
+            behind: charter.edition().saturating_sub(report.edition),
+            differs: !report.agrees_with(charter),
+        });
+        Self {
+            relay: site.name.clone(),
+            village: site.village.clone(),
+            x_km: site.x_km,
+            y_km: site.y_km,
+            witness: charter.wards.iter().any(|ward| ward.seats.contains(&id)),
+            awaited: desk.awaits(id),
+            report,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub as_of_s: f64,
+    pub finished: bool,
+    /// Finished, with no finding, no witness that disagrees, and five of each ward that agree.
+    pub in_order: bool,
+    pub payments: usize,
+    pub sum: i128,
+    pub balances: BTreeMap<String, i128>,
+    pub findings: Vec<String>,
+    pub witnesses: Vec<Witness>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub ward: u16,
+    pub relay: String,
+    /// `waiting`, `silent`, `agrees` or `disagrees`.
+    pub verdict: String,
+    /// Where it disagrees: how many certificates it says that it holds, and how many the ward has shown.
+    pub claims: Option<u32>,
+    pub proven: Option<u32>,
+}
+
+impl Audit {
+    pub fn new(charter: &Charter, audit: desk::Audit) -> Self {
+        let witness = |&(ward, relay, verdict): &(harrow_charter::WardId, RelayId, Verdict)| {
+            let (verdict, claims, proven) = match verdict {
+                Verdict::Waiting => ("waiting", None, None),
+                Verdict::Silent => ("silent", None, None),
+                Verdict::Agrees => ("agrees", None, None),
+                Verdict::Disagrees { claims, proven } => ("disagrees", Some(claims), Some(proven)),
+            };
+            Witness {
+                ward: ward.0,
+                relay: charter.relay_name(relay).into(),
+                verdict: verdict.into(),
+                claims,
+                proven,
+            }
+        };
+        let named = audit.balances.iter().map(|(&member, &sum)| (charter.member(member).name.clone(), sum));
+        Self {
+            as_of_s: audit.as_of.as_secs_f64(),
+            finished: audit.is_finished,
+            in_order: audit.is_in_order(),
+            payments: audit.payments.len(),
+            sum: audit.balances.values().sum(),
+            balances: named.collect(),
+            witnesses: audit.witnesses.iter().map(witness).collect(),
+            findings: audit.findings,
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! What a steward can ask of their handset, and what any member can of the steward's doing.
+
+pub mod forms;
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::extract::rejection::JsonRejection;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_base::Time;
+use harrow_charter::keys::{Application, Card};
+use harrow_charter::stewardship::{AmendmentError, Change, Move, Slip};
+use harrow_charter::{Amount, Charter, RelayId, SiteId};
+use harrow_node::Handset;
+use harrow_steward::Desk;
+use harrow_steward::desk::{Task, TaskError};
+
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::folder::charter_file;
+use crate::journal::journal;
+
+type Form<T> = Result<Json<T>, JsonRejection>;
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/notices", get(notices))
+        .route("/v1/charter", get(async |caller: Caller| charter_file(&caller.charter())))
+        .route("/v1/directory/refresh", post(refresh))
+        .route("/v1/steward", get(overview))
+        .route("/v1/steward/members", get(members))
+        .route("/v1/steward/admit", post(admit))
+        .route("/v1/steward/limit", post(limit))
+        .route("/v1/steward/freeze", post(freeze))
+        .route("/v1/steward/move", post(move_account))
+        .route("/v1/steward/replace", post(replace))
+        .route("/v1/steward/notice", post(announce))
+        .route("/v1/steward/relays", get(relays).post(ask_relays))
+        .route("/v1/steward/audit", get(audit).post(begin_audit))
+        .route("/v1/steward/journal", get(export))
+}
+
+async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
+    let notices = caller.handle.ask(|turn| turn.node.notices()).await?;
+    Ok(Json(notices.iter().map(|notice| forms::Notice::new(&caller.charter(), notice)).collect()))
+}
+
+async fn refresh(caller: Caller) -> Reply<()> {
+    Ok(Json(caller.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?))
+}
+
+/// The desk is behind the PIN of its handset's first member.
+struct Steward(Caller);
+
+impl FromRequestParts<Arc<Household>> for Steward {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(request, home).await?;
+        caller.own("member", Some(&home.name(home.members[0])))?;
+        Ok(Self(caller))
+    }
+}
+
+impl Steward {
+    /// Does the task, if there is one, and then looks at the desk.
+    async fn ask<T: Send + 'static>(
+        &self,
+        task: Option<Task>,
+        look: impl FnOnce(&Desk, &Charter, Time) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let ask = move |turn: Turn<Handset>| {
+            task.map(|task| turn.node.handle_task(turn.now, task)).transpose()?;
+            Ok(look(turn.node.desk().ok_or(TaskError::NotTheSteward)?, turn.node.charter(), turn.now))
+        };
+        self.0.handle.ask(ask).await?.map_err(problem)
+    }
+
+    async fn amend(&self, change: Change) -> Reply<forms::Entry> {
+        let last = |desk: &Desk, charter: &Charter, _| {
+            forms::Entry::new(desk, charter, charter.amendments().last().expect("one has just been made"))
+        };
+        Ok(Json(self.ask(Some(Task::Amend(change)), last).await?))
+    }
+
+    async fn relays(&self, task: Option<Task>) -> Reply<Vec<forms::Relay>> {
+        let list = |desk: &Desk, charter: &Charter, _| {
+            (0..charter.relays.len())
+                .map(|relay| forms::Relay::new(desk, charter, RelayId::at(relay)))
+                .collect()
+        };
+        Ok(Json(self.ask(task, list).await?))
+    }
+
+    async fn audit(&self, task: Option<Task>) -> Reply<Option<forms::Audit>> {
+        let look =
+            |desk: &Desk, charter: &Charter, _| desk.audit(charter).map(|it| forms::Audit::new(charter, it));
+        Ok(Json(self.ask(task, look).await?))
+    }
+
+    async fn overview(&self, task: Option<Task>) -> Reply<forms::Overview> {
+        let clock = self.0.clock;
+        Ok(Json(
+            self.ask(task, move |desk, charter, now| forms::Overview::new(desk, charter, clock, now)).await?,
+        ))
+    }
+}
+
+fn problem(error: TaskError) -> Problem {
+    let (status, field) = match error {
+        TaskError::NotTheSteward => (StatusCode::FORBIDDEN, ""),
+        TaskError::CatchingUp | TaskError::SeatChanging(_) | TaskError::NoticeWaiting => {
+            (StatusCode::CONFLICT, "")
+        }
+        TaskError::BadNotice => (StatusCode::UNPROCESSABLE_ENTITY, "body: "),
+        TaskError::Amendment(AmendmentError::BadName | AmendmentError::NameTaken) => {
+            (StatusCode::UNPROCESSABLE_ENTITY, "name: ")
+        }
+        TaskError::Amendment(_) => (StatusCode::UNPROCESSABLE_ENTITY, ""),
+    };
+    Problem(status, format!("{field}{error}"))
+}
+
+fn slip<T: Slip>(field: &str, text: &str) -> Result<T, Problem> {
+    T::from_slip(text).map_err(|error| Problem::invalid(format!("{field}: {error}")))
+}
+
+fn amount(limit: u64) -> Result<Amount, Problem> {
+    limit.try_into().map_err(|error| Problem::invalid(format!("limit: {error}")))
+}
+
+async fn overview(steward: Steward) -> Reply<forms::Overview> {
+    steward.overview(None).await
+}
+
+async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
+    let list = |_: &Desk, charter: &Charter, _| {
+        charter.directory().map(|(id, _)| forms::Member::new(charter, id)).collect()
+    };
+    Ok(Json(steward.ask(None, list).await?))
+}
+
+async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::Entry> {
+    let (Json(forms::Admission { name, home, limit, application }), charter) = (form?, steward.0.charter());
+    let vacancy = charter.vacancies().find(|&(_, spot)| charter.survey.site(spot).name == home);
+    let (member, _) = vacancy.ok_or_else(|| {
+        Problem::invalid(format!("home: there is no vacancy at {home:?}: pick a spot that has one"))
+    })?;
+    let application: Application = slip("application", &application)?;
+    steward.amend(Change::Admit { member, name, limit: amount(limit)?, application }).await
+}
+
+async fn limit(steward: Steward, form: Form<forms::NewLimit>) -> Reply<forms::Entry> {
+    let Json(forms::NewLimit { member, limit }) = form?;
+    steward.amend(Change::Limit { member: steward.0.anyone("member", &member)?, limit: amount(limit)? }).await
+}
+
+async fn freeze(steward: Steward, form: Form<forms::Freeze>) -> Reply<forms::Entry> {
+    let Json(forms::Freeze { member, frozen }) = form?;
+    steward.amend(Change::Freeze { member: steward.0.anyone("member", &member)?, is_frozen: frozen }).await
+}
+
+async fn move_account(steward: Steward, form: Form<forms::NewKey>) -> Reply<forms::Entry> {
+    steward.amend(Change::Move(slip::<Move>("proof", &form?.proof)?)).await
+}
+
+async fn replace(steward: Steward, form: Form<forms::Replacement>) -> Reply<forms::Entry> {
+    let (Json(forms::Replacement { relay: name, card }), charter) = (form?, steward.0.charter());
+    let relay = (0..charter.relays.len()).map(RelayId::at).find(|&relay| charter.relay_name(relay) == name);
+    let relay = relay
+        .ok_or_else(|| Problem::invalid(format!("relay: none is called {name:?}: pick one from the map")))?;
+    steward.amend(Change::Replace { relay, card: slip::<Card>("card", &card)? }).await
+}
+
+async fn announce(steward: Steward, form: Form<forms::NewNotice>) -> Reply<forms::Overview> {
+    let (Json(forms::NewNotice { village, body }), charter) = (form?, steward.0.charter());
+    let find = |name: String| {
+        let site = charter.survey.sites.iter().position(|site| site.village == name).map(SiteId::at);
+        site.ok_or_else(|| Problem::invalid(format!("village: none is called {name:?}: check the spelling")))
+    };
+    steward.overview(Some(Task::Announce { village: village.map(find).transpose()?, body })).await
+}
+
+async fn relays(steward: Steward) -> Reply<Vec<forms::Relay>> {
+    steward.relays(None).await
+}
+
+async fn ask_relays(steward: Steward) -> Reply<Vec<forms::Relay>> {
+    steward.relays(Some(Task::AskForReports)).await
+}
+
+async fn audit(steward: Steward) -> Reply<Option<forms::Audit>> {
+    steward.audit(None).await
+}
+
+async fn begin_audit(steward: Steward) -> Reply<Option<forms::Audit>> {
+    steward.audit(Some(Task::Audit)).await
+}
+
+async fn export(steward: Steward) -> Result<String, Problem> {
+    let audit =
+        steward.ask(None, |desk, charter, _| desk.audit(charter)).await?.filter(|audit| audit.is_finished);
+    let audit = audit
+        .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into()))?;
+    Ok(journal(&audit, &steward.0.charter(), &steward.0.clock))
+}
