@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 
 use crate::Notice;
 use crate::gossip::{Doubts, Gossip};
-use crate::message::{Answer, Message, Question, Report, Summary, log_check, short, tag};
+use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short, tag};
 use crate::tree::Tree;
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
@@ -213,7 +213,8 @@ impl Crier {
                     }
                 }
                 let summary = Summary::of(stretch().map(|(key, _)| key));
-                (Answer::Books { ward, summary, certificates }, Urgency::Errand)
+                let settled = (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it)));
+                (Answer::Books(Page { ward, summary, settled, certificates }), Urgency::Errand)
             }
         };
         let tag = tag(&self.secret, &steward.key, serial, ("answer", &answer));

@@ -1,5 +1,6 @@
 //! All that is said on the steward's business. It is rare, so it is written plainly, with `postcard`.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::radio::Purpose;
@@ -8,7 +9,7 @@ use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, Parcel, Urgency, WardId};
 use harrow_ledger::Turn;
 use harrow_ledger::message::{Nonce, Position};
-use harrow_ledger::papers::RecordKey;
+use harrow_ledger::papers::{Certificate, RecordKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;
@@ -63,7 +64,18 @@ pub enum Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Report(Report),
-    Books { ward: WardId, summary: Summary, certificates: Vec<Vec<u8>> },
+    Books(Page),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub ward: WardId,
+    /// Of the certificates in the stretch.
+    pub summary: Summary,
+    /// Of the orders that they certify, for a stretch that starts where the log does. One order can have
+    /// several certificates, and a liar can make more, so it is by this that books are judged.
+    pub settled: Option<Summary>,
+    pub certificates: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +107,20 @@ pub struct Summary {
 
 impl Summary {
     pub fn of<'a>(keys: impl Iterator<Item = &'a RecordKey>) -> Self {
+        Self::of_items(keys.map(|key| key.hash))
+    }
+
+    pub fn of_orders<'a>(certificates: impl Iterator<Item = &'a Certificate>) -> Self {
+        let orders: BTreeSet<_> =
+            certificates.flat_map(Certificate::certified).map(|(_, order)| order).collect();
+        Self::of_items(
+            orders.into_iter().map(|order| postcard::to_allocvec(order).expect("an order is plain data")),
+        )
+    }
+
+    fn of_items(items: impl Iterator<Item: AsRef<[u8]>>) -> Self {
         let (mut hasher, mut digest) = (blake3::Hasher::new(), [0; 8]);
-        let count = keys.map(|key| _ = hasher.update(&key.hash)).count() as u32;
+        let count = items.map(|item| _ = hasher.update(item.as_ref())).count() as u32;
         hasher.finalize_xof().fill(&mut digest);
         Self { count, digest }
     }

@@ -55,7 +55,7 @@ fn dissent(Witness { relay, ward, claims, proven, .. }: &Witness) -> String {
     match claims.zip(*proven) {
         Some((claims, proven)) => {
             format!(
-                "DISAGREES: {relay} says that it holds {claims} certificates of ward {ward}, and {proven} were shown"
+                "DISAGREES: {relay} says that it holds {claims} settled orders of ward {ward}, and {proven} were proven"
             )
         }
         None => format!("no answer from {relay}, of ward {ward}"),

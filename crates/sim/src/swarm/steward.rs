@@ -134,7 +134,6 @@ impl Plot {
             _ => None,
         });
         let audit = desk.audit(charter).filter(|audit| audit.is_finished);
-        let is_clean = |verdict| verdict == Verdict::Agrees;
         let promises = [
             (
                 "every relay gets every amendment",
@@ -157,7 +156,7 @@ impl Plot {
             (
                 "the audit over the radio accuses no sound witness",
                 audit.iter().flat_map(|audit| &audit.witnesses).all(|&(_, relay, verdict)| {
-                    is_clean(verdict) || verdict == Verdict::Silent || is_liar(scenario, relay)
+                    !matches!(verdict, Verdict::Disagrees { .. }) || is_liar(scenario, relay)
                 }),
             ),
         ];

@@ -13,7 +13,7 @@ use harrow_ledger::{Backoff, Turn, position};
 
 use super::Asker;
 use super::reckoning::{Audit, Verdict, reckon};
-use crate::message::{Question, Summary, short};
+use crate::message::{Page, Question, Summary, short};
 use crate::pace::after_patience;
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
@@ -88,6 +88,10 @@ impl Auditor {
         keys.skip_while(move |key| position(key) < from).take_while(move |key| position(key) < until)
     }
 
+    fn settled(&self, ward: WardId, until: Position) -> Summary {
+        Summary::of_orders(self.held(ward, (0, until)).map(|key| &self.pile[&(ward, *key)]))
+    }
+
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
         for (ward, mut visit) in due {
@@ -113,13 +117,8 @@ impl Auditor {
         }
     }
 
-    pub fn hear(
-        &mut self,
-        turn: &mut Turn,
-        (ward, relay, serial): (WardId, RelayId, u64),
-        summary: Summary,
-        sent: &[Vec<u8>],
-    ) {
+    pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
+        let Page { ward, summary, settled, ref certificates } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
@@ -127,12 +126,13 @@ impl Auditor {
         };
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
-        self.summaries.entry((ward, visit.seat)).or_insert(summary);
-        let reached = sent.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
+        self.summaries.entry((ward, visit.seat)).or_insert(settled.unwrap_or(summary));
+        let reached = certificates.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
 
         let held: Vec<_> = self.held(ward, (from, until)).collect();
         let mut next = Vec::new();
-        if summary.count > 0 && summary != Summary::of(held.iter().copied()) {
+        let has_nothing_new = summary.count == 0 || from == 0 && settled == Some(self.settled(ward, until));
+        if !has_nothing_new && summary != Summary::of(held.iter().copied()) {
             // What is missing is usually recent, so the later part is the smaller.
             let cut =
                 held.get(held.len() * 3 / 4).map(|key| position(key)).filter(|&cut| !is_listed && cut > from);
@@ -170,7 +170,7 @@ impl Auditor {
         let mut audit = reckon(charter, self.moment?, self.pile.values());
         audit.is_finished = self.visits.is_empty();
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
-            let proven = Summary::of(self.held(ward, (0, self.moment())));
+            let proven = self.settled(ward, self.moment());
             for (seat, relay) in seats.into_iter().enumerate() {
                 let verdict = match self.summaries.get(&(ward, seat)) {
                     _ if self.visits.get(&ward).is_some_and(|visit| visit.seat <= seat) => Verdict::Waiting,

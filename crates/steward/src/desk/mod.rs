@@ -215,9 +215,7 @@ impl Desk {
                             self.level_with(turn, reader, relay, report.edition);
                         }
                     }
-                    Answer::Books { ward, summary, ref certificates } => {
-                        self.auditor.hear(turn, (ward, relay, serial), summary, certificates);
-                    }
+                    Answer::Books(ref page) => self.auditor.hear(turn, relay, serial, page),
                 }
             }
             _ => {}

@@ -39,7 +39,7 @@ pub enum Verdict {
     Waiting,
     Silent,
     Agrees,
-    /// Its certificates are not the ones that the ward's seven could show between them. These are the counts.
+    /// It has not settled the same orders as the ward's seven could prove between them. These are the counts.
     Disagrees {
         claims: u32,
         proven: u32,

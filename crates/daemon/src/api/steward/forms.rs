@@ -228,7 +228,7 @@ pub struct Witness {
     pub relay: String,
     /// `waiting`, `silent`, `agrees` or `disagrees`.
     pub verdict: String,
-    /// Where it disagrees: how many certificates it says that it holds, and how many the ward has shown.
+    /// Where it disagrees: how many settled orders it says that it holds, and how many were proven.
     pub claims: Option<u32>,
     pub proven: Option<u32>,
 }

@@ -1,0 +1,49 @@
+// The audit: gathered over the radio, and added up from certificates alone.
+
+import { download, get, post } from "../shared/api.js";
+import { action, badge, h, show, theirs } from "../shared/dom.js";
+import { money, plural, when } from "../shared/format.js";
+import { desk } from "./desk.js";
+
+const VERDICTS = {
+  waiting: () => badge("quiet", "To be asked"),
+  silent: () => badge("waiting", "No answer"),
+  agrees: () => badge("good", "Agrees"),
+  disagrees: () => badge("bad", "Disagrees"),
+};
+
+function headline({ finished, in_order, payments, sum, as_of_s }) {
+  if (!finished) return h("p.note.waiting", {}, `Gathering certificates: ${plural(payments, "payment")} so far. This uses only spare airtime.`);
+  const figures = `As of ${when(as_of_s, desk.clock)}, ${plural(payments, "payment")} were verified, and the balances sum to ${money(sum)}.`;
+  return in_order ? h("p.note.good", {}, h("strong", {}, "The books are in order. "), figures)
+    : h("p.note.bad", {}, h("strong", {}, "Something needs a look. "), figures);
+}
+
+const witnessRow = ({ ward, relay, verdict, claims, proven }) =>
+  h("li", {}, h("div.row", {},
+    h("div.grow", {}, h("strong", {}, theirs(relay)),
+      h("small.wraps", {}, `Ward ${ward}`, verdict === "disagrees" && `. It says that it holds ${plural(claims, "settled order")}, and ${proven} were proven.`)),
+    h("div.end", {}, VERDICTS[verdict]())));
+
+const balances = (all) =>
+  h("div.card", {}, h("table", {},
+    h("thead", {}, h("tr", {}, h("th", {}, "Member"), h("th.sum", {}, desk.currency))),
+    h("tbody", {}, Object.entries(all).map(([name, sum]) => h("tr", {}, h("td", {}, theirs(name)), h("td.sum", {}, money(sum)))))));
+
+function result(audit) {
+  const begin = action(audit ? "Audit again" : "Begin an audit", () => post("/v1/steward/audit"), audit ? ".plain" : "");
+  if (!audit) return [h("p", {}, "An audit fetches every certificate from the witnesses, checks it, and compares their books."), begin];
+  return [
+    headline(audit),
+    audit.findings.map((finding) => h("p.note.bad", {}, theirs(finding))),
+    audit.finished && h("div.pair", {}, action("Save for hledger", () => download("harrow.journal", "/v1/steward/journal")), begin),
+    h("h2", {}, "Witnesses"),
+    h("ul.rows", {}, audit.witnesses.map(witnessRow)),
+    audit.finished && [h("h2", {}, "Balances"), balances(audit.balances)],
+  ];
+}
+
+export function audit() {
+  const body = h("div.stack");
+  return { title: "Audit", body, refresh: async () => show(body, await get("/v1/steward/audit"), result) };
+}

@@ -1,0 +1,48 @@
+// What every one of the steward's views shares: the desk's overview, and how an amendment is made and shown.
+
+import { get, post } from "../shared/api.js";
+import { announce, badge, h, theirs } from "../shared/dom.js";
+import { money } from "../shared/format.js";
+import { go } from "../shared/shell.js";
+
+/** The last answer to `GET /v1/steward`. */
+export const desk = {};
+
+export const refreshDesk = async () => Object.assign(desk, await get("/v1/steward"));
+
+export async function amend(what, form) {
+  const { number } = await post(`/v1/steward/${what}`, form);
+  announce(`Amendment ${number} is signed and on its way.`);
+  go("log");
+}
+
+let choices = 0;
+
+/** A list to pick from, with its label. Each option is `[value, words]`. */
+export function choice(label, name, options) {
+  const id = `choice-${++choices}`;
+  return h("div.field", {},
+    h("label", { for: id }, label),
+    h("select", { id, name }, options.map(([value, words]) => h("option", { value }, words))));
+}
+
+export const SLIP = { rows: 4, class: "slip", spellcheck: "false", autocapitalize: "none" };
+
+const DEEDS = {
+  admit: ({ limit }) => `Admitted, with a limit of ${money(limit)}`,
+  limit: ({ limit }) => `Limit set to ${money(limit)}`,
+  freeze: () => "Frozen",
+  thaw: () => "May pay again",
+  move: () => "Moved to a new key",
+  replace: () => "Relay replaced",
+};
+
+function state({ kind, in_force, witnesses }) {
+  if (in_force) return badge("good", "In force");
+  return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 know`);
+}
+
+export const amendmentRow = (entry) =>
+  h("li", {}, h("div.row", {},
+    h("div.grow", {}, h("strong", {}, theirs(entry.name)), h("small", {}, `${entry.number}. ${DEEDS[entry.kind](entry)}`)),
+    h("div.end", {}, state(entry))));

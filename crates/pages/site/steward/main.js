@@ -1,0 +1,55 @@
+// The steward's desk. It is behind the PIN of its handset's first member, which the member's pages ask for.
+
+import { download, post } from "../shared/api.js";
+import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { when } from "../shared/format.js";
+import { run } from "../shared/shell.js";
+import { audit } from "./audit.js";
+import { amendmentRow, choice, desk, refreshDesk } from "./desk.js";
+import { admit, member, members, move } from "./members.js";
+import { relays, replace } from "./relays.js";
+
+const LOCKED = 423;
+
+const TABS = [
+  { view: "members", label: "Members", icon: "M12 11a4 4 0 1 0 0-8 4 4 0 0 0 0 8M4 21a8 7 0 0 1 16 0" },
+  { view: "relays", label: "Relays", icon: "M7 21l5-12 5 12M9 17h6M7 4a7 7 0 0 0 0 8M17 4a7 7 0 0 1 0 8" },
+  { view: "notices", label: "Notices", icon: "M4 10v5h4l9 5V5l-9 5zM21 10v5" },
+  { view: "audit", label: "Audit", icon: "M5 3h14v18H5zM9 12l2 3 4-6" },
+  { view: "log", label: "Log", icon: "M4 6h16M4 12h16M4 18h10" },
+];
+
+function notices() {
+  const list = h("ul.rows", { "data-empty": "No notices yet." });
+  async function send({ village, body }, element) {
+    await post("/v1/steward/notice", { village: village || null, body });
+    element.reset();
+    announce("The notice is on its way.");
+  }
+  const row = ({ issued_s, village, body, waiting }) =>
+    h("li", {}, h("div.row", {},
+      h("div.grow", {}, h("span.wraps", {}, theirs(body)), h("small", {}, "To ", theirs(village ?? "everyone"), ` · ${when(issued_s, desk.clock)}`)),
+      h("div.end", {}, waiting ? badge("waiting", "Leaving") : badge("quiet", "Sent"))));
+  const refresh = () =>
+    showEach(list, desk.notices.toReversed().map((notice, place) => ({ ...notice, waiting: !place && desk.notice_waiting })), row);
+  const writing = form(send,
+    choice("To", "village", [["", "Everyone"], ...desk.villages.map((village) => [village, village])]),
+    field("Notice", { name: "body", rows: 3 }, "Up to 110 letters. It is broadcast once, so a handset that is off will miss it."),
+    h("button", {}, "Broadcast"));
+  return { title: "Notices", body: [writing, list], refresh };
+}
+
+function log() {
+  const [state, list] = [h("div"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
+  function refresh() {
+    show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. It can sign in a minute."));
+    showEach(list, desk.amendments.toReversed(), amendmentRow);
+  }
+  const saving = action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain");
+  const why = h("small", {}, "A new member, a member with a new key and a new relay each need this file. Keep it among members.");
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses know of it."), list, saving, why], refresh };
+}
+
+const onRefusal = ({ status }) => status === LOCKED && location.assign("/");
+const corner = h("a", { href: "/" }, "My account");
+run({ views: { members, admit, member, move, relays, replace, notices, audit, log }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });

@@ -1,0 +1,65 @@
+// The members: finding one, admitting one, and what can be done to an account.
+
+import { get } from "../shared/api.js";
+import { action, badge, field, form, h, showEach, theirs } from "../shared/dom.js";
+import { money, plural, readMoney } from "../shared/format.js";
+import { link } from "../shared/shell.js";
+import { SLIP, amend, choice, desk } from "./desk.js";
+
+const LISTED_MAX = 50;
+
+export async function members() {
+  const [all, list, count] = [await get("/v1/steward/members"), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
+  const row = ({ member, village, limit, frozen }) =>
+    h("li", {}, h("a.row", { href: link("member", { name: member }) },
+      h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village))),
+      h("div.end", {}, frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
+  function find(typed) {
+    const found = all.filter(({ member }) => member.toLowerCase().includes(typed.trim().toLowerCase()));
+    showEach(list, found.slice(0, LISTED_MAX), row);
+    count.textContent = found.length > LISTED_MAX ? `The first ${LISTED_MAX} of ${found.length}. Type more to narrow it.` : plural(found.length, "member");
+  }
+  find("");
+  const search = field("Find a member", { type: "search", oninput: (event) => find(event.target.value) });
+  return { title: desk.exchange, body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count] };
+}
+
+export function admit() {
+  const homes = Object.entries(desk.vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
+  const body = form((typed) => amend("admit", { ...typed, name: typed.name.trim(), limit: readMoney(typed.limit, "limit") }),
+    field("Name", { name: "name", autofocus: true }, "As everyone will see it in the directory."),
+    choice("Home", "home", homes),
+    field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
+    field("Application", { name: "application", ...SLIP }, "It begins with “apply:”. They make it themselves. Never ask for their recovery words."),
+    h("button", {}, "Admit"));
+  const full = h("p.note.waiting", {}, "Every vacancy that was set aside at the founding has been filled.");
+  return { title: "Admit a member", back: link("members"), tab: "members", body: homes.length ? body : full };
+}
+
+export async function member({ name }) {
+  const found = (await get("/v1/steward/members")).find(({ member }) => member === name);
+  if (!found) throw new Error("no member has that name: go back and pick one");
+  const { limit, frozen } = found;
+  const limiting = form((typed) => amend("limit", { member: name, limit: readMoney(typed.limit, "limit") }),
+    field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) }, "A lower limit stops new spending beyond it. It takes nothing back."),
+    h("button", {}, "Set limit"));
+  const freezing = h("div.card", {},
+    h("h2", {}, frozen ? "This account is frozen" : "Handset stolen?"),
+    h("p", {}, frozen ? "It can be paid, and cannot pay. Move it to a new key, or thaw it if the handset has turned up."
+      : "Freezing stops the account from paying. It can still be paid, and you can undo it."),
+    action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
+    h("a", { href: link("move") }, "Move an account to a new key"));
+  return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing] };
+}
+
+export const move = () => ({
+  title: "Move to a new key",
+  back: link("members"),
+  tab: "members",
+  body: [
+    h("p", {}, "The member makes the proof from their own recovery words, so neither you nor a thief can move an account. The move ends any freeze."),
+    form((typed) => amend("move", typed),
+      field("Proof", { name: "proof", ...SLIP, autofocus: true }, "It begins with “move:”, and says whose account it is."),
+      h("button", {}, "Move the account")),
+  ],
+});

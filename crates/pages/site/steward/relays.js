@@ -1,0 +1,73 @@
+// The relays, on a map and in a list, as they last reported.
+
+import { get, post } from "../shared/api.js";
+import { action, badge, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
+import { duration } from "../shared/format.js";
+import { link } from "../shared/shell.js";
+import { SLIP, amend, desk } from "./desk.js";
+
+const MAP_WIDTH = 600;
+const MARGIN = 44;
+/** With more relays than this, names would cover each other. */
+const NAMED_MAX = 20;
+const SHORT_PERCENT = 20;
+
+/** A tone and its words. */
+function health({ awaited, report }) {
+  if (report?.differs) return ["bad", "Other amendments"];
+  if (awaited) return ["waiting", "No answer yet"];
+  if (!report) return ["quiet", "Not asked yet"];
+  if (!report.awake || report.behind) return ["waiting", "Catching up"];
+  return report.airtime_left_percent < SHORT_PERCENT ? ["bad", "Short of airtime"] : ["good", "Well"];
+}
+
+function map(relays) {
+  const [xs, ys] = [relays.map((relay) => relay.x_km), relays.map((relay) => -relay.y_km)];
+  const [left, top] = [Math.min(...xs), Math.min(...ys)];
+  const [across, down] = [Math.max(...xs) - left, Math.max(...ys) - top];
+  const [scale, isNamed] = [MAP_WIDTH / Math.max(across, down, 0.1), relays.length <= NAMED_MAX];
+  const r = isNamed ? 17 : 6;
+  const dot = (relay, index) =>
+    svg("g", { class: health(relay)[0], transform: `translate(${(xs[index] - left) * scale} ${(ys[index] - top) * scale})` },
+      svg("title", {}, relay.relay),
+      svg("circle", { r }),
+      svg("circle", { r, class: "left", pathLength: 100, "stroke-dasharray": `${relay.report?.airtime_left_percent ?? 0} 100`, transform: "rotate(-90)" }),
+      isNamed && svg("text", { y: 38 }, relay.relay));
+  const viewBox = [-MARGIN, -MARGIN / 2 - 4, across * scale + 2 * MARGIN, down * scale + 2 * MARGIN - 12].join(" ");
+  return svg("svg", { class: "map", viewBox, role: "img", "aria-label": "Map of the relays. The list below says the same." }, relays.map(dot));
+}
+
+function row({ relay, village, witness, report, ago, state }) {
+  const said = report ? `${report.airtime_left_percent}% airtime left · ${report.queued} queued · heard ${ago}` : "No report yet";
+  return h("li", {}, h("a.row", { href: link("replace", { relay }) },
+    h("div.grow", {}, h("span", {}, h("strong", {}, theirs(relay)), " ", h("small", {}, theirs(village), witness && " · witness")), h("small.wraps", {}, said)),
+    h("div.end", {}, badge(...state))));
+}
+
+function ago(heard_s) {
+  const seconds = desk.now_s - heard_s;
+  return seconds < 90 ? "just now" : `${duration(seconds)} ago`;
+}
+
+export function relays() {
+  const [picture, list] = [h("div.card"), h("ul.rows")];
+  async function refresh() {
+    const all = await get("/v1/steward/relays");
+    show(picture, all, () => [map(all), h("small", {}, "Each ring shows how much of the hour's airtime is left.")]);
+    showEach(list, all.map((relay) => ({ ...relay, ago: relay.report && ago(relay.report.heard_s), state: health(relay) })), row);
+  }
+  const asking = action("Ask for fresh reports", () => post("/v1/steward/relays"), ".plain");
+  return { title: "Relays", refresh, body: [picture, asking, h("small", {}, "Otherwise each reports about once a day, to save airtime."), list] };
+}
+
+export const replace = ({ relay }) => ({
+  title: ["Replace ", theirs(relay)],
+  back: link("relays"),
+  tab: "relays",
+  body: [
+    h("p", {}, "For a relay that is dead or stolen. Its key stops counting, and a new one on the same roof takes its place. This cannot be undone."),
+    form(({ card }) => amend("replace", { relay, card }),
+      field("The new relay's card", { name: "card", ...SLIP }, "It begins with “relay:”. Afterwards, give the new relay the charter from the Log."),
+      h("button.danger", {}, "Replace this relay")),
+  ],
+});
