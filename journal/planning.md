@@ -1,0 +1,30 @@
+# Where one more relay helps
+
+**Problem.** A steward can afford one more relay, and a simulated day for each of 170 places is too slow a way to choose.
+
+**What was built** (8c45cca, `crates/plan`). A flow model of the busiest hour, routed to make the *strain* small: the sixth root of the sum of
+the relays' loads to the sixth power. The peak alone is a poor guide, because a valley has a bottleneck on each side of its market and
+easing one leaves the peak where it was. Each surveyed place in earshot of the four busiest relays is tried, with the wards drawn anew.
+A relay above a spot gets that spot's own links plus the gain of a roof, which is read from the survey. A plan takes about 10 s.
+
+**A wrong guess.** At first the busiest hour was the one with the most requests. With a small market that was an evening of texts, in which
+the busiest relay was at 20%, while the market hour had it at 65%. Now both hours are routed and the worse one is kept (6f25b1f).
+
+## Confirmed by runs
+
+`harrow plan SCENARIO --add-relay MORE`, then `harrow sim` on both, at 6f25b1f, until 16:00, with seeds 1 and 2. Three valleys, with 4% of
+market day's payments and 20% of its texts, since the full day still collapsed at that commit. The measured strain is over the market's six hours.
+
+| valley | new relay at | strain foretold | strain measured | texts' p90 while trading | payments' p99 |
+|---|---|---|---|---|---|
+| reference | v15d | -6% | -5%, -5% | 220 → 199 s, 200 → 181 s | 116 → 68 s, 71 → 68 s |
+| second | v15b | -7% | -7%, -5% | 201 → 159 s, 165 → 145 s | 73 → 70 s, 71 → 68 s |
+| third | v13d | -9% | -6%, -8% | 191 → 149 s, 181 → 143 s | 77 → 83 s, 83 → 136 s |
+
+The strain falls about as foretold, and texts are quicker in all six pairs. Payments' p99 rests on ten payments and shows nothing either way.
+In the reference valley the model's four busiest relays (r39, r31, r47, r44) are the run's four busiest. In the third it names the busiest
+and in the second it ranks the busiest second.
+
+**What it misses.** Its loads are too low: 65% in the busiest hour where the run has 81% over six. It knows nothing of collisions, link acks,
+upkeep or handsets that forward, and it underrates the relays around the market, which ack every handset there. No run tried a place that it
+ranked low, and none tried a loss that it warns of.
