@@ -48,9 +48,19 @@ impl Channels {
         self.uplinks.contains(&channel)
     }
 
+    pub fn is_trunk(&self, channel: u8) -> bool {
+        self.trunks.contains(&channel)
+    }
+
     /// For a relay's frame that no handset needs to hear.
     pub fn trunk(&self, dice: &mut Dice) -> u8 {
         dice.random_range(self.trunks.clone())
+    }
+
+    /// Where a handset waits for a relay's prompt ack of the frame with this tag. The ack can then ride on the
+    /// forward, clear of a market's chatter.
+    pub fn prompt_ack(&self, tag: u16) -> u8 {
+        nth(&self.trunks, tag)
     }
 
     /// Where the porters near a market listen.

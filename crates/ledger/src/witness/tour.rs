@@ -22,7 +22,7 @@ const SLOT: Duration = Duration::from_millis(420);
 /// How long a tour waits here for a batch or a certificate that this witness has missed.
 const HOLD: Duration = Duration::from_secs(2);
 /// A batch that a peer was touring so lately has reached two seats, and is not being sent again.
-const ECHO: Duration = Duration::from_secs(6);
+const ECHO: Duration = Duration::from_secs(10);
 /// A settled order that is younger than this was most likely handed to two clerks, and its payer knows by now.
 const STALE_ORDER: Duration = Duration::from_secs(100);
 const TOURS_MAX: usize = 32;

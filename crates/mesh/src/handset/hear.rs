@@ -68,6 +68,12 @@ impl Handset {
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
+            self.core
+                .custody
+                .flights
+                .iter_mut()
+                .flat_map(|flight| &mut flight.pieces)
+                .for_each(|held| held.route = None);
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
             }

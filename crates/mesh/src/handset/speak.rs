@@ -316,7 +316,7 @@ impl Handset {
         }
         let (command, receipt) = draft.send(&mut self.core, now);
         let channel = if let Hop::Relay { .. } = route.hop {
-            tuning.channel
+            self.core.atlas.channels.prompt_ack(receipt.0)
         } else {
             self.core.atlas.channels.ack(receipt.0)
         };

@@ -7,7 +7,7 @@ use harrow_charter::Urgency;
 
 use super::porter::HANDSET_BYTES_MAX;
 use super::{Carried, Handset};
-use crate::hop::{Flight, Held};
+use crate::hop::{Flight, Held, patience};
 use crate::route::{PORTER_PRICE, PORTERS_MAX, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
 
@@ -154,7 +154,13 @@ impl Handset {
             } else {
                 f32::from(1u16 << (2 * held.sendings.saturating_sub(held.pocket_misses + 1).min(5)))
             };
+            // More often than not it was only the ack that was lost. Sent another way now, the piece would travel twice.
+            let is_asked_again = is_payment
+                && matches!(flight.taker, Who::Relay(_))
+                && !held.sendings.is_multiple_of(patience::SAME_WAY_SENDINGS);
+            let same_way = held.route.filter(|_| is_asked_again);
             held.try_again(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
+            held.route = same_way;
             if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX {
                 self.core.give_up(now, held);
             } else {

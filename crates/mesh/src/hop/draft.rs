@@ -10,7 +10,7 @@ use super::{Core, Flight, Held, patience};
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::Route;
-use crate::wire::{self, Body, Header, Hop, Receipt, Speaker, TAG_BYTES, Who};
+use crate::wire::{self, Body, Header, Hop, Receipt, Speaker, TAG_BYTES, Takers, Who};
 
 /// About what a piece's label takes.
 const LABEL_BYTES: usize = 6;
@@ -106,6 +106,10 @@ impl Draft {
         for (route, mut held) in self.taken {
             let (taker, far) = match (route.hop, held.piece.to.pocket()) {
                 (Hop::Relay { near, far }, _) => (Who::Relay(near), far),
+                (Hop::Any(takers), _) => {
+                    flights.extend(express_flight(takers, route, held, ended, receipt));
+                    continue;
+                }
                 (Hop::Porter { spot, .. }, _) => (Who::Porter(spot), None),
                 (Hop::Pocket, Some(pocket)) => (Who::Pocket(pocket), None),
                 _ => continue,
@@ -122,7 +126,10 @@ impl Draft {
             };
             held.sendings = held.sendings.saturating_add(1);
             held.last = Some((receipt, taker));
-            match flights.iter_mut().find(|flight| (flight.taker, flight.far) == (taker, far)) {
+            match flights
+                .iter_mut()
+                .find(|flight| (flight.taker, flight.far) == (taker, far) && flight.settled < flight.until)
+            {
                 // The most urgent piece came first, and the taker goes by that one too.
                 Some(flight) => flight.pieces.push(held),
                 None => flights.push(Flight {
@@ -139,4 +146,28 @@ impl Draft {
         }
         flights
     }
+}
+
+/// If no taker is heard to carry the piece on, it is the last and surest of them that is doubted.
+fn express_flight(
+    takers: Takers,
+    route: Route,
+    mut held: Held,
+    ended: Time,
+    receipt: Receipt,
+) -> Option<Flight> {
+    let taker = Who::Relay(takers.iter().last()?);
+    let until = ended + patience::TAKER_SLOT * (takers.iter().count() as u32 + 1);
+    held.sendings = held.sendings.saturating_add(1);
+    held.last = Some((receipt, taker));
+    Some(Flight {
+        receipt,
+        taker,
+        far: None,
+        chance: Some(route.chance),
+        settled: until,
+        until,
+        is_prompt: false,
+        pieces: [held].into(),
+    })
 }

@@ -13,6 +13,10 @@ pub const RETUNE: Duration = Duration::from_millis(6);
 pub const SLACK: Duration = Duration::from_millis(200);
 /// The longest frame in which a payment's ack may ride: a full one at SF7.
 pub const PROMPT_FRAME: Duration = Duration::from_millis(330);
+/// How long each of several takers has to carry a piece on and be heard doing it.
+pub const TAKER_SLOT: Duration = Duration::from_millis(380);
+/// How often a payment's piece is sent one way before another is tried.
+pub const SAME_WAY_SENDINGS: u8 = 3;
 /// How long an ack that is not prompt goes on riding after its delay.
 pub const LATE_ACK: Duration = Duration::from_secs(100);
 /// A handset's frame with one ack in it.

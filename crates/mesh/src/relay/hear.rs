@@ -40,6 +40,7 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
+        self.hear_express(now, heard.tuning.sf, &frame);
         self.take_pieces(now, heard.tuning, frame);
         true
     }
@@ -162,10 +163,13 @@ impl Relay {
             if is_prompt && near == self.id && far.is_some() {
                 due += patience::far_wait(piece.urgency, self.scarcity);
             }
-            // A handset waits for a prompt ack on the channel where it spoke.
+
             let porter = frame.body.porter.and(self.core.atlas.porter_tuning(frame.speaker.site()));
-            let channel =
-                if is_prompt { tuning.channel } else { porter.map_or(COMMON, |porter| porter.channel) };
+            let channel = if is_prompt {
+                self.core.atlas.channels.prompt_ack(frame.receipt.0)
+            } else {
+                porter.map_or(COMMON, |porter| porter.channel)
+            };
             let is_to_pocket = self.core.atlas.relay_at(to).is_none();
             let sf = if near == self.id && !is_to_pocket { tuning.sf } else { SpreadingFactor::Sf7 };
             let tuning = is_to_pocket.then_some(Tuning { channel, sf: frame.body.listening });

@@ -3,6 +3,7 @@
 mod acks;
 mod beacons;
 mod cry;
+mod express;
 mod fairness;
 mod find;
 mod hear;
@@ -15,18 +16,20 @@ use harrow_charter::{Parcel, RelayId, Urgency};
 
 use self::acks::Acks;
 use self::beacons::Beacons;
+use self::express::Express;
 use self::fairness::Fairness;
 use self::speak::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
-use crate::hop::{Core, Flight, Held};
+use crate::hop::{Core, Flight, Held, patience};
 use crate::route::{PORTERS_MAX, Sender, Whereabouts};
-use crate::wire::{End, Who};
+use crate::wire::{End, Hop, Who};
 
 /// Room for guests, beside every handset of the directory.
 const GUESTS_MAX: usize = 256;
 /// A payment's piece that has failed this often here is stale, and its sender will try again.
 const PAYMENT_SENDINGS_MAX: u8 = 10;
+
 const SENDINGS_MAX: u8 = 40;
 
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
@@ -39,6 +42,7 @@ pub struct Relay {
     whereabouts: Whereabouts,
     fairness: Fairness,
     acks: Acks,
+    express: Express,
     beacons: Beacons,
     crowd: Crowd,
     /// As of the last turn.
@@ -54,6 +58,7 @@ impl Relay {
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
             fairness: Fairness::new(secret),
             acks: Acks::default(),
+            express: Express::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
             scarcity: Scarcity::default(),
@@ -84,6 +89,7 @@ impl Relay {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        self.take_in_turn(now);
         for flight in self.core.custody.take_unacked(now) {
             self.retry(now, flight);
         }
@@ -140,7 +146,21 @@ impl Relay {
         }
     }
 
-    fn retry(&mut self, now: Time, flight: Flight) {
+    fn retry(&mut self, now: Time, mut flight: Flight) {
+        // More often than not the piece did go on, unheard. Sent another way now, it would travel twice.
+        let is_asked_again = |held: &mut Held| {
+            held.sendings < patience::SAME_WAY_SENDINGS
+                && held.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
+        };
+        for mut held in flight.pieces.extract_if(.., is_asked_again) {
+            held.due = now + self.core.jitter(Duration::from_millis(200));
+            held.ready = held.due;
+            self.core.hold(now, held);
+        }
+        if flight.pieces.is_empty() {
+            return;
+        }
+
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
         }

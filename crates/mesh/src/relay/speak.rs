@@ -5,6 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
+use super::acks::Owed;
 use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
@@ -60,7 +61,10 @@ impl Relay {
         self.acks.forget_stale(now);
         let command = self.draft(now).map(|draft| self.send_draft(now, draft));
         let acks = self.acks.pressing().map(|owed| owed.due);
-        let timers = acks.chain(self.beacons.next().map(|(due, _)| due)).chain([self.quiet_until]);
+        let timers = acks
+            .chain(self.beacons.next().map(|(due, _)| due))
+            .chain(self.express.due())
+            .chain([self.quiet_until]);
         if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
             self.core.wake_at(next);
         }
@@ -129,7 +133,12 @@ impl Relay {
                 }
                 continue;
             }
-            if airtime > patience::PROMPT_FRAME + patience::SLACK / 4
+            // An ack that cannot ride goes first. Sent after, it would deafen this relay to the next hop's answer.
+            let is_left_behind = |owed: &Owed| {
+                owed.is_prompt && owed.tuning.is_some_and(|tuning| tuning != Tuning { channel, sf: route.sf })
+            };
+            if (airtime > patience::PROMPT_FRAME + patience::SLACK / 4
+                || self.acks.pressing().any(is_left_behind))
                 && let Some(draft) = self.draft_for_ack(now, allowance, |_, is_prompt| is_prompt)
             {
                 return Some(draft);
@@ -184,7 +193,8 @@ impl Relay {
             return channel;
         }
         let listening = || self.acks.pressing().filter_map(|owed| Some((owed.tuning?, owed.is_prompt)));
-        if let Some((tuning, _)) = listening().find(|&(tuning, is_prompt)| is_prompt && tuning.sf == route.sf)
+        if let Some((tuning, _)) =
+            listening().find(|&(tuning, is_prompt)| is_prompt && self.suits(route, tuning))
         {
             return tuning.channel;
         }
@@ -202,7 +212,7 @@ impl Relay {
         match route.hop {
             Hop::Pocket => Some(COMMON),
             Hop::Porter { spot, .. } => self.core.atlas.porter_tuning(spot).map(|tuning| tuning.channel),
-            Hop::Relay { .. } | Hop::All => None,
+            Hop::Relay { .. } | Hop::Any(_) | Hop::All => None,
         }
     }
 
@@ -214,7 +224,7 @@ impl Relay {
                 Hop::Pocket | Hop::Porter { .. } => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
-                Hop::All => tuning.channel != COMMON,
+                Hop::Any(_) | Hop::All => atlas.channels.is_trunk(tuning.channel),
             }
     }
 
@@ -266,6 +276,9 @@ impl Relay {
     }
 
     fn send_draft(&mut self, now: Time, draft: Draft) -> Command {
+        if draft.body.pieces.iter().any(|(hop, _)| matches!(hop, Hop::Any(_))) {
+            self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
+        }
         if draft.tuning.channel == COMMON {
             self.beacons.spoke(now, draft.tuning.sf);
         }

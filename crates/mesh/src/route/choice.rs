@@ -13,13 +13,14 @@ use crate::wire::{AVOID_MAX, Badge, End, Hop, Piece};
 use crate::{Atlas, Port};
 
 /// A piece's label, and its share of a frame's header and tag.
-const OVERHEAD_BYTES: usize = 16;
+pub(super) const OVERHEAD_BYTES: usize = 16;
 /// What the wait for an ack that does not come is worth. It keeps an idle network on reliable hops.
 const DELAY_MS: f32 = 50.0;
 /// A far relay is named only if the near one hears its acks this often.
 const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 /// Each time that a handset does not answer, the link to it counts as this much weaker.
 const POCKET_MISS_DB: f32 = 2.0;
+const PAYMENT_PORTERS: u8 = 0;
 const UNREACHED_PRICE: f32 = 100.0;
 /// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
 /// fills a channel and drains a battery.
@@ -69,13 +70,14 @@ pub struct Sender<'a> {
 }
 
 /// A relay in earshot that is downhill.
-struct Step {
-    relay: RelayId,
-    chances: [(SpreadingFactor, f32); 4],
+pub(super) struct Step {
+    pub relay: RelayId,
+    pub chances: [(SpreadingFactor, f32); 4],
     height: f32,
-    price: f32,
+    pub price: f32,
+
     /// From there to the end.
-    cost_ms: f32,
+    pub cost_ms: f32,
 }
 
 impl Sender<'_> {
@@ -159,7 +161,9 @@ impl Sender<'_> {
             })
             .collect();
         let mut best = self.last_hop(piece, size, pocket_misses);
-        for near in &steps {
+        let is_express = piece.urgency == Urgency::Payment && self.atlas.relay_at(self.site).is_some();
+        let by_any = is_express.then(|| self.by_any(piece, &steps)).flatten();
+        for near in steps.iter().filter(|_| by_any.is_none()) {
             self.weigh(piece, size, near, &steps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
                     best = Some(route);
@@ -167,12 +171,13 @@ impl Sender<'_> {
             });
         }
         let by_porter = self.by_porter(piece, size, slope, prices).filter(|_| pocket_misses == 0);
-        best.into_iter().chain(by_porter).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
+        best.into_iter().chain(by_any).chain(by_porter).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
     /// The best of the porters in earshot, each priced by the choice that it would make itself.
     fn by_porter(&self, piece: &Piece, size: f32, slope: &Slope, prices: &[f32]) -> Option<Route> {
-        if self.porters == 0 || piece.is_returned {
+        if piece.urgency == Urgency::Payment && PAYMENT_PORTERS == 0 || self.porters == 0 || piece.is_returned
+        {
             return None;
         }
         let porters = &self.neighbours.porters;

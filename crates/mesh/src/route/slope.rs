@@ -14,7 +14,7 @@ use harrow_charter::RelayId;
 use super::cost;
 use crate::Atlas;
 use crate::atlas::Way;
-use crate::wire::End;
+use crate::wire::{End, Piece};
 
 /// What the witness that takes a parcel for its ward will spend on it, as far as the choice of
 /// witness goes.
@@ -69,6 +69,12 @@ impl Slope {
     pub fn cost(&self, relay: RelayId) -> f32 {
         self.cost[relay.index()]
     }
+}
+
+/// How far each of these relays is from where a piece is going. Heights do not depend on prices.
+pub fn height_of<const N: usize>(atlas: &Atlas, piece: &Piece, relays: [RelayId; N]) -> [f32; N] {
+    let slope = Slope::towards(atlas, piece.to, &piece.avoid, &vec![1.0; atlas.charter().relays.len()], None);
+    relays.map(|relay| slope.height(relay))
 }
 
 /// The relays at which the way may end, with their heights and what they have left to spend.

@@ -44,11 +44,36 @@ pub enum Porter {
     Full,
 }
 
+/// One to four relays, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Takers([Option<RelayId>; Self::MAX]);
+
+impl Takers {
+    pub const MAX: usize = 4;
+
+    pub fn iter(self) -> impl Iterator<Item = RelayId> {
+        self.0.into_iter().flatten()
+    }
+
+    pub fn place_of(self, relay: RelayId) -> Option<usize> {
+        self.iter().position(|taker| taker == relay)
+    }
+}
+
+impl FromIterator<RelayId> for Takers {
+    fn from_iter<I: IntoIterator<Item = RelayId>>(relays: I) -> Self {
+        let mut relays = relays.into_iter();
+        Self(core::array::from_fn(|_| relays.next()))
+    }
+}
+
 /// Who is to take a piece from this frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hop {
     /// `far` takes it if it hears it. `near` takes it too, and lets go once it hears `far`'s ack.
     Relay { near: RelayId, far: Option<RelayId> },
+    /// The first of these that hears it.
+    Any(Takers),
     /// The porter at a spot. From one porter to another, `below` is the relay that it came from.
     Porter { spot: SiteId, badge: Badge, below: Option<RelayId> },
     /// The handset that it is for.
@@ -82,7 +107,16 @@ impl Hop {
             }
             return;
         }
-        let Self::Relay { near, far } = self else { return out.fixed((self == Self::Pocket).into(), 2) };
+        let (near, far) = match self {
+            Self::Relay { near, far } => (near, far),
+            Self::Any(takers) => {
+                out.fixed(0b001, 3);
+                out.index(takers.iter().count() - 1, Takers::MAX);
+                return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
+            }
+            Self::Pocket => return out.fixed(0b01, 2),
+            _ => return out.fixed(0b000, 3),
+        };
         emit_relay(speaker, near, out);
         out.flag(far.is_some());
         if let Some(far) = far {
@@ -93,7 +127,14 @@ impl Hop {
     fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
         if !input.flag()? {
             if !input.flag()? {
-                return Ok(if input.flag()? { Self::Pocket } else { Self::All });
+                if input.flag()? {
+                    return Ok(Self::Pocket);
+                } else if !input.flag()? {
+                    return Ok(Self::All);
+                }
+                let (links, count) = (atlas.relay_links(speaker), input.index(Takers::MAX)? + 1);
+                let taker = |_| Ok(RelayId(links[input.index(links.len())?].to.0));
+                return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
             }
             let (links, relays) = (atlas.spot_links(speaker), atlas.charter().relays.len());
             let spot = links[input.index(links.len())?].to;

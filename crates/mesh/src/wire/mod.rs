@@ -6,7 +6,7 @@ mod header;
 mod piece;
 mod seal;
 
-pub use body::{Badge, Body, Hop, PROOF_BITS, Porter, RECEIPT_BITS, Receipt};
+pub use body::{Badge, Body, Hop, PROOF_BITS, Porter, RECEIPT_BITS, Receipt, Takers};
 pub use end::{End, Place, Pocket};
 use harrow_base::bits::{Malformed, width};
 use harrow_charter::Charter;
