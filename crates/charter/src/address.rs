@@ -14,6 +14,11 @@ pub enum Address {
     Ward(WardId),
     /// A handset of the directory, wherever it is now.
     Handset(HandsetId),
+    /// The same, for an answer to one that has just been heard from.
+    HandsetAt {
+        handset: HandsetId,
+        near: SiteId,
+    },
     /// A device that holds a member's key but is not their handset. It picks its own number.
     Guest {
         near: SiteId,

@@ -341,25 +341,26 @@ pub fn is_device(address: Address) -> bool {
 
 impl Wire for Address {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        to.flag(matches!(self, Self::Guest { .. }));
-        match *self {
-            Self::Handset(handset) => to.index(handset.index(), charter.handsets.len()),
-            Self::Guest { near, number } => {
-                to.index(near.index(), charter.survey.sites.len());
-                to.fixed(number.into(), 16);
-            }
+        let (handset, near, number) = match *self {
+            Self::Handset(handset) => (Some(handset), charter.handset(handset).home, 0),
+            Self::HandsetAt { handset, near } => (Some(handset), near, 0),
+            Self::Guest { near, number } => (None, near, number),
             _ => unreachable!("only a device's address is passed on"),
+        };
+        to.index(near.index(), charter.survey.sites.len());
+        to.flag(handset.is_some());
+        match handset {
+            Some(handset) => to.index(handset.index(), charter.handsets.len()),
+            None => to.fixed(number.into(), 16),
         }
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let near = SiteId::at(from.index(charter.survey.sites.len())?);
         Ok(if from.flag()? {
-            Self::Guest {
-                near: SiteId::at(from.index(charter.survey.sites.len())?),
-                number: from.fixed(16)? as u16,
-            }
+            Self::HandsetAt { handset: HandsetId::at(from.index(charter.handsets.len())?), near }
         } else {
-            Self::Handset(HandsetId::at(from.index(charter.handsets.len())?))
+            Self::Guest { near, number: from.fixed(16)? as u16 }
         })
     }
 }

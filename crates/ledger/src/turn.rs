@@ -28,6 +28,8 @@ pub trait Carrier {
     fn scarcity(&self) -> f32;
     /// The airtime that this node could spend on payments at once.
     fn reserve(&self) -> Duration;
+    /// An address by which any relay can answer a device that this one has just heard from.
+    fn locate(&self, device: Address) -> Address;
     /// The largest message that travels in one piece.
     fn piece_bytes(&self) -> usize;
 }

@@ -17,6 +17,7 @@ const UNHEARD_DB: f32 = -21.0;
 /// A spot listens at the lowest spreading factor at which some relay reaches it this often.
 const LISTENING_CHANCE_MIN: f32 = 0.6;
 
+const NEIGHBOUR_CHANCE: f32 = 0.5;
 /// A long link that happens to be good would put its near end below all its neighbours, and leave
 /// pieces there with no other way on. So a hop falls at least this much for each kilometre.
 const FALL_PER_KM: f32 = 75.0;
@@ -164,6 +165,12 @@ impl Atlas {
 
     pub(crate) fn home(&self, handset: HandsetId) -> Place {
         self.place(self.charter.handset(handset).home)
+    }
+
+    /// Whether a market's chatter can drown this relay at any of the relays that usually hear it.
+    pub(crate) fn is_near_market(&self, relay: RelayId) -> bool {
+        let is_usual = |link: &&Link| self.chance_over(link, SpreadingFactor::Sf7, 0.0) > NEIGHBOUR_CHANCE;
+        self.relay_links(relay.into()).iter().filter(is_usual).any(|link| self.market_drowns(relay, link.to))
     }
 
     /// Whether a market's chatter can drown a frame from `from` on its way to `to`.

@@ -6,6 +6,8 @@ use harrow_base::Dice;
 use harrow_charter::WardId;
 use rand::Rng;
 
+use crate::wire::Pocket;
+
 /// Where handsets listen when they are not in a room or waiting for an ack.
 pub const COMMON: u8 = 0;
 
@@ -48,13 +50,25 @@ impl Channels {
         self.uplinks.contains(&channel)
     }
 
-    pub fn is_trunk(&self, channel: u8) -> bool {
-        self.trunks.contains(&channel)
+    /// For a relay's frame that no handset needs to hear. Relays cannot sense each other, so the more
+    /// channels they spread over the better, and away from a market they have all but the common one.
+    pub fn trunks(&self, is_near_market: bool) -> Range<u8> {
+        if is_near_market {
+            self.trunks.clone()
+        } else {
+            self.rooms.start.min(self.trunks.start)..self.trunks.end
+        }
     }
 
-    /// For a relay's frame that no handset needs to hear.
-    pub fn trunk(&self, dice: &mut Dice) -> u8 {
-        dice.random_range(self.trunks.clone())
+    /// Where a handset in a market waits for a ward's answer. On the common channel half of them were lost.
+    pub fn answer(&self, pocket: Pocket) -> u8 {
+        nth(
+            &self.trunks,
+            match pocket {
+                Pocket::Handset(id) => id.0 as u16,
+                Pocket::Guest(number) => number,
+            },
+        )
     }
 
     /// Where a handset waits for a relay's prompt ack of the frame with this tag. The ack can then ride on the

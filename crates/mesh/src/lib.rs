@@ -188,6 +188,14 @@ impl Mesh {
         self.core().shares.allowance(now, false).of(Urgency::Payment)
     }
 
+    /// A handset's address with its place in it, for passing to a relay that will answer it.
+    pub fn locate(&self, now: Time, address: Address) -> Address {
+        match &self.0 {
+            Kind::Relay(relay) => relay.locate(now, address).unwrap_or(address),
+            Kind::Handset(_) => address,
+        }
+    }
+
     /// The largest parcel that crosses the mesh in one frame.
     pub fn one_frame_bytes(&self) -> usize {
         self.core().atlas.one_frame_bytes

@@ -45,6 +45,10 @@ impl Carrier for MeshAt<'_> {
         self.0.reserve(self.1)
     }
 
+    fn locate(&self, device: Address) -> Address {
+        self.0.locate(self.1, device)
+    }
+
     fn piece_bytes(&self) -> usize {
         self.0.one_frame_bytes()
     }

@@ -83,28 +83,33 @@ impl Tally {
 impl Wire for Tally {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.votes.keys().copied().collect::<Seats>().emit(to, charter);
-        let is_unanimous = self.votes.values().all(Objections::is_empty);
-        to.flag(is_unanimous);
-        for objections in self.votes.values().filter(|_| !is_unanimous) {
-            to.number(objections.len() as u64, 0);
-            for (&place, &objection) in objections {
-                to.number(place.into(), 3);
-                to.index(objection as usize, OBJECTIONS.len());
+        // Witnesses nearly always agree, so each vote is written only where it differs from the one before.
+        let mut before = &Objections::new();
+        for objections in self.votes.values() {
+            to.flag(objections != before);
+            if objections != core::mem::replace(&mut before, objections) {
+                to.number(objections.len() as u64, 0);
+                for (&place, &objection) in objections {
+                    to.number(place.into(), 3);
+                    to.index(objection as usize, OBJECTIONS.len());
+                }
             }
         }
         self.signature.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (seats, is_unanimous) = (Seats::parse(from, charter)?, from.flag()?);
-        let mut votes = BTreeMap::new();
-        for seat in seats.iter() {
-            let count = if is_unanimous { 0 } else { from.number(0)? };
-            let objection = |_| {
-                let place = listed(from.small(3)?, Batch::ORDERS_MAX)? as u8;
-                Ok((place, OBJECTIONS[from.index(OBJECTIONS.len())?]))
-            };
-            votes.insert(seat, (0..count).map(objection).collect::<Result<_, _>>()?);
+        let (mut votes, mut objections) = (BTreeMap::new(), Objections::new());
+        for seat in Seats::parse(from, charter)?.iter() {
+            if from.flag()? {
+                let count = from.number(0)?;
+                let objection = |_| {
+                    let place = listed(from.small(3)?, Batch::ORDERS_MAX)? as u8;
+                    Ok((place, OBJECTIONS[from.index(OBJECTIONS.len())?]))
+                };
+                objections = (0..count).map(objection).collect::<Result<_, _>>()?;
+            }
+            votes.insert(seat, objections.clone());
         }
         Ok(Self { votes, signature: Wire::parse(from, charter)? })
     }

@@ -17,7 +17,7 @@ use crate::rules::{self, Objection, Round, Thresholds};
 use crate::turn::{Backoff, Turn};
 
 /// From a batch's leaving to the next try, beside three round trips. The clerk has sent it again by then.
-const ANSWER_WAIT: Duration = Duration::from_secs(20);
+const ANSWER_WAIT: Duration = Duration::from_secs(40);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(8, 128);
 const RETRY_SPREAD: Duration = Duration::from_secs(8);

@@ -13,7 +13,7 @@ use crate::turn::Turn;
 const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
 const BRISK_PAYMENTS: f32 = 3.0;
-const GATHERING: Duration = Duration::from_secs(40);
+const GATHERING: Duration = Duration::from_secs(55);
 /// The scarcity above which batches are gathered however slow trade is, and for the full time at 1.
 const PINCH: f32 = 0.65;
 /// What a batch's way to its ward and back takes when nothing holds it up.

@@ -31,7 +31,7 @@ const OFFER_AGAIN: Duration = Duration::from_millis(1800);
 /// A clerk that has not taken an order after so many offers is given up on.
 const OFFERS_MAX: u32 = 8;
 /// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
-const SPARE_BYTES: usize = 10;
+const SPARE_BYTES: usize = 8;
 
 #[derive(Clone)]
 enum Duty {

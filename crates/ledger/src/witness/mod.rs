@@ -124,7 +124,7 @@ impl Witness {
         self.note_trip(turn, message);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) {
-                self.handle_member(turn, from, message.clone());
+                self.handle_member(turn, turn.carrier.locate(from), message.clone());
             }
         } else if let Some(peer) = self.seat_of(from) {
             self.handle_peer(turn, peer, message.clone());
@@ -187,7 +187,9 @@ impl Witness {
         self.note_trip(turn, message);
         let peer = self.seat_of(from);
         match message.clone() {
-            Message::Submit { submission } if is_device(from) => _ = self.hear_batch(turn, submission, from),
+            Message::Submit { submission } if is_device(from) => {
+                _ = self.hear_batch(turn, submission, turn.carrier.locate(from))
+            }
             Message::Tour { step, .. } => _ = peer.inspect(|&peer| self.hear_step(turn, peer, step, false)),
             Message::Call { submission, clerk } => _ = self.hear_batch(turn, submission, clerk),
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),

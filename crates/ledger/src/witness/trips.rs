@@ -34,9 +34,9 @@ const TAKER_CHANCE_MIN: f32 = 0.55;
 /// A step that the mesh must carry, with acks and perhaps by way of other relays, costs this many times more.
 const DETOUR: f32 = 2.0;
 /// A batch is called out again if the next seat has this chance of lacking it,
-const CALL_FOR_NEXT: f32 = 0.45;
+const CALL_FOR_NEXT: f32 = 0.6;
 /// or if that is expected to tell this many seats, each of which would otherwise have to ask.
-const CALL_FOR_OTHERS: f32 = 0.8;
+const CALL_FOR_OTHERS: f32 = 1.1;
 
 pub struct Trips {
     /// How far each lap had got when it was last here.

@@ -108,6 +108,10 @@ impl Carrier for Network {
         Duration::from_secs(10)
     }
 
+    fn locate(&self, device: Address) -> Address {
+        device
+    }
+
     fn piece_bytes(&self) -> usize {
         180
     }
@@ -297,7 +301,11 @@ impl Exchange {
                 .copied()
                 .find(|&node| self.charter.ward(ward).seats.map(Address::Relay).contains(&node))
         };
-        let to = if let Address::Ward(ward) = to { entry(ward).unwrap_or(to) } else { to };
+        let to = match to {
+            Address::Ward(ward) => entry(ward).unwrap_or(to),
+            Address::HandsetAt { handset, .. } => Address::Handset(handset),
+            _ => to,
+        };
         if is_relay(from) && is_relay(to) && !nodes.contains(&to) {
             return self
                 .with_machine(from, |machine, turn| machine.witness().handle_stranded(turn, to, message));

@@ -19,6 +19,7 @@ const ACK_MARGIN_DB: f32 = 6.0;
 const SECOND_ACK: Duration = Duration::from_millis(60);
 /// A handset that has just restarted cannot afford it.
 const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
+const ANSWER_LINGER: Duration = Duration::from_secs(2);
 const OWED_MAX: usize = 16;
 const CARRIED_MAX: usize = 64;
 /// How old a sender's place is taken to be when its piece has come through the relays.
@@ -152,6 +153,10 @@ impl Handset {
                     own_turn.get_or_insert(turn);
                     if let End::Pocket(sender, place) = piece.from {
                         self.contacts.learn(sender, place, if is_relayed { now - RELAYED_AGE } else { now });
+                    }
+                    if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
+                        // Long enough for a second answer, or a repeat of this one, to find it still there.
+                        self.answer_due = self.answer_due.min(now + ANSWER_LINGER);
                     }
                     let held = Held::new(now, piece);
                     if self.core.is_new(now, &held) {

@@ -9,7 +9,7 @@ mod way;
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Answer, Tuning};
+use harrow_base::radio::{Answer, Purpose, Tuning};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
@@ -26,6 +26,8 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
+/// Nearly every ward answers within this.
+const ANSWER_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 enum Name {
@@ -45,6 +47,8 @@ pub struct Handset {
     listening: Option<Tuning>,
     /// Where the prompt ack of the last frame will come.
     ack_tuning: Option<Tuning>,
+    /// Until when it listens for a ward's answer.
+    answer_due: Time,
     owed: Vec<Owed>,
     access: Access,
 }
@@ -84,6 +88,7 @@ impl Handset {
             room: None,
             listening: None,
             ack_tuning: None,
+            answer_due: Time::ZERO,
             owed: Vec::new(),
             access: Access::default(),
         }
@@ -101,6 +106,12 @@ impl Handset {
         }
         if parcel.urgency == Urgency::Payment {
             self.shifts.trade(now);
+        }
+        let is_asking = parcel.urgency == Urgency::Payment
+            && parcel.purpose != Purpose::Certificates
+            && matches!(to, End::Ward(_) | End::Relay(_));
+        if is_asking && self.core.atlas.markets.contains(&self.locator.place().spot) {
+            self.answer_due = now + ANSWER_WAIT;
         }
         let due = now + self.first_wait(now, to, parcel.urgency);
         for held in self.core.cut(now, port, self.end(), to, &parcel) {

@@ -106,7 +106,7 @@ impl Handset {
         if let (Some(Command::Send(frame)), true) = (&command, is_porter) {
             self.shifts.spoke(now, frame.tuning.sf.time_on_air(frame.bytes.len()));
         }
-        let timers = self.owed.iter().map(|owed| owed.due).filter(|&due| due > now);
+        let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).filter(|&due| due > now);
         if let Some(next) = timers
             .chain(self.core.custody.next_change(now))
             .chain(self.locator.next_change(now))
@@ -123,6 +123,9 @@ impl Handset {
             (Some(tuning), _) if self.core.custody.awaits_prompt_ack() => tuning,
             (_, Some(ward)) if !self.locator.awaits_answer(now) => {
                 Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
+            }
+            _ if now < self.answer_due => {
+                Tuning { channel: self.core.atlas.channels.answer(self.pocket()), sf: SpreadingFactor::Sf7 }
             }
             _ => self
                 .porter_tuning(now)
@@ -201,7 +204,7 @@ impl Handset {
             (Hop::Relay { .. }, ..) => self.core.atlas.channels.uplink(&mut self.core.dice),
             (Hop::Porter { spot, .. }, ..) => self.core.atlas.porter_tuning(spot)?.channel,
             (_, End::Room(ward), _) => self.core.atlas.channels.room(ward),
-            _ => COMMON,
+            _ => route.channel.unwrap_or(COMMON),
         };
         let tuning = Tuning { channel, sf: route.sf };
         if clear != Some(tuning) {

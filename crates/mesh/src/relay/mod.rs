@@ -10,9 +10,11 @@ mod hear;
 mod speak;
 mod twins;
 
+use core::ops::Range;
+
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Parcel, RelayId, Urgency};
+use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::Acks;
 use self::beacons::Beacons;
@@ -23,7 +25,7 @@ use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, patience};
 use crate::route::{PORTERS_MAX, Sender, Whereabouts};
-use crate::wire::{End, Hop, Who};
+use crate::wire::{End, Hop, Pocket, Who};
 
 /// Room for guests, beside every handset of the directory.
 const GUESTS_MAX: usize = 256;
@@ -41,6 +43,8 @@ pub struct Relay {
     id: RelayId,
     whereabouts: Whereabouts,
     fairness: Fairness,
+    /// The channels that it may use towards other relays.
+    trunks: Range<u8>,
     acks: Acks,
     express: Express,
     beacons: Beacons,
@@ -57,6 +61,7 @@ impl Relay {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
             fairness: Fairness::new(secret),
+            trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),
             express: Express::default(),
             beacons: Beacons::new(&mut core, id, start, now),
@@ -72,7 +77,12 @@ impl Relay {
         match to {
             End::Room(_) => return,
             End::Pocket(pocket, home) => {
-                to = End::Pocket(pocket, self.whereabouts.find(now, pocket).map_or(home, |(place, _)| place));
+                let is_told = matches!(parcel.to, Address::HandsetAt { .. });
+                let known = self
+                    .whereabouts
+                    .find(now, pocket)
+                    .filter(|(known, _)| !is_told || known.spot == home.spot);
+                to = End::Pocket(pocket, known.map_or(home, |(place, _)| place));
             }
             End::Ward(ward) if parcel.bytes.len() > self.core.atlas.one_frame_bytes => {
                 to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
@@ -82,6 +92,12 @@ impl Relay {
         for held in self.core.cut(now, port, End::Relay(self.id), to, &parcel) {
             self.take(now, held);
         }
+    }
+
+    pub fn locate(&self, now: Time, address: Address) -> Option<Address> {
+        let Address::Handset(handset) = address else { return None };
+        let (place, _) = self.whereabouts.find(now, Pocket::Handset(handset))?;
+        Some(Address::HandsetAt { handset, near: place.spot })
     }
 
     pub fn forget_keys(&mut self) {

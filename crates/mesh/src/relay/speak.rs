@@ -3,6 +3,7 @@
 use harrow_base::radio::{Command, Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
+use rand::Rng;
 
 use super::Relay;
 use super::acks::Owed;
@@ -163,7 +164,7 @@ impl Relay {
         allowance: Allowance,
         is_due: impl Fn(Time, bool) -> bool,
     ) -> Option<Draft> {
-        let trunk = self.core.atlas.channels.trunk(&mut self.core.dice);
+        let trunk = self.core.dice.random_range(self.trunks.clone());
         let due = self.acks.pressing().filter(|owed| is_due(owed.due, owed.is_prompt));
         let owed = due.min_by_key(|owed| (!owed.is_prompt, owed.tuning.is_none()))?;
         let is_prompt = owed.is_prompt;
@@ -205,12 +206,12 @@ impl Relay {
         });
         let wanted =
             listening().map(|(tuning, _)| tuning).chain(riders).find(|&tuning| self.suits(route, tuning));
-        wanted.map_or_else(|| self.core.atlas.channels.trunk(&mut self.core.dice), |tuning| tuning.channel)
+        wanted.map_or_else(|| self.core.dice.random_range(self.trunks.clone()), |tuning| tuning.channel)
     }
 
     fn channel_needed(&self, route: Route) -> Option<u8> {
         match route.hop {
-            Hop::Pocket => Some(COMMON),
+            Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
             Hop::Porter { spot, .. } => self.core.atlas.porter_tuning(spot).map(|tuning| tuning.channel),
             Hop::Relay { .. } | Hop::Any(_) | Hop::All => None,
         }
@@ -218,13 +219,13 @@ impl Relay {
 
     fn suits(&self, route: Route, tuning: Tuning) -> bool {
         let atlas = &self.core.atlas;
-        let is_clear = |relay| tuning.channel != COMMON || !atlas.market_drowns(self.id, relay);
+        let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
         route.sf == tuning.sf
             && match route.hop {
                 Hop::Pocket | Hop::Porter { .. } => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
-                Hop::Any(_) | Hop::All => atlas.channels.is_trunk(tuning.channel),
+                Hop::Any(_) | Hop::All => self.trunks.contains(&tuning.channel),
             }
     }
 

@@ -75,6 +75,7 @@ impl Sender<'_> {
             hop,
             sf,
             ack_sf: Sf7,
+            channel: None,
             chance: answered,
             cost_ms: (cost_ms + unheard * DELAY_MS) / (1.0 - unheard),
         }

@@ -35,6 +35,8 @@ pub struct Route {
     pub hop: Hop,
     pub sf: SpreadingFactor,
     pub ack_sf: SpreadingFactor,
+    /// For a last hop to a handset that is thought to be listening elsewhere than on the common channel.
+    pub channel: Option<u8>,
     /// That the frame and its ack both get across.
     pub chance: f32,
     pub cost_ms: f32,
@@ -43,7 +45,7 @@ pub struct Route {
 impl Route {
     /// A hop that needs no choosing.
     pub fn direct(hop: Hop, sf: SpreadingFactor) -> Self {
-        Self { hop, sf, ack_sf: sf, chance: 1.0, cost_ms: 0.0 }
+        Self { hop, sf, ack_sf: sf, channel: None, chance: 1.0, cost_ms: 0.0 }
     }
 }
 
@@ -160,7 +162,8 @@ impl Sender<'_> {
                 cost_ms: slope.cost(relay) * size,
             })
             .collect();
-        let mut best = self.last_hop(piece, size, pocket_misses);
+        let channel = self.answer_channel(piece, pocket_misses);
+        let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let is_express = piece.urgency == Urgency::Payment && self.atlas.relay_at(self.site).is_some();
         let by_any = is_express.then(|| self.by_any(piece, &steps)).flatten();
         for near in steps.iter().filter(|_| by_any.is_none()) {
@@ -216,6 +219,15 @@ impl Sender<'_> {
         routes.min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
+    /// A ward's answer to a handset in a market is tried where it waits for one, and every third time not.
+    fn answer_channel(&self, piece: &Piece, pocket_misses: u8) -> Option<u8> {
+        let (End::Relay(_), End::Pocket(pocket, place)) = (piece.from, piece.to) else { return None };
+        let is_awaited = piece.urgency == Urgency::Payment
+            && self.atlas.markets.contains(&place.spot)
+            && pocket_misses % 3 != 2;
+        is_awaited.then(|| self.atlas.channels.answer(pocket))
+    }
+
     fn last_hop(&self, piece: &Piece, size: f32, pocket_misses: u8) -> Option<Route> {
         let (hop, place) = match piece.to {
             End::Pocket(_, place) => (Hop::Pocket, place),
@@ -256,6 +268,7 @@ impl Sender<'_> {
                 hop: Hop::Relay { near: near.relay, far },
                 sf,
                 ack_sf,
+                channel: None,
                 chance: chance * ack_chance,
                 cost_ms: hop_ms + onward_ms,
             };

@@ -96,6 +96,9 @@ impl End {
         match address {
             Address::Handset(id) => (id.index() < charter.handsets.len())
                 .then(|| Self::Pocket(Pocket::Handset(id), atlas.home(id))),
+            Address::HandsetAt { handset, near } => (handset.index() < charter.handsets.len()
+                && near.index() < charter.survey.sites.len())
+            .then(|| Self::Pocket(Pocket::Handset(handset), atlas.place(near))),
             Address::Guest { near, number } => (near.index() < charter.survey.sites.len())
                 .then(|| Self::Pocket(Pocket::Guest(number), atlas.place(near))),
             Address::Relay(id) => (id.index() < charter.relays.len()).then_some(Self::Relay(id)),
