@@ -17,7 +17,7 @@ use crate::rules::{self, Objection, Round, Thresholds};
 use crate::turn::{Backoff, Turn};
 
 /// From a batch's leaving to the next try, beside three round trips. The clerk has sent it again by then.
-const ANSWER_WAIT: Duration = Duration::from_secs(40);
+const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(8, 128);
 const RETRY_SPREAD: Duration = Duration::from_secs(8);
@@ -89,7 +89,7 @@ impl Purse {
         let is_wary = tries > WARY_FROM_TRY
             && bustle.is_answering(turn.now, self.ward)
             && turn.dice.random_bool(WARY_CHANCE);
-        let manner = if is_owed_haste && !bustle.is_pinched(turn) || is_wary {
+        let manner = if is_owed_haste && bustle.headway(turn).is_none_or(|_| self.is_walking()) || is_wary {
             Manner::Alone
         } else if self.till.is_trading(turn.now) {
             Manner::Stallholder
@@ -129,12 +129,14 @@ impl Purse {
         }
         attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
+        let is_repeated = attempt.objections > 1;
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Funds) {
             self.evidence.doubt();
             self.prove_funds(turn);
         }
-        if objections.contains(&Objection::Behind) {
+        // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
+        if objections.contains(&Objection::Behind) && is_repeated {
             self.show_last(turn, Address::Ward(self.ward));
         }
     }

@@ -1,10 +1,11 @@
 //! How brisk trade is within earshot, and how fast each ward answers, judged from what is overheard. It
-//! sets how long a batch is gathered for: not at all on a quiet day.
+//! sets the timetable by which batches leave: none at all on a quiet day.
 
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
+use rand::Rng;
 
 use crate::papers::{Batch, Stamp};
 use crate::turn::Turn;
@@ -13,9 +14,17 @@ use crate::turn::Turn;
 const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
 const BRISK_PAYMENTS: f32 = 3.0;
-const GATHERING: Duration = Duration::from_secs(55);
-/// The scarcity above which batches are gathered however slow trade is, and for the full time at 1.
-const PINCH: f32 = 0.65;
+/// How far apart a ward's batches leave on a busy day. On slower ones it is a half or a quarter of this.
+const HEADWAY: Duration = Duration::from_secs(60);
+/// The payments in memory, or the scarcity of the relays nearby, at which the headway goes up a step.
+const TRADE_STEPS: [f32; 3] = [BRISK_PAYMENTS, 12.0, 40.0];
+const FULL_ORDERS: usize = 6;
+const SCARCITY_STEPS: [f32; 3] = [0.65, 0.85, 1.05];
+/// A payer is in the room by this long before a departure, whatever the clerk's clock says, or waits for the next.
+const BOARDED_BY: Duration = Duration::from_secs(6);
+/// Payers come to the room spread over this long, and longer for each that is expected.
+const BOARDING_MIN: Duration = Duration::from_secs(3);
+const BOARDING_PER_ORDER: Duration = Duration::from_millis(400);
 /// What a batch's way to its ward and back takes when nothing holds it up.
 const ROUND_TRIP: Duration = Duration::from_secs(6);
 /// Receipts can wait and certificates cannot, so in a rush receipts are spread out by this much for
@@ -28,6 +37,14 @@ pub struct Bustle {
     payments: f32,
     counted_at: Time,
     latest: BTreeMap<WardId, Latest>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Departure {
+    /// When to go to the room.
+    pub board_at: Time,
+    pub leaves_at: Time,
+    pub headway: Duration,
 }
 
 /// A ward's latest batch, to tell a repeat from news.
@@ -73,14 +90,32 @@ impl Bustle {
         latest.map_or(ROUND_TRIP, |latest| latest.round_trip.max(ROUND_TRIP))
     }
 
-    /// Whether the relays nearby are too short of airtime for batches of one.
-    pub fn is_pinched(&self, turn: &Turn) -> bool {
-        turn.carrier.scarcity() > PINCH
+    /// How far apart a ward's batches leave. `None` where a payment can leave at once.
+    pub fn headway(&self, turn: &Turn) -> Option<Duration> {
+        // One full batch says more to a handset that has just arrived than its own count does.
+        let is_full =
+            |latest: &Latest| latest.orders >= FULL_ORDERS && turn.now.since(latest.stamp.time()) < MEMORY;
+        let payments = if self.latest.values().any(is_full) { f32::MAX } else { self.payments(turn.now) };
+        let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
+        let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
+        by_trade.max(by_scarcity).checked_sub(1).map(|step| HEADWAY / (4 >> step))
     }
 
-    pub fn gathering(&self, turn: &Turn) -> Duration {
-        let pinch = (turn.carrier.scarcity() - PINCH) / (1.0 - PINCH);
-        GATHERING.mul_f32(if self.is_brisk(turn.now) { 1.0 } else { pinch.clamp(0.0, 1.0) })
+    /// The next batch that an order can catch. Every handset works out the same times from its clock, so
+    /// they need be in the room only just before. The wards take turns, which keeps their tours apart.
+    pub fn next_departure(&self, turn: &mut Turn, ward: WardId, headway: Duration) -> Departure {
+        let phase = HEADWAY * u32::from(ward.0) / turn.charter.wards.len() as u32;
+        let earliest = (turn.now + BOARDED_BY).since(Time::ZERO + phase);
+        let leaves_at =
+            Time::from_micros(earliest.as_micros().next_multiple_of(headway.as_micros()) as u64) + phase;
+        let share = turn.charter.ward(ward).members.len() as f32 / turn.charter.members.len() as f32;
+        let expected = self.payments(turn.now) * share * headway.div_duration_f32(MEMORY);
+        let boarding = BOARDING_PER_ORDER.mul_f32(expected) + BOARDING_MIN;
+        Departure {
+            headway,
+            board_at: leaves_at - BOARDED_BY - boarding.mul_f32(turn.dice.random()),
+            leaves_at,
+        }
     }
 
     pub fn receipt_spread(&self, now: Time) -> Duration {

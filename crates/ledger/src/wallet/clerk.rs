@@ -7,16 +7,16 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
-use super::bustle::Bustle;
+use super::bustle::{Bustle, Departure};
 use super::room::Room;
 use crate::message::Message;
 use crate::papers::{Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::{Turn, earliest};
 
-/// Those who try again do so within a few seconds of each other.
-const RETRY_GATHERING: Duration = Duration::from_secs(12);
+/// Even on a quiet day, those who try again keep to a timetable, so that they can share a batch.
+const RETRY_HEADWAY: Duration = Duration::from_secs(15);
 /// Added to twice the usual round trip, before a batch is taken to be lost.
-const RESEND_MARGIN: Duration = Duration::from_secs(8);
+const RESEND_MARGIN: Duration = Duration::from_secs(6);
 /// How long a batch is remembered after its last sending.
 const SEAL_WAIT: Duration = Duration::from_secs(600);
 const SENT_MAX: usize = 8;
@@ -55,7 +55,9 @@ struct Sent {
 
 pub struct Clerk {
     pub ward: WardId,
-    pub room: Room,
+    room: Room,
+    /// The household's orders that are waiting for their time to go to the room.
+    booked: Vec<(SignedOrder, Departure, Manner)>,
     is_first_try: bool,
     sent: Vec<Sent>,
     /// Certificates to call out: when next, and how often they have been.
@@ -64,12 +66,20 @@ pub struct Clerk {
 
 impl Clerk {
     pub fn new(ward: WardId) -> Self {
-        Self { ward, room: Room::new(ward), is_first_try: true, sent: Vec::new(), calls: Vec::new() }
+        Self {
+            ward,
+            room: Room::new(ward),
+            booked: Vec::new(),
+            is_first_try: true,
+            sent: Vec::new(),
+            calls: Vec::new(),
+        }
     }
 
     pub fn due(&self) -> Option<Time> {
         earliest([
             self.room.due(),
+            self.booked.iter().map(|(_, departure, _)| departure.board_at).min(),
             self.sent.iter().map(|sent| sent.due).min(),
             self.calls.iter().map(|call| call.1).min(),
         ])
@@ -85,15 +95,29 @@ impl Clerk {
             Handover::Ballot(submission) => self.dispatch(turn, submission, Vec::new(), bustle),
             Handover::Order { order, manner, is_first_try } => {
                 self.is_first_try = is_first_try;
-                let gathering =
-                    bustle.gathering(turn).max(if is_first_try { Duration::ZERO } else { RETRY_GATHERING });
-                if gathering.is_zero() || manner == Manner::Alone {
-                    self.dispatch_orders(turn, [order].into(), bustle);
-                } else {
-                    self.room.enter(turn, order, gathering, manner == Manner::Stallholder);
+                self.withdraw(order.order.payer);
+                match bustle
+                    .headway(turn)
+                    .or((!is_first_try).then_some(RETRY_HEADWAY))
+                    .filter(|_| manner != Manner::Alone)
+                {
+                    Some(headway) => {
+                        self.booked.push((order, bustle.next_departure(turn, self.ward, headway), manner))
+                    }
+                    None => self.dispatch_orders(turn, [order].into(), bustle),
                 }
             }
         }
+    }
+
+    /// Takes back an order that has not left this handset yet.
+    pub fn withdraw(&mut self, payer: MemberId) {
+        self.booked.retain(|(held, ..)| held.order.payer != payer);
+        self.room.withdraw(payer);
+    }
+
+    pub fn is_in_room(&self) -> bool {
+        self.room.is_inside()
     }
 
     /// Returns the certificate when a seal completes one.
@@ -121,6 +145,30 @@ impl Clerk {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        for order in core::mem::take(&mut self.room.left_behind) {
+            let headway = bustle.headway(turn).unwrap_or(RETRY_HEADWAY);
+            let mut departure = bustle.next_departure(turn, self.ward, headway);
+            if departure.leaves_at < turn.now + headway / 2 {
+                departure = Departure {
+                    board_at: departure.board_at + headway,
+                    leaves_at: departure.leaves_at + headway,
+                    headway,
+                };
+            }
+            self.booked.push((order, departure, Manner::Sociable));
+        }
+        let (now, headway) = (turn.now, bustle.headway(turn).unwrap_or_default());
+        // A handset that has just arrived may have learnt since that the timetable is a slower one.
+        for (_, departure, _) in
+            self.booked.iter_mut().filter(|(_, it, _)| it.board_at <= now && it.headway < headway)
+        {
+            *departure = bustle.next_departure(turn, self.ward, headway);
+        }
+        for (order, departure, manner) in
+            self.booked.extract_if(.., |(_, departure, _)| departure.board_at <= now)
+        {
+            self.room.enter(turn, order, departure.leaves_at, manner == Manner::Stallholder);
+        }
         if self.room.closed.is_none() {
             self.room.handle_timeout(turn);
         }
@@ -185,7 +233,7 @@ impl Clerk {
         self.sent.retain(|sent| sent.due > now || sent.may_resend);
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
             (sent.may_resend, sent.due) = (false, now + SEAL_WAIT);
-            if bustle.is_answering(now, self.ward) || bustle.gathering(turn).is_zero() {
+            if self.is_first_try || bustle.is_answering(now, self.ward) {
                 // If earlier tries have failed too, the nearest seat may be the trouble.
                 let seats = turn.charter.ward(self.ward).seats;
                 let any_seat = Address::Relay(seats[turn.dice.random_range(0..seats.len())]);

@@ -140,7 +140,7 @@ impl Wallet {
                 if let Some(handover) = purse.handover.take() {
                     clerk.take(turn, handover, &self.bustle);
                 } else if purse.attempt.is_none() {
-                    clerk.room.withdraw(purse.member);
+                    clerk.withdraw(purse.member);
                 }
             }
             clerk.handle_timeout(turn, &self.bustle);
@@ -164,7 +164,7 @@ impl Wallet {
 
     /// The ward's room in which the handset should be listening, if any.
     pub fn room(&self) -> Option<WardId> {
-        self.clerks.iter().find(|clerk| clerk.room.is_inside()).map(|clerk| clerk.ward)
+        self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward)
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

@@ -1,6 +1,6 @@
 //! Gathering orders into a batch, on handsets' airtime.
 //!
-//! A payer goes to its ward's room and listens. A clerk there calls the roll every second or two: who it
+//! Shortly before a batch is due, a payer goes to its ward's room. A clerk there calls the roll every second: who it
 //! is, when it will close, and whose orders it has lately taken. The payer offers its order after a roll
 //! call, and leaves when it hears its name. If the room is silent, the payer becomes the clerk.
 //!
@@ -17,11 +17,14 @@ use crate::message::{Message, RollCall};
 use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::turn::Turn;
 
-const CALL_GAP: Duration = Duration::from_millis(1500);
+/// And up to half as much again, so that two clerks who cannot hear each other do not stay in step.
+const CALL_GAP: Duration = Duration::from_millis(800);
 /// After an offer the next roll call comes sooner, and answers all that arrive meanwhile.
-const ANSWER_GAP: Duration = Duration::from_millis(700);
-/// A room that has been silent for two roll calls has no clerk.
-const SILENCE: Duration = Duration::from_millis(3400);
+const ANSWER_GAP: Duration = Duration::from_millis(600);
+/// A room that has been silent for three roll calls has no clerk.
+const SILENCE: Duration = Duration::from_millis(3000);
+/// A clerk does not close while offers are still coming.
+const LINGER: Duration = Duration::from_millis(1500);
 /// A stallholder waits this much longer for somebody else to be the clerk.
 const RELUCTANCE: Duration = Duration::from_secs(3);
 /// Those who wait for a roll call must not all answer it at once.
@@ -45,12 +48,14 @@ pub struct Room {
     duty: Duty,
     /// The orders that this handset answers for: its members' own, and as a clerk other people's.
     tray: Vec<SignedOrder>,
-    /// How long to gather for, if it comes to that.
-    gathering: Duration,
+    /// When the batch is due to leave.
+    leaves_at: Time,
     /// In the room a stallholder is deaf to its customers, so it hands the clerk's duty on.
     is_reluctant: bool,
     /// When orders will leave that were handed to another clerk.
     pub departures: Vec<(MemberId, Time)>,
+    /// Orders that came too late for the batch.
+    pub left_behind: Vec<SignedOrder>,
     /// A tray that is ready to go to the ward.
     pub closed: Option<Vec<SignedOrder>>,
 }
@@ -62,7 +67,8 @@ impl Room {
             ward,
             duty: Duty::Away,
             tray,
-            gathering: Duration::ZERO,
+            leaves_at: Time::ZERO,
+            left_behind: Vec::new(),
             is_reluctant: false,
             departures,
             closed: None,
@@ -83,10 +89,10 @@ impl Room {
         }
     }
 
-    pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, gathering: Duration, is_reluctant: bool) {
+    pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, leaves_at: Time, is_reluctant: bool) {
         self.withdraw(order.order.payer);
         self.tray.push(order);
-        (self.gathering, self.is_reluctant) = (gathering, is_reluctant);
+        (self.leaves_at, self.is_reluctant) = (leaves_at, is_reluctant);
         if !self.is_inside() {
             self.wait(turn);
         }
@@ -103,9 +109,8 @@ impl Room {
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         let now = turn.now;
         match self.duty {
-            // The time spent listening counts towards the gathering.
             Duty::Waiting { take_over_at, .. } if take_over_at <= now => {
-                self.take_over(turn, now + self.gathering.saturating_sub(SILENCE), false);
+                self.take_over(turn, self.leaves_at, false)
             }
             Duty::Waiting { offers: OFFERS_MAX.., offer_at: Some(_), .. } => self.take_over(turn, now, true),
             Duty::Waiting { take_over_at, offer_at: Some(at), offers, .. } if at <= now => {
@@ -128,6 +133,12 @@ impl Room {
         let payer = offer.order.payer;
         let is_for_us =
             matches!(self.duty, Duty::Clerk { .. }) && turn.charter.member(payer).ward == self.ward;
+        // Somebody else has heard a clerk.
+        if let Duty::Waiting { take_over_at, .. } = &mut self.duty
+            && turn.charter.member(payer).ward == self.ward
+        {
+            *take_over_at = (*take_over_at).max(turn.now + SILENCE / 2);
+        }
         if !is_for_us || !offer.signature.is_point() {
             return;
         }
@@ -142,7 +153,10 @@ impl Room {
             None if self.is_full(turn) => return self.close(turn, Some(payer)),
             None => self.tray.push(offer),
         }
-        if let Duty::Clerk { call_at, taken: [latest, _], .. } = &mut self.duty {
+        if let Duty::Clerk { call_at, closes_at, taken: [latest, _], .. } = &mut self.duty {
+            if !latest.contains(&payer) {
+                *closes_at = (*closes_at).max(turn.now + LINGER);
+            }
             latest.retain(|other| *other != payer);
             latest.push(payer);
             *call_at = (*call_at).min(turn.now + ANSWER_GAP);
@@ -159,32 +173,26 @@ impl Room {
         }) {
             self.departures.push((held.order.payer, other_closes_at));
         }
-        let is_open = other_closes_at > turn.now + CALL_GAP;
+
         match self.duty {
             Duty::Waiting { .. } if self.tray.is_empty() => self.duty = Duty::Away,
             Duty::Waiting { .. } if self.tray.iter().any(|held| Some(held.order.payer) == call.successor) => {
-                self.take_over(
-                    turn,
-                    if is_open && !call.is_last { other_closes_at } else { turn.now + self.gathering },
-                    false,
-                );
+                self.take_over(turn, self.leaves_at, false);
+            }
+            Duty::Waiting { offers: 0, .. }
+                if call.is_last && call.successor.is_none() && self.leaves_at < turn.now + SILENCE * 2 =>
+            {
+                (self.duty, self.left_behind) = (Duty::Away, core::mem::take(&mut self.tray));
             }
             Duty::Waiting { offer_at, offers, rested_at, .. } => {
                 let may_offer = rested_at <= turn.now && !call.is_last;
                 let offer_at =
                     offer_at.or(may_offer.then(|| turn.now + OFFER_SPREAD.mul_f32(turn.dice.random())));
-                // After a last call with no successor, the room need not be listened to for long.
-                let is_vacant = call.is_last && call.successor.is_none();
-                let take_over_at =
-                    self.after_silence(turn) - if is_vacant { SILENCE } else { Duration::ZERO };
+                let take_over_at = self.after_silence(turn);
                 self.duty = Duty::Waiting { take_over_at, offer_at, offers, rested_at };
             }
-            // Of two clerks in one room, the one that would close later hands its orders over.
-            Duty::Clerk { name, closes_at, is_stubborn: false, .. }
-                if is_open
-                    && !call.is_last
-                    && (other_closes_at.as_secs(), call.clerk) < (closes_at.as_secs(), name) =>
-            {
+            // Of two clerks in one room, the one with the higher number hands its orders over.
+            Duty::Clerk { name, is_stubborn: false, .. } if !call.is_last && call.clerk < name => {
                 self.wait(turn);
                 self.hear_roll_call(turn, call);
             }
@@ -202,7 +210,10 @@ impl Room {
     }
 
     fn take_over(&mut self, turn: &mut Turn, closes_at: Time, is_stubborn: bool) {
-        let (name, call_at) = (turn.dice.random(), turn.now);
+        // A clerk that starts later gets a higher number, and so is the one to give way.
+        let lateness = 63u64.saturating_sub(closes_at.since(turn.now).as_secs()) as u8;
+        let (name, call_at) = (lateness << 2 | turn.dice.random_range(0..4), turn.now);
+        let closes_at = closes_at.max(turn.now + if is_stubborn { Duration::ZERO } else { LINGER * 2 });
         self.duty = Duty::Clerk { name, closes_at, call_at, taken: Default::default(), is_stubborn };
     }
 
@@ -222,7 +233,7 @@ impl Room {
             turn.send(Address::Room(self.ward), Urgency::Payment, &call);
         }
         if let Duty::Clerk { call_at, taken: [latest, before], .. } = &mut self.duty {
-            (*call_at, *before) = (turn.now + CALL_GAP, core::mem::take(latest));
+            (*call_at, *before) = (turn.after_about(CALL_GAP), core::mem::take(latest));
         }
     }
 

@@ -65,14 +65,12 @@ impl Relay {
                 && let Some(place) = takers.place_of(self.id)
                 && self.express.standbys.len() < STANDBYS_MAX
             {
-                // A copy that is still waiting for its turn here waits for its new turn instead.
-                let waiting =
-                    self.express.standbys.extract_if(.., |it| it.name == name).find_map(|it| it.held);
+                self.express.standbys.retain(|standby| standby.name != name);
                 let fresh = Held::new(now, piece.clone());
-                let is_new = self.core.is_new(now, &fresh)
+                let is_new = !self.core.seen.contains(now, name)
                     && !self.core.custody.holds(fresh.gist)
-                    && !self.has_passed(name, piece);
-                let held = waiting.or(is_new.then_some(fresh));
+                    && !self.has_passed(name, piece, takers);
+                let held = is_new.then_some(fresh);
                 let slot = if held.is_some() { patience::TAKER_SLOT } else { ANSWER_SLOT };
                 let due = now + slot * place as u32;
                 self.express.standbys.push(Standby {
@@ -109,8 +107,10 @@ impl Relay {
         }
     }
 
-    fn has_passed(&self, name: u64, piece: &Piece) -> bool {
-        self.express.trail.iter().any(|&(other, speaker)| other == name && self.is_below(speaker, piece))
+    fn has_passed(&self, name: u64, piece: &Piece, takers: Takers) -> bool {
+        self.express.trail.iter().any(|&(other, speaker)| {
+            other == name && (takers.place_of(speaker).is_some() || self.is_below(speaker, piece))
+        })
     }
 
     fn is_below(&self, other: RelayId, piece: &Piece) -> bool {
@@ -147,7 +147,8 @@ impl Relay {
                 is_prompt: true,
                 unheard: 1.0,
             });
-            if let Some(held) = held {
+            // Only now is it known here. A taker that stood down may yet be the next hop.
+            if let Some(held) = held.filter(|held| self.core.is_new(now, held)) {
                 self.take(now, held);
             }
             self.core.wake_at(now);
