@@ -19,7 +19,8 @@ use crate::turn::{Backoff, Turn};
 /// From a batch's leaving to the next try, beside three round trips. The clerk has sent it again by then.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
-const RETRY_GRID: Backoff = Backoff::secs(8, 128);
+const RETRY_GRID: Backoff = Backoff::secs(16, 256);
+const QUEUE_LOOK: Duration = Duration::from_secs(10);
 const RETRY_SPREAD: Duration = Duration::from_secs(8);
 /// Once the ward has been silent for this many tries, it is asked only rarely.
 const PROMPT_TRIES: u32 = 16;
@@ -28,10 +29,10 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// Stands in for the wait while the order is still being handed to a clerk.
-const HANDOVER_WAIT: Duration = Duration::from_secs(180);
+const HANDOVER_WAIT: Duration = Duration::from_secs(420);
 /// A try that is this many after the first does not rely on other clerks, now and then.
 const WARY_FROM_TRY: u32 = 3;
-const WARY_CHANCE: f64 = 0.2;
+const WARY_CHANCE: f64 = 0.05;
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(15);
 
@@ -40,6 +41,7 @@ pub struct Attempt {
     tries: u32,
     /// When the latest try began. `None` once the witnesses have answered it.
     began: Option<Time>,
+    left_at: Option<Time>,
     objections: u32,
     is_unlocking: bool,
     /// The round that was opened, while the device has yet to sign anything in it.
@@ -48,7 +50,7 @@ pub struct Attempt {
 
 impl Attempt {
     fn new(now: Time, is_unlocking: bool) -> Self {
-        Self { due: now, tries: 0, began: None, objections: 0, is_unlocking, opened: None }
+        Self { due: now, tries: 0, began: None, left_at: None, objections: 0, is_unlocking, opened: None }
     }
 
     pub fn unlocking(now: Time) -> Self {
@@ -76,7 +78,13 @@ impl Purse {
         if turn.now < attempt.due {
             return;
         }
-        (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
+        if attempt.began.is_some()
+            && attempt.left_at.is_some_and(|left_at| bustle.is_queued(turn, self.ward, left_at))
+        {
+            attempt.due = turn.after_about(QUEUE_LOOK);
+            return;
+        }
+        (attempt.tries, attempt.began, attempt.left_at) = (attempt.tries + 1, Some(turn.now), None);
         let (tries, objections) = (attempt.tries, attempt.objections);
         if attempt.is_unlocking {
             return self.open_round(turn);
@@ -89,7 +97,9 @@ impl Purse {
         let is_wary = tries > WARY_FROM_TRY
             && bustle.is_answering(turn.now, self.ward)
             && turn.dice.random_bool(WARY_CHANCE);
-        let manner = if is_owed_haste && bustle.headway(turn).is_none_or(|_| self.is_walking()) || is_wary {
+        let manner = if is_owed_haste && bustle.headway(turn, self.ward).is_none_or(|_| self.is_walking())
+            || is_wary
+        {
             Manner::Alone
         } else if self.till.is_trading(turn.now) {
             Manner::Stallholder
@@ -108,9 +118,10 @@ impl Purse {
         if let Some(attempt) = &mut self.attempt
             && attempt.began.is_some()
         {
+            attempt.left_at = Some(leaves_at);
             let grid_s = attempt.wait(RETRY_GRID).as_secs();
             let on_grid = Time::from_secs(
-                (leaves_at + ANSWER_WAIT + bustle.round_trip(turn.now, self.ward) * 3)
+                (leaves_at + ANSWER_WAIT + bustle.round_trip(turn.now, self.ward).min(ANSWER_WAIT) * 3)
                     .as_secs()
                     .next_multiple_of(grid_s),
             );

@@ -15,7 +15,7 @@ const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
 const BRISK_PAYMENTS: f32 = 3.0;
 /// How far apart a ward's batches leave on a busy day. On slower ones it is a half or a quarter of this.
-const HEADWAY: Duration = Duration::from_secs(60);
+const HEADWAY: Duration = Duration::from_secs(80);
 /// The payments in memory, or the scarcity of the relays nearby, at which the headway goes up a step.
 const TRADE_STEPS: [f32; 3] = [BRISK_PAYMENTS, 12.0, 40.0];
 const FULL_ORDERS: usize = 6;
@@ -27,6 +27,12 @@ const BOARDING_MIN: Duration = Duration::from_secs(3);
 const BOARDING_PER_ORDER: Duration = Duration::from_millis(400);
 /// What a batch's way to its ward and back takes when nothing holds it up.
 const ROUND_TRIP: Duration = Duration::from_secs(6);
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1800);
+const ANSWERING_MEMORY: Duration = Duration::from_secs(200);
+/// A batch that is queued behind others is given this long after each of their answers.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(75);
+/// The scarcity at which relays have used most of what they keep for payments, and hold them up.
+const JAM: f32 = 1.35;
 /// Receipts can wait and certificates cannot, so in a rush receipts are spread out by this much for
 /// each payment in memory.
 const RECEIPT_SPREAD_PER_PAYMENT: Duration = Duration::from_millis(40);
@@ -52,18 +58,19 @@ struct Latest {
     stamp: Stamp,
     orders: usize,
     round_trip: Duration,
+    heard_at: Time,
 }
 
 impl Bustle {
     pub fn hear_batch(&mut self, now: Time, batch: &Batch) {
         let (stamp, orders) = (batch.stamp, batch.orders.len());
-        let is_recent = now.since(stamp.time()).max(stamp.time().since(now)) < MEMORY;
+        let is_recent = now.since(stamp.time()) < ROUND_TRIP_MAX && stamp.time().since(now) < ROUND_TRIP;
         let is_news =
             |latest: &Latest| stamp >= latest.stamp && (stamp, orders) != (latest.stamp, latest.orders);
         if is_recent && self.latest.get(&batch.ward).is_none_or(is_news) {
             let round_trip =
                 (self.round_trip(now, batch.ward) + now.since(stamp.time() + Stamp::UNIT / 2)) / 2;
-            self.latest.insert(batch.ward, Latest { stamp, orders, round_trip });
+            self.latest.insert(batch.ward, Latest { stamp, orders, round_trip, heard_at: now });
             self.count(now, orders);
         }
     }
@@ -82,7 +89,20 @@ impl Bustle {
 
     /// Whether the ward has been heard to certify anything lately.
     pub fn is_answering(&self, now: Time, ward: WardId) -> bool {
-        self.latest.get(&ward).is_some_and(|latest| now.since(latest.stamp.time()) < MEMORY)
+        self.latest.get(&ward).is_some_and(|latest| now.since(latest.heard_at) < ANSWERING_MEMORY)
+    }
+
+    /// Batches come back roughly in the order in which they left. So while the ward is still answering older
+    /// ones, or the relays are jammed, one that left at this time is waiting its turn and is not lost.
+    /// Sending its orders again would only lengthen the queue.
+    pub fn is_queued(&self, turn: &Turn, ward: WardId, left_at: Time) -> bool {
+        let latest = self.latest.get(&ward);
+        let is_passed = latest.is_some_and(|latest| latest.stamp.time() > left_at + Stamp::UNIT);
+        let is_behind = latest.is_some_and(|latest| {
+            latest.heard_at > left_at + ROUND_TRIP * 2 && turn.now.since(latest.heard_at) < QUEUE_PATIENCE
+        });
+        let is_jammed = turn.carrier.scarcity() >= JAM && turn.now.since(left_at) < QUEUE_PATIENCE * 3;
+        !is_passed && (is_behind || is_jammed)
     }
 
     pub fn round_trip(&self, now: Time, ward: WardId) -> Duration {
@@ -91,13 +111,17 @@ impl Bustle {
     }
 
     /// How far apart a ward's batches leave. `None` where a payment can leave at once.
-    pub fn headway(&self, turn: &Turn) -> Option<Duration> {
+    pub fn headway(&self, turn: &Turn, ward: WardId) -> Option<Duration> {
         // One full batch says more to a handset that has just arrived than its own count does.
-        let is_full =
-            |latest: &Latest| latest.orders >= FULL_ORDERS && turn.now.since(latest.stamp.time()) < MEMORY;
+        let is_full = |latest: &Latest| {
+            latest.orders >= FULL_ORDERS && turn.now.since(latest.heard_at) < ANSWERING_MEMORY
+        };
         let payments = if self.latest.values().any(is_full) { f32::MAX } else { self.payments(turn.now) };
         let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
         let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
+        if self.round_trip(turn.now, ward) > HEADWAY {
+            return Some(HEADWAY * 2);
+        }
         by_trade.max(by_scarcity).checked_sub(1).map(|step| HEADWAY / (4 >> step))
     }
 

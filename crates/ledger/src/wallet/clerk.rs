@@ -18,7 +18,7 @@ const RETRY_HEADWAY: Duration = Duration::from_secs(15);
 /// Added to twice the usual round trip, before a batch is taken to be lost.
 const RESEND_MARGIN: Duration = Duration::from_secs(6);
 /// How long a batch is remembered after its last sending.
-const SEAL_WAIT: Duration = Duration::from_secs(600);
+const SEAL_WAIT: Duration = Duration::from_secs(1800);
 const SENT_MAX: usize = 8;
 /// The pauses between the calls of a certificate. One call misses about one hearer in ten.
 const CALL_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
@@ -97,7 +97,7 @@ impl Clerk {
                 self.is_first_try = is_first_try;
                 self.withdraw(order.order.payer);
                 match bustle
-                    .headway(turn)
+                    .headway(turn, self.ward)
                     .or((!is_first_try).then_some(RETRY_HEADWAY))
                     .filter(|_| manner != Manner::Alone)
                 {
@@ -146,7 +146,7 @@ impl Clerk {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         for order in core::mem::take(&mut self.room.left_behind) {
-            let headway = bustle.headway(turn).unwrap_or(RETRY_HEADWAY);
+            let headway = bustle.headway(turn, self.ward).unwrap_or(RETRY_HEADWAY);
             let mut departure = bustle.next_departure(turn, self.ward, headway);
             if departure.leaves_at < turn.now + headway / 2 {
                 departure = Departure {
@@ -157,7 +157,7 @@ impl Clerk {
             }
             self.booked.push((order, departure, Manner::Sociable));
         }
-        let (now, headway) = (turn.now, bustle.headway(turn).unwrap_or_default());
+        let (now, headway) = (turn.now, bustle.headway(turn, self.ward).unwrap_or_default());
         // A handset that has just arrived may have learnt since that the timetable is a slower one.
         for (_, departure, _) in
             self.booked.iter_mut().filter(|(_, it, _)| it.board_at <= now && it.headway < headway)
@@ -233,7 +233,8 @@ impl Clerk {
         self.sent.retain(|sent| sent.due > now || sent.may_resend);
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
             (sent.may_resend, sent.due) = (false, now + SEAL_WAIT);
-            if self.is_first_try || bustle.is_answering(now, self.ward) {
+            let is_expected = self.is_first_try || bustle.is_answering(now, self.ward);
+            if is_expected && !bustle.is_queued(turn, self.ward, sent.submission.batch.stamp.time()) {
                 // If earlier tries have failed too, the nearest seat may be the trouble.
                 let seats = turn.charter.ward(self.ward).seats;
                 let any_seat = Address::Relay(seats[turn.dice.random_range(0..seats.len())]);

@@ -5,6 +5,7 @@ use harrow_base::{Duration, Start, Time};
 use harrow_charter::Urgency;
 
 use super::{Duty, Scarcity};
+use crate::hop::Held;
 
 /// The share of the burst that texts leave for payments, where there is no trade and where it is brisk.
 /// A reserve is airtime that is never used, so keeping the larger one always cost texts a fifth.
@@ -24,7 +25,8 @@ const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 const TEXT_TURN: Duration = Duration::from_millis(350);
 
 /// What is always left for acks. A relay that cannot ack is sent everything again.
-const ACK_RESERVE: Duration = Duration::from_millis(150);
+const ACK_RESERVE: Duration = Duration::from_millis(200);
+const ANSWER_RESERVE: Duration = Duration::from_millis(600);
 /// The pace of this last share of the window tells early that a relay is getting busy.
 const LATELY_SHARE: f32 = 0.2;
 
@@ -42,6 +44,12 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    /// What a ward has answered has cost far more than what is on its way there, so it has the last of the airtime.
+    pub fn for_piece(self, held: &Held) -> Duration {
+        let left = if held.is_fresh_payment() { ANSWER_RESERVE } else { Duration::ZERO };
+        self.of(held.urgency).saturating_sub(left)
+    }
+
     pub fn of(self, urgency: Urgency) -> Duration {
         self.by_urgency[urgency as usize]
     }
@@ -57,7 +65,8 @@ impl Shares {
         let above = |share| headroom.saturating_sub(self.duty.burst().mul_f32(share));
         let credit = self.text_credit(now);
         let turn = if texts_wait && credit >= TEXT_TURN { TEXT_TURN } else { Duration::ZERO };
-        let text = above(self.reserve_share(now)).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
+        let text = above(self.reserve_share(now))
+            .max(credit.min(headroom.saturating_sub(ACK_RESERVE + ANSWER_RESERVE)));
         Allowance {
             headroom,
             by_urgency: [

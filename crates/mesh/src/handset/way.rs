@@ -21,7 +21,9 @@ const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
 const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
 const CROWD_MEMORY: Duration = Duration::from_secs(120);
-const PAYMENT_SENDINGS_MAX: u8 = 16;
+const PAYMENT_DISCOUNT: f32 = 1.0;
+const UP_PORTERS: u8 = 0;
+const PAYMENT_SENDINGS_MAX: u8 = 12;
 /// How often a porter tries a handset with a text that the relays have paid to bring. Else it tries twice.
 const CARRIED_TRIES: u8 = 5;
 
@@ -110,10 +112,13 @@ impl Handset {
         }
         // A payment goes straight to a relay, which is quicker and owes it more.
         let is_light = (held.pocket_misses == 0 || self.market().is_some())
-            && held.piece.urgency != Urgency::Payment
-            && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2;
+            && (held.piece.urgency != Urgency::Payment && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2
+                || held.piece.urgency == Urgency::Payment && UP_PORTERS > 0);
         let porters = if is_light && held.sendings < held.pocket_misses + 3 { PORTERS_MAX } else { 0 };
-        Sender { porters, ..self.sender(now) }.route(&mut held.piece, 0)
+        let sender = self.sender(now);
+        let price =
+            sender.price * if held.piece.urgency == Urgency::Payment { PAYMENT_DISCOUNT } else { 1.0 };
+        Sender { porters, price, ..sender }.route(&mut held.piece, 0)
     }
 
     /// The way on for someone else's piece. Failing one, it goes back to any relay.
@@ -150,7 +155,7 @@ impl Handset {
                 held.pocket_misses += 1;
                 (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
             } else if is_payment || flight.is_prompt {
-                0.2
+                0.2 * f32::from(1u8 << held.sendings.saturating_sub(2).min(7))
             } else {
                 f32::from(1u16 << (2 * held.sendings.saturating_sub(held.pocket_misses + 1).min(5)))
             };

@@ -59,9 +59,12 @@ impl Held {
         }
     }
 
-    /// Word of a move goes ahead of texts, since every text that it is late for is carried twice.
+    /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
+    /// ward's answers go ahead of what it has yet to be asked.
     fn rank(&self) -> (Urgency, bool, Time) {
-        (self.urgency, !matches!(self.piece.to, End::Around(_)), self.since)
+        let goes_ahead = matches!(self.piece.to, End::Around(_))
+            || self.urgency == Urgency::Payment && !self.is_fresh_payment();
+        (self.urgency, !goes_ahead, self.since)
     }
 
     /// About what it will take to send.
@@ -88,6 +91,10 @@ impl Held {
         let route = self.route.filter(|_| self.sticks());
         self.put_off(at);
         self.route = route;
+    }
+
+    pub fn is_fresh_payment(&self) -> bool {
+        self.urgency == Urgency::Payment && self.piece.from.pocket().is_some()
     }
 
     pub fn put_off(&mut self, until: Time) {

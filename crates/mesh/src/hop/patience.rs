@@ -59,7 +59,7 @@ pub fn pocket_ack_turn(sf: SpreadingFactor) -> Duration {
 /// How long one node keeps a piece that it cannot pass on.
 pub fn life(urgency: Urgency) -> Duration {
     match urgency {
-        Urgency::Payment => Duration::from_secs(120),
+        Urgency::Payment => Duration::from_secs(600),
         Urgency::Text => Duration::from_secs(6 * 3600),
         Urgency::Errand => Duration::from_secs(12 * 3600),
     }
@@ -67,5 +67,5 @@ pub fn life(urgency: Urgency) -> Duration {
 
 /// How long a node knows a piece again.
 pub fn memory(urgency: Urgency) -> Duration {
-    if urgency == Urgency::Payment { life(urgency) } else { Duration::from_secs(1200) }
+    Duration::from_secs(if urgency == Urgency::Payment { 120 } else { 1200 })
 }

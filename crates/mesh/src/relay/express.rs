@@ -136,8 +136,12 @@ impl Relay {
     pub(super) fn take_in_turn(&mut self, now: Time) {
         let due: Vec<_> = self.express.standbys.extract_if(.., |standby| standby.due <= now).collect();
         for Standby { held, sender, receipt, sf, .. } in due {
-            let due =
-                now + if held.is_some() { patience::ack_delay(Urgency::Payment) } else { Duration::ZERO };
+            let due = now
+                + if held.is_some() {
+                    patience::ack_delay(Urgency::Payment, self.scarcity)
+                } else {
+                    Duration::ZERO
+                };
             self.acks.owe(Owed {
                 receipt,
                 to: sender.into(),

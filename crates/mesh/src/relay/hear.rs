@@ -40,8 +40,12 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
-        self.hear_express(now, heard.tuning.sf, &frame);
-        self.take_pieces(now, heard.tuning, frame);
+        let is_named = |(hop, _): &(Hop, Piece)| self.place_in(*hop).is_some() || matches!(hop, Hop::Any(_));
+        let name = frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
+        if !frame.body.pieces.iter().any(is_named) || self.core.seen.insert(now, name, REPLAY_MEMORY) {
+            self.hear_express(now, heard.tuning.sf, &frame);
+            self.take_pieces(now, heard.tuning, frame);
+        }
         true
     }
 
@@ -120,11 +124,6 @@ impl Relay {
 
     fn take_pieces(&mut self, now: Time, tuning: Tuning, frame: Opened) {
         let Some(proof) = frame.body.pieces.iter().find_map(|(hop, _)| self.place_in(*hop)) else { return };
-        let frame_name =
-            frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
-        if !self.core.seen.insert(now, frame_name, REPLAY_MEMORY) {
-            return;
-        }
         let standing = self.fairness.charge(self.core.atlas.charter(), now, &frame, proof);
         if standing == Standing::Refused {
             return;

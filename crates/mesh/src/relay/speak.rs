@@ -119,6 +119,7 @@ impl Relay {
         let mut index = 0;
         while let Some(held) = self.core.custody.waiting.get(index) {
             let (urgency, bytes) = (held.urgency, held.piece.bytes.len() + FRAME_OVERHEAD_BYTES);
+            let allowed = allowance.for_piece(held);
             index += 1;
             if held.due > now {
                 continue;
@@ -128,8 +129,8 @@ impl Relay {
             let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
             let airtime = route.sf.time_on_air(bytes);
             let channel = self.channel_for(now, route);
-            if !self.may_start(now, channel, airtime.max(least), allowance.of(urgency)) {
-                if allowance.of(urgency) < airtime.max(least) {
+            if !self.may_start(now, channel, airtime.max(least), allowed) {
+                if allowed < airtime.max(least) {
                     index = self.core.custody.waiting.partition_point(|held| held.urgency <= urgency);
                 }
                 continue;
@@ -235,7 +236,7 @@ impl Relay {
         while let Some(held) = self.core.custody.waiting.get(index)
             && tried < RIDERS_MAX
         {
-            let allowed = allowance.of(held.urgency).min(longest);
+            let allowed = allowance.for_piece(held).min(longest);
             let is_worth_trying = held.ready <= now && !allowed.is_zero();
             tried += usize::from(is_worth_trying);
             let route = is_worth_trying.then(|| self.route(now, index)).flatten();
