@@ -48,6 +48,12 @@ pub struct Script {
 
 impl Script {
     pub fn of(scenario: &Scenario, node: NodeId) -> Self {
+        // A handset that is nobody's has no key to start with.
+        if let Part::Handset(handset) = scenario.node(node).part
+            && scenario.charter.handset(handset).members.is_empty()
+        {
+            return Self { first_power: Power::Off, steps: Vec::new() };
+        }
         let is_clone = matches!(scenario.node(node).part, Part::Clone(_));
         let first_power = if is_clone { Power::Off } else { Power::On };
         let (mut steps, mut waiting, mut power, mut audits) = (Vec::new(), Vec::new(), first_power, 0);

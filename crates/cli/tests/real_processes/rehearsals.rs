@@ -78,7 +78,7 @@ fn a_machine_that_dies_carries_on_from_its_disk_and_the_diaries_make_one_record(
     let machine = |number: u8, until: &str| {
         let me = format!("127.0.0.{number}");
         let shared =
-            ["--machines=127.0.0.1,127.0.0.2,127.0.0.3", "--speed=20", "--port", &port, "--start-at", &start];
+            ["--machines=127.0.0.1,127.0.0.2,127.0.0.3", "--speed=60", "--port", &port, "--start-at", &start];
         let mut command = rehearsal.cluster(&me, &shared);
         command.args(["--me", &me, "--until", until]);
         command

@@ -1,0 +1,79 @@
+# Real processes
+
+All runs shared a 32-core machine with other builds and simulations (load 15 to 25). Times are scenario seconds.
+
+## Shape
+
+**One thread turns the machine, and blocks on the disk.** A radio thread and an API thread feed it through one bounded
+queue. An async loop would have saved a thread, but tokio's timers tick in whole milliseconds, which at `--speed 20` is
+more than the mesh's gaps between frames. All the saves of a turn share one transaction, and nothing leaves before it.
+
+**Two KISS specifications are about.** The first copy found was an older draft, with its own command bytes. The driver
+follows the newer, which is standard KISS with `SetHardware`. That protocol does not say what tuning a packet was heard
+on, so each `SetRadio` is followed by a `GetRadio`, whose answer marks the change in the stream.
+
+**Nobody gives orders.** The plain design is a runner that tells the air and each machine what to do. Here each reads the
+scenario and plays its share by a common clock. That made five machines the same code as one, and a restart after a power
+cut is just reading one's own diary. The price: several machines cannot see that all is settled, and need `--until`.
+
+**A signal is never on time.** The air cuts a radio exactly, but SIGKILL lands a little later, and the checker allows no row
+inside an outage. Killing early would lose requests. So what a node saves in the gap is dated at the cut, which is causally
+sound since it heard nothing after it, and the summary counts such rows. None of the runs below had any.
+
+**Reading a live database.** Backups and audits read the file until two readings agree, and recover that copy in memory.
+redb's own shared mode was not tried: a frozen process could hold its lock.
+
+## Does it behave like the simulator?
+
+`hamlet-calm`, with the first working node (`8033b3d`). `check_run.py` was clean on the first `sim` run and both `cluster` runs.
+
+| run | payments p50 | p99 | relay frames | deliveries over 100 ms late |
+|---|---|---|---|---|
+| `sim`, four seeds | 2.3 to 3.3 | 32 to 40 | 1,850 to 1,886 | |
+| `cluster --speed 8` | 2.7 | 31.7 | 1,737 | 0.0% |
+| `cluster --speed 40` | 4.2 | 43.2 | 2,457 | 1.5% |
+
+So 1.5% of late deliveries came with a third more relay frames: an ack has about 200 ms to spare. That is why the run
+complains above 1%. Events were first held to 100 ms too, which faulted the run at speed 8 for nothing; they now have 500.
+
+## Storms
+
+`hamlet-storm`, seeds 1 to 3, where `off` is SIGKILL. With `8033b3d` at speed 30, none had settled 4,500 s after its last
+event, and all three were stopped. The guess was a fault in the drivers, but `sim` collapsed on seeds 2 and 3 in the same
+way: retries multiplied once the witnesses' airtime was spent. Seed 1 survived in `sim`, and not in `cluster`.
+
+| commit, speed | seed | `check_run.py` | unpaid | p50 / p99 | `sim`'s p50 / p99 | kept up |
+|---|---|---|---|---|---|---|
+| `24f5f71`, 20 | 1 | clean | 0 | 17 / 775 | 13 / 797 | no (1.7% of events) |
+| | 2 | clean | 0 | 528 / 4,585 | 123 / 1,540 | yes |
+| | 3 | clean | 0 | 99 / 8,624 | 477 / 10,122 | no (1.1% of events) |
+STORMS
+
+## A thousand processes
+
+| | `market-hour` with 60 faults an hour, speed 5, to 2,100 s (`24f5f71`) | the same valley idle, speed 1 (`f6ba2c8`) |
+|---|---|---|
+| all up in | 4.6 s | 3.0 s |
+| largest handset, relay (peak RSS, shared code included) | 10.8, 10.7 MiB | 12.6, 12.5 MiB |
+| processor | 362 s in all, over 420 s | 1.3% of one core for all 999 nodes |
+| late events, deliveries, turns | 0.0% each | 0.0% each |
+| frames by relays, handsets | 10,393, 142,591 (`sim`: 10,061, 140,029) | |
+
+The machine kept up, and the protocol did not: 7 payments had arrived by 2,100 s, against 6 in `sim`. The rooms collapse under
+the rush. No safety promise was broken, but the run was stopped unsettled, so **`check_run.py` has not been clean on
+`market-hour`, and the comparison at speed 1 has not been made.** With a stand-in node that sent one frame a request,
+speed 20 left 31% of deliveries late: a frame in the market wakes some hundreds of processes.
+
+The first such run failed because another rehearsal took a port between the search and the air's binding it. Ports are now claimed.
+
+## Several machines, rehearsed on one
+
+`hamlet-calm` as five commands on five loopback addresses (`f6ba2c8`, speed 20). One was killed for about 120 s and then two
+for about 200 s, and each was given its command again. The merged record was clean, with nothing unpaid. Waits were long (p50 48,
+p99 2,099), and as long in `sim` with the same outages (44 to 49, and 1,328 to 2,230): the valley is slow to recover when most
+nodes restart together. SIGKILL keeps unsynced writes, so this does not test syncing. `tests/store.rs` does, on a model of a disk.
+
+## A full disk
+
+On a 12 MB file system that was filled under a running valley, a handset took seven more texts into the room that its database
+already had, and turned the next 53 down with "the disk is full". Five seconds after space was freed it paid, and the audit summed to zero.
