@@ -36,6 +36,8 @@ redb's own shared mode was not tried: a frozen process could hold its lock.
 So 1.5% of late deliveries came with a third more relay frames: an ack has about 200 ms to spare. That is why the run
 complains above 1%. Events were first held to 100 ms too, which faulted the run at speed 8 for nothing; they now have 500.
 
+At speed 1, the 14 payments of the first 800 s had a median of 3.0 s under both, and a longest wait of 43 s against `sim`'s 56 (`f6ba2c8`).
+
 ## Storms
 
 `hamlet-storm`, seeds 1 to 3, where `off` is SIGKILL. With `8033b3d` at speed 30, none had settled 4,500 s after its last
@@ -47,7 +49,11 @@ way: retries multiplied once the witnesses' airtime was spent. Seed 1 survived i
 | `24f5f71`, 20 | 1 | clean | 0 | 17 / 775 | 13 / 797 | no (1.7% of events) |
 | | 2 | clean | 0 | 528 / 4,585 | 123 / 1,540 | yes |
 | | 3 | clean | 0 | 99 / 8,624 | 477 / 10,122 | no (1.1% of events) |
-STORMS
+| `917edec`, 25 | 1 | clean | 0 | 43 / 1,188 | 35 / 1,011 | yes |
+| | 2 | clean | 0 | 43 / 1,795 | 40 / 1,701 | yes |
+| | 3 | clean | 0 | 250 / 5,482 | 43 / 1,473 | yes |
+
+Each figure is one run, and a storm that spends a ward's airtime varies widely. Still, `cluster`'s p50 was the longer in five of six.
 
 ## A thousand processes
 
@@ -64,7 +70,10 @@ the rush. No safety promise was broken, but the run was stopped unsettled, so **
 `market-hour`, and the comparison at speed 1 has not been made.** With a stand-in node that sent one frame a request,
 speed 20 left 31% of deliveries late: a frame in the market wakes some hundreds of processes.
 
-The first such run failed because another rehearsal took a port between the search and the air's binding it. Ports are now claimed.
+At `2df418b`, with the pages and the steward in the program, a handset peaked at 13.7 MiB in the first 600 s of `market-hour`.
+An idle one has 1.4 MiB of its own, and the rest is code that all share. So it is the program's size that will reach 16 MiB first.
+
+The first run of a thousand real nodes failed because another rehearsal took a port between the search and the air's binding it. Ports are now claimed.
 
 ## Several machines, rehearsed on one
 
