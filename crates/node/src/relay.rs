@@ -73,11 +73,13 @@ impl Relay {
                     self.tell_witnesses(now, &bytes, |witness, turn, message| {
                         witness.handle_message(turn, from, message)
                     });
+                    self.heed_failures(now, Some(from));
                 }
                 Event::Overheard { from, bytes, .. } => {
                     self.tell_witnesses(now, &bytes, |witness, turn, message| {
                         witness.handle_overheard(turn, from, message)
                     });
+                    self.heed_failures(now, Some(from));
                 }
                 Event::Stranded { port: Port::Ledger, parcel } => {
                     self.tell_witnesses(now, &parcel.bytes, |witness, turn, message| {

@@ -1,13 +1,13 @@
 //! A relay's part: it keeps and passes on amendments and notices, says each once to the handsets in
 //! earshot, and answers the desk's questions.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter, RelayId, Urgency};
+use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::Notice;
-use crate::gossip::{Doubts, Gossip};
+use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short, tag};
 use crate::tree::Tree;
 
@@ -46,7 +46,7 @@ pub struct Crier {
     secret: Secret,
     tree: Tree,
     gossip: Gossip,
-    doubts: Doubts,
+    doubts: BTreeMap<RelayId, Doubts>,
     /// When to cry the amendments after this edition.
     news: Option<(Time, u32)>,
     /// When each notice that has been passed on was issued.
@@ -66,7 +66,7 @@ impl Crier {
             secret,
             tree: Tree::new(turn.charter),
             gossip: Gossip::default(),
-            doubts: Doubts::default(),
+            doubts: BTreeMap::new(),
             news: None,
             noted: BTreeSet::new(),
             woken_by: None,
@@ -112,7 +112,7 @@ impl Crier {
                     turn.now + CRY_DELAY.mul_f32(turn.dice.random()),
                     turn.charter.edition(),
                 ));
-                self.doubts = Doubts::default();
+                self.doubts.clear();
                 return Some(charter);
             }
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
@@ -143,11 +143,14 @@ impl Crier {
         }
     }
 
-    /// A signature has failed, perhaps for want of a new key.
-    pub fn doubt(&mut self, turn: &mut Turn) {
-        if self.doubts.heeds(turn)
-            && let Some(&peer) = self.peers(turn.charter).choose(turn.dice)
-        {
+    /// A signature has failed, perhaps because this relay or `sender` lacks a new key.
+    pub fn doubt(&mut self, turn: &mut Turn, sender: Option<Address>) {
+        let peer = match sender {
+            Some(Address::Relay(peer)) if peer != self.id => Some(peer),
+            _ => self.peers(turn.charter).choose(turn.dice).copied(),
+        };
+        if let Some(peer) = peer.filter(|&peer| self.doubts.entry(peer).or_default().heeds(turn)) {
+            self.gossip.hang_up(Address::Relay(peer));
             self.gossip.call(Address::Relay(peer), turn.now);
         }
     }
@@ -222,10 +225,10 @@ impl Crier {
     }
 
     /// Returns what is now to be said to the handsets in earshot.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, witnesses: &[Witness]) -> Vec<Vec<u8>> {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, witnesses: &[Witness]) -> Vec<Parcel> {
         if self.woken_by.take_if(|by| *by <= turn.now).is_some() && !witnesses.iter().all(Witness::is_awake) {
             self.woken_by = Some(turn.now + WAKING_PATIENCE);
-            self.doubt(turn);
+            self.doubt(turn, None);
         }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
             if let (Address::Relay(silent), SKIP_AT_TRY) = (peer, tries) {
@@ -234,18 +237,19 @@ impl Crier {
                 }
             }
         }
-        let news = self
-            .news
-            .take_if(|(at, _)| *at <= turn.now)
-            .map(|(_, since)| &turn.charter.amendments()[since as usize..]);
-        let news = news
-            .into_iter()
-            .filter(|news| news.len() <= CRIED_MAX)
-            .flatten()
-            .cloned()
-            .map(Message::Amendment);
-        let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now).map(|(_, message)| message);
-        news.chain(notices).map(|message| message.to_bytes()).collect()
+        let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now);
+        let mut cries: Vec<_> =
+            notices.map(|(_, notice)| notice.to_parcel(Address::Nearby, Urgency::Text)).collect();
+        if let Some((_, since)) = self.news.take_if(|(at, _)| *at <= turn.now)
+            && let news = &turn.charter.amendments()[since as usize..]
+            && news.len() <= CRIED_MAX
+        {
+            let urgency = urgency_for_handsets(turn.charter, since);
+            cries.extend(
+                news.iter().map(|it| Message::Amendment(it.clone()).to_parcel(Address::Nearby, urgency)),
+            );
+        }
+        cries
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::signature::Verifier;
-use harrow_charter::stewardship::{Amendment, AmendmentError};
+use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
 use harrow_charter::{Address, Charter, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
@@ -21,8 +21,8 @@ const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 const AGAIN: Backoff = Backoff::secs(45, 1800);
 /// A device that has not answered in this many tries is left to ask for itself.
 const DEVICE_TRIES_MAX: u32 = 8;
-/// After this many tries nobody is likely to be waiting.
-const PROMPT_TRIES: u32 = 4;
+/// Payments may be failing for want of an amendment, and their retries would starve anything less urgent.
+const URGENT_TRIES: u32 = 2;
 const DEVICES_MAX: usize = 64;
 const SOURCES_MAX: usize = 4;
 
@@ -43,6 +43,13 @@ pub fn accept(turn: &mut Turn, amendment: &Amendment) -> Result<Charter, Amendme
     let charter = turn.charter.amended(amendment, turn.verifier)?;
     AMENDMENTS.put(turn.writes(), &amendment.number, amendment);
     Ok(charter)
+}
+
+/// A handset that holds only this edition cannot verify a certificate from a ward that has had a relay
+/// replaced since. Any other amendment can wait its turn among the texts.
+pub fn urgency_for_handsets(charter: &Charter, edition: u32) -> Urgency {
+    let mut later = charter.amendments().iter().skip(edition as usize);
+    if later.any(|it| matches!(it.change, Change::Replace { .. })) { Urgency::Payment } else { Urgency::Text }
 }
 
 struct Call {
@@ -91,7 +98,8 @@ impl Gossip {
         if edition > own {
             self.add_source(turn, from, edition);
         } else if is_question && self.may_answer(turn.now, from) {
-            Message::Edition { edition: own, is_question: false }.send(turn, from, Urgency::Text);
+            let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
+            Message::Edition { edition: own, is_question: false }.send(turn, from, urgency);
         }
     }
 
@@ -116,7 +124,7 @@ impl Gossip {
         }
         self.sources.retain(|(_, theirs)| *theirs > edition);
         self.wanted_by = self.sources.front().map(|&(source, _)| {
-            Message::Want { number: edition + 1 }.send(turn, source, Urgency::Text);
+            Message::Want { number: edition + 1 }.send(turn, source, Urgency::Payment);
             after_patience(turn, AGAIN.after(self.misses))
         });
     }
@@ -127,7 +135,12 @@ impl Gossip {
         if let Some(amendment) =
             wanted.filter(|_| self.may_answer(turn.now, from) && self.may_answer(turn.now, from))
         {
-            Message::Amendment(amendment.clone()).send(turn, from, Urgency::Text);
+            let urgency = if is_device(from) {
+                urgency_for_handsets(turn.charter, number - 1)
+            } else {
+                Urgency::Payment
+            };
+            Message::Amendment(amendment.clone()).send(turn, from, urgency);
         }
         if let Some(call) = self.calls.get_mut(&from) {
             call.due = call.due.max(after_patience(turn, AGAIN.after(1)));
@@ -158,7 +171,8 @@ impl Gossip {
         }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
-            let urgency = if call.tries < PROMPT_TRIES { Urgency::Text } else { Urgency::Errand };
+            let urgency =
+                if call.tries < URGENT_TRIES || !is_device(peer) { Urgency::Payment } else { Urgency::Text };
             Message::Edition { edition: turn.charter.edition(), is_question: true }.send(turn, peer, urgency);
             *call = Call { due: after_patience(turn, AGAIN.after(call.tries)), tries: call.tries + 1 };
             called.push((peer, call.tries));

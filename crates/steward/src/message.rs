@@ -158,7 +158,11 @@ impl Message {
         rest.is_empty().then_some(message)
     }
 
+    pub(crate) fn to_parcel(&self, to: Address, urgency: Urgency) -> Parcel {
+        Parcel { to, urgency, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
+    }
+
     pub(crate) fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
-        turn.effects.parcels.push(Parcel { to, urgency, purpose: Purpose::Upkeep, bytes: self.to_bytes() });
+        turn.effects.parcels.push(self.to_parcel(to, urgency));
     }
 }

@@ -3,7 +3,7 @@ use harrow_ledger::Turn;
 
 /// The least wait before asking again once the relays nearby are spent. An answer then queues for minutes,
 /// and asking every minute or so kept small valleys in the swarm at full load for hours.
-const WHEN_SPENT: Duration = Duration::from_secs(600);
+const WHEN_SPENT: Duration = Duration::from_secs(300);
 /// Below this scarcity nothing queues for long.
 const EASY: f32 = 0.5;
 

@@ -3,8 +3,7 @@
 use alloc::sync::Arc;
 
 use harrow_base::Time;
-use harrow_base::radio::Purpose;
-use harrow_charter::{Address, Charter, Parcel, Urgency};
+use harrow_charter::{Address, Charter};
 use harrow_mesh::{Event, Port};
 use harrow_steward::Load;
 use harrow_steward::message::Message;
@@ -53,15 +52,17 @@ impl Relay {
         }
     }
 
-    pub(super) fn tend_crier(&mut self, now: Time) {
-        let Some(crier) = &mut self.crier else { return };
-        if self.chassis.verifier.take_failure() {
-            self.chassis.with_turn(now, |turn| crier.doubt(turn));
+    /// After each message, and each timeout.
+    pub(super) fn heed_failures(&mut self, now: Time, sender: Option<Address>) {
+        if let Some(crier) = self.crier.as_mut().filter(|_| self.chassis.verifier.take_failure()) {
+            self.chassis.with_turn(now, |turn| crier.doubt(turn, sender));
         }
-        if is_due(crier.poll_timeout(), now) {
-            for bytes in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses)) {
-                let parcel =
-                    Parcel { to: Address::Nearby, urgency: Urgency::Text, purpose: Purpose::Upkeep, bytes };
+    }
+
+    pub(super) fn tend_crier(&mut self, now: Time) {
+        self.heed_failures(now, None);
+        if let Some(crier) = self.crier.as_mut().filter(|crier| is_due(crier.poll_timeout(), now)) {
+            for parcel in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses)) {
                 self.chassis.mesh.cry(now, Port::Ledger, &parcel);
             }
         }

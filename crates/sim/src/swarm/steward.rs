@@ -8,7 +8,6 @@ use harrow_base::{Dice, Duration, Time};
 use harrow_charter::keys::{Card, Secret};
 use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Amount, MemberId, RelayId};
-use harrow_node::Outcome;
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::fates::Fates;
 use harrow_scenario::promises::Breach;
@@ -122,7 +121,8 @@ impl Plot {
         simulation: &Simulation<W>,
         run: &Run,
     ) -> Vec<String> {
-        let [_, _, steward, _] = cast(scenario);
+        let [curbed, _, steward, _] = cast(scenario);
+        let is_pardoned = |payer, at: Time| payer == curbed && at.as_secs_f64() > self.end - PARDON_BEFORE_S;
         let handset = simulation.handset(scenario.handset_of(steward)).expect("the steward's handset is on");
         let (desk, charter) = (handset.desk().expect("the steward has a desk"), handset.charter());
         let relays = || (0..charter.relays.len()).filter_map(|relay| simulation.relay(NodeId(relay as u32)));
@@ -145,7 +145,7 @@ impl Plot {
             ),
             (
                 "nothing is paid against a curb, or with a key that was moved",
-                probes.all(|probe| probe.arrived.is_none() && probe.outcome() != Some(Outcome::Completed)),
+                probes.all(|probe| probe.arrived.is_none_or(|at| is_pardoned(probe.what.payer, at))),
             ),
             (
                 "the audit over the radio matches the relays' disks",

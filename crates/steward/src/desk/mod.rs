@@ -228,7 +228,7 @@ impl Desk {
         if let Some(next) =
             turn.charter.amendments().get(edition as usize).filter(|_| self.reports.is_overdue(relay))
         {
-            Message::Amendment(next.clone()).send(turn, to, Urgency::Text);
+            Message::Amendment(next.clone()).send(turn, to, Urgency::Payment);
         } else if edition > turn.charter.edition() {
             reader.gossip.hear_edition(turn, to, edition, false);
         }
