@@ -2,6 +2,7 @@
 //! waits for what should happen, however long in the valley's time that takes.
 
 mod commands;
+mod founding;
 mod rehearsals;
 
 use std::io::{BufRead, BufReader};

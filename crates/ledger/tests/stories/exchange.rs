@@ -126,6 +126,8 @@ pub struct Exchange {
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
     pub notices: Vec<(Address, Notice)>,
+    /// The charters of those who have missed an amendment.
+    stale: BTreeMap<Address, Charter>,
     running: BTreeMap<Address, Machine>,
     in_flight: VecDeque<(Address, Address, Message)>,
     is_lost: Loss,
@@ -141,6 +143,7 @@ impl Exchange {
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
+            stale: BTreeMap::new(),
             running: BTreeMap::new(),
             in_flight: VecDeque::new(),
             is_lost: Box::new(|_, _, _| false),
@@ -206,7 +209,11 @@ impl Exchange {
 
     fn with_turn<T>(&mut self, node: Address, act: impl FnOnce(&mut Turn) -> T) -> T {
         let mut effects = Effects::default();
-        let (now, charter, dice) = (self.now, &self.charter, &mut Dice::seed_from_u64(self.dice.random()));
+        let (now, charter, dice) = (
+            self.now,
+            self.stale.get(&node).unwrap_or(&self.charter),
+            &mut Dice::seed_from_u64(self.dice.random()),
+        );
         let result = act(&mut Turn {
             now,
             charter,
@@ -257,6 +264,19 @@ impl Exchange {
 
     pub fn release(&mut self, payer: MemberId, request: RequestId) {
         self.with_machine(handset(payer), |machine, turn| machine.wallet().release(turn, request));
+    }
+
+    /// Gives every node this charter, but for those that stay unaware of it.
+    pub fn adopt(&mut self, charter: Charter, unaware: &[Address]) {
+        self.stale = unaware.iter().map(|&node| (node, self.charter.clone())).collect();
+        self.charter = charter;
+        for node in Vec::from_iter(self.running.keys().copied()) {
+            self.with_machine(node, |machine, turn| {
+                if let Machine::Wallet(wallet) = machine {
+                    wallet.handle_amendment(turn);
+                }
+            });
+        }
     }
 
     pub fn start_lying(&mut self, relay: Address) {

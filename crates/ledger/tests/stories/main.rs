@@ -5,3 +5,4 @@ mod exchange;
 mod lost_handsets;
 mod paying;
 mod restarting_relays;
+mod stewards_word;

@@ -1,0 +1,219 @@
+//! Amendments, racing with payments. Here they reach every node at once, but for those that a story holds back.
+
+use harrow_base::disk::Disk;
+use harrow_charter::keys::{Card, Secret, Words};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Move, Steward};
+use harrow_charter::{Address, Charter, HandsetId};
+use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
+use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
+
+use crate::exchange::*;
+
+const WORDS: Words = Words([9; 32]);
+
+fn steward() -> Secret {
+    Secret::from_seed(&[200; 32])
+}
+
+fn exchange() -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(DAN.0) }, 0);
+    exchange.charter.stewardship.recovery.insert(ANN, WORDS.fingerprint());
+    exchange
+}
+
+fn amend(exchange: &mut Exchange, change: Change, unaware: &[Address]) {
+    let amendment = Amendment::sign(change, &steward(), &exchange.charter);
+    exchange.adopt(exchange.charter.amended(&amendment, &Pairings).unwrap(), unaware);
+}
+
+fn limit(hundredths: u64) -> Change {
+    Change::Limit { member: ANN, limit: amount(hundredths) }
+}
+
+fn freeze(is_frozen: bool) -> Change {
+    Change::Freeze { member: ANN, is_frozen }
+}
+
+fn by_ann(seq: u32, deed: Deed) -> Order {
+    Order { payer: ANN, seq, deed, mark: None, all_receipted: true }
+}
+
+fn pays_ben(seq: u32, hundredths: u64) -> Order {
+    by_ann(seq, Deed::Pay { payee: BEN, amount: amount(hundredths) })
+}
+
+fn submission(exchange: &Exchange, order: Order, key: &Secret) -> Submission {
+    Submission::gather(&[order.sign(key, &exchange.charter)], Stamp::at(exchange.now), &exchange.charter)
+        .unwrap()
+}
+
+/// As a cheat would, to every witness in turn.
+fn press(exchange: &mut Exchange, order: Order, key: &Secret) {
+    for witness in exchange.witnesses(ANN) {
+        exchange.say(GUEST, witness, Message::Submit { submission: submission(exchange, order, key) });
+        exchange.wait_s(10);
+    }
+}
+
+fn has_heeded(exchange: &Exchange) -> bool {
+    let all = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap());
+    all.into_iter().any(|certificate| certificate.certified().any(|(_, order)| order.heeded().is_some()))
+}
+
+/// So many witnesses vote for a payment of Ann's, and the rest hear nothing of it.
+fn half_done(exchange: &mut Exchange, voters: usize, hundredths: u64) -> harrow_base::RequestId {
+    let deaf = exchange.witnesses(ANN)[voters..].to_vec();
+    exchange.lose(move |_, to, _| deaf.contains(&to));
+    let request = exchange.pay(ANN, BEN, hundredths);
+    exchange.wait_s(30);
+    let has_voted = |disk: &&Disk| !open_votes(disk).unwrap().is_empty();
+    assert_eq!(exchange.disks.values().filter(has_voted).count(), voters);
+    request
+}
+
+#[test]
+fn a_curb_that_five_witnesses_know_holds_though_two_of_them_lie() {
+    for curb in [freeze(true), limit(99)] {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        let witnesses = exchange.witnesses(ANN);
+        witnesses[..2].iter().for_each(|&liar| exchange.start_lying(liar));
+        amend(&mut exchange, curb, &witnesses[2..4]);
+        press(&mut exchange, pays_ben(0, 100), &secret(ANN));
+        assert_eq!(exchange.audit().payments, 0);
+    }
+}
+
+#[test]
+fn a_frozen_account_is_still_paid_and_pays_again_once_thawed() {
+    let mut exchange = exchange();
+    amend(&mut exchange, freeze(true), &[]);
+    let (out, into) = (exchange.pay(ANN, BEN, 100), exchange.pay(CAT, ANN, 300));
+    exchange.wait_s(60);
+    amend(&mut exchange, freeze(false), &[]);
+    let again = exchange.pay(ANN, BEN, 100);
+    exchange.settle();
+    assert_eq!(
+        [out, into, again].map(|it| exchange.outcome(it)),
+        [Some(Refused), Some(Completed), Some(Completed)]
+    );
+}
+
+#[test]
+fn a_payment_that_a_curb_catches_half_done_is_finished_or_released_and_never_stuck() {
+    for (voters, outcome) in [(2, Released), (3, Completed), (4, Completed)] {
+        for curb in [freeze(true), limit(0)] {
+            let mut exchange = exchange();
+            let request = half_done(&mut exchange, voters, 800);
+            amend(&mut exchange, curb, &[]);
+            exchange.settle();
+            assert_eq!(exchange.outcome(request), Some(outcome), "with {voters} votes");
+        }
+    }
+}
+
+#[test]
+fn a_lower_limit_binds_only_once_the_balance_is_within_it() {
+    let mut exchange = exchange();
+    exchange.pay(ANN, BEN, 5000);
+    exchange.wait_s(60);
+    amend(&mut exchange, limit(1000), &[]);
+    let further = exchange.pay(ANN, BEN, 1);
+    press(&mut exchange, by_ann(1, Deed::Heed { amendment: 1, limit: amount(1000) }), &secret(ANN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(further), has_heeded(&exchange)), (Some(Refused), false));
+
+    exchange.pay(BEN, ANN, 4500);
+    exchange.settle();
+    assert!(has_heeded(&exchange));
+    let (within, beyond) = (exchange.pay(ANN, CAT, 500), exchange.pay(ANN, CAT, 1));
+    exchange.settle();
+    assert_eq!([within, beyond].map(|it| exchange.outcome(it)), [Some(Completed), Some(Refused)]);
+}
+
+#[test]
+fn a_limit_that_was_heeded_binds_even_witnesses_that_have_forgotten_the_amendment() {
+    let mut exchange = exchange();
+    let founding = exchange.charter.clone();
+    amend(&mut exchange, limit(1000), &[]);
+    exchange.settle();
+    exchange.switch_off(handset(ANN));
+    exchange.adopt(founding, &[]);
+    press(&mut exchange, pays_ben(1, 1001), &secret(ANN));
+    assert_eq!(exchange.audit().payments, 0);
+    press(&mut exchange, pays_ben(1, 1000), &secret(ANN));
+    assert_eq!(exchange.audit().payments, 1);
+}
+
+#[test]
+fn only_the_steward_raises_a_limit() {
+    let mut exchange = exchange();
+    press(&mut exchange, by_ann(0, Deed::Heed { amendment: 1, limit: amount(2 * LIMIT) }), &secret(ANN));
+    assert!(!has_heeded(&exchange));
+    amend(&mut exchange, limit(2 * LIMIT), &[]);
+    let request = exchange.pay(ANN, BEN, 2 * LIMIT);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn after_a_move_the_new_key_pays_and_neither_the_old_nor_the_stewards_does() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    let proof = Move::sign(ANN, 1, &WORDS, &exchange.charter);
+    amend(&mut exchange, Change::Move(proof), &[]);
+    [secret(ANN), steward()].iter().for_each(|key| press(&mut exchange, pays_ben(0, 100), key));
+    assert_eq!(exchange.audit().payments, 0);
+    press(&mut exchange, pays_ben(0, 200), &Secret::from_seed(&WORDS.seed(1)));
+    assert_eq!(exchange.audit().balances[&BEN], 200);
+}
+
+#[test]
+fn a_wiped_witness_takes_up_a_lock_that_was_taken_under_a_key_since_moved() {
+    let mut exchange = exchange();
+    half_done(&mut exchange, 4, 800);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    let (proof, wiped) = (Move::sign(ANN, 1, &WORDS, &exchange.charter), exchange.witnesses(ANN)[0]);
+    amend(&mut exchange, Change::Move(proof), &[]);
+    exchange.restart_from(wiped, Disk::new());
+    exchange.wait_s(600);
+    assert!(exchange.is_awake(wiped));
+    assert_eq!(open_votes(&exchange.disks[&wiped]).unwrap(), [(0, pays_ben(0, 800))]);
+}
+
+#[test]
+fn a_witness_that_has_forgotten_a_freeze_does_not_wake() {
+    let mut exchange = exchange();
+    let wiped = exchange.witnesses(ANN)[0];
+    amend(&mut exchange, freeze(true), &[wiped]);
+    exchange.restart_from(wiped, Disk::new());
+    exchange.wait_s(3600);
+    assert!(!exchange.is_awake(wiped));
+    exchange.adopt(exchange.charter.clone(), &[]);
+    exchange.wait_s(3600);
+    assert!(exchange.is_awake(wiped));
+}
+
+#[test]
+fn old_certificates_outlive_a_replaced_relay_and_its_stolen_key_adds_to_no_new_one() {
+    let mut exchange = exchange();
+    let (before, seats) = (exchange.charter.clone(), *exchange.charter.witnesses(ANN));
+    let successor = Secret::from_seed(&[201; 32]);
+    amend(&mut exchange, Change::Replace { relay: seats[0], card: Card::of(&successor) }, &[]);
+    let (after, batch) = (&exchange.charter, submission(&exchange, pays_ben(0, 100), &secret(ANN)).batch);
+    let verifies = |first: (&Secret, &Charter), others: &Charter| {
+        let mut tally = Tally::default();
+        tally.sign(&batch, 0, Objections::new(), first.0, first.1);
+        (1..5)
+            .for_each(|seat| tally.sign(&batch, seat, Objections::new(), &relay_secret(seats[seat]), others));
+        Certificate { batch: batch.clone(), tally }.is_genuine(after, &Pairings)
+    };
+    let stolen = relay_secret(seats[0]);
+    assert!(verifies((&stolen, &before), &before) && verifies((&successor, after), after));
+    assert!(!verifies((&stolen, &before), after) && !verifies((&stolen, after), after));
+}
