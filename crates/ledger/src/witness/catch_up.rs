@@ -17,9 +17,10 @@ use rand::Rng;
 
 use super::books::{Books, position};
 use super::locks::Paper;
+use super::terms::Footing;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Holding, Message, Nonce, Position, Want};
-use crate::papers::{RecordKey, Reference, Seat, Seats, Wire};
+use crate::papers::{Order, RecordKey, Reference, Seat, Seats, Wire};
 use crate::turn::{Backoff, Turn};
 
 const PEERS_NEEDED: usize = QUORUM - 1;
@@ -378,22 +379,26 @@ impl Witness {
     fn take_peers_locks(&mut self, turn: &mut Turn, waking: Waking) {
         let mut papers: Vec<_> = waking.papers.into_values().collect();
         papers.sort_by_key(|(paper, holders)| (paper.turn(), Reverse(holders.count())));
-        for (paper, holders) in papers {
-            // One peer alone may be a liar, with a paper that a thief signed after the key was taken from them.
-            let is_recalled = holders.count() > 1;
-            if !is_recalled && !paper.is_genuine(turn.charter, turn.verifier) {
-                continue;
+        // Peers may have voted for one order in different batches.
+        let mut voters: BTreeMap<Order, Seats> = BTreeMap::new();
+        for (paper, holders) in &papers {
+            let Paper::Submission(submission) = paper else { continue };
+            for order in &submission.batch.orders {
+                let known = voters.entry(*order).or_default();
+                *known = known.iter().chain(holders.iter()).collect();
             }
+        }
+        for (paper, _) in papers {
+            let alone = if paper.is_genuine(turn.charter, turn.verifier) {
+                Footing::Signed
+            } else {
+                Footing::Hearsay
+            };
+            let footing = |order: &Order| if voters[order].count() > 1 { Footing::Recalled } else { alone };
             match paper {
                 Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
-                Paper::Submission(submission) => {
-                    self.locks.vote(
-                        &submission,
-                        is_recalled,
-                        &mut self.books,
-                        turn.charter,
-                        &mut turn.effects.writes,
-                    );
+                Paper::Submission(it) => {
+                    self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
                 }
             }
         }

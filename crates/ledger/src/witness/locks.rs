@@ -12,6 +12,7 @@ use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
+use super::terms::Footing;
 use crate::papers::{Objections, Opening, Order, Reference, Stamp, Submission};
 use crate::rules::{Lock, Objection, Proof, Round, Seq, Thresholds};
 
@@ -95,12 +96,11 @@ impl Locks {
         Ok(locks)
     }
 
-    /// Votes on each order of a genuine submission, and returns what it turned down. `is_recalled` if
-    /// the witness may well have voted for it before, and forgotten.
+    /// Votes on each order of a genuine submission, and returns what it turned down.
     pub fn vote(
         &mut self,
         submission: &Submission,
-        is_recalled: bool,
+        footing: impl Fn(&Order) -> Footing,
         books: &mut Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -114,9 +114,13 @@ impl Locks {
         for (place, order) in (0..).zip(&batch.orders) {
             let mut open = self.opened(order.payer, order.seq);
             let has_room = open.lock.votes.len() < VOTES_MAX * (1 + charter.moves(order.payer));
-            let verdict = (books.admits(order, is_recalled || submission.is_under_way(), charter))
-                .and(has_room.then_some(()).ok_or(Objection::Locked))
-                .and_then(|()| open.lock.vote(batch.round, order, &proof));
+            let verdict = (books.admits(
+                order,
+                footing(order) == Footing::Recalled || submission.is_under_way(),
+                charter,
+            ))
+            .and((has_room && footing(order) != Footing::Hearsay).then_some(()).ok_or(Objection::Locked))
+            .and_then(|()| open.lock.vote(batch.round, order, &proof));
             if let Err(objection) = verdict {
                 objections.insert(place, objection);
                 continue;

@@ -12,6 +12,17 @@ use super::books::Books;
 use crate::papers::{Deed, Order, Submission};
 use crate::rules::{Lock, Objection, Standing, Thresholds};
 
+/// Why a witness is weighing an order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Footing {
+    /// The account's key has signed it.
+    Signed,
+    /// The witness is waking, and two peers have voted for it. So it may have too, before any curb or move.
+    Recalled,
+    /// One peer has, under a key since moved. That peer may be a liar, in league with the thief.
+    Hearsay,
+}
+
 impl Submission {
     /// Whether more witnesses than can be lying report a vote for its one order. Only such an order can
     /// be impossible to void.

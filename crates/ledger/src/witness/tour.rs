@@ -11,6 +11,7 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM, Urgency};
 
+use super::terms::Footing;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Step, Want};
 use crate::papers::{Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
@@ -185,8 +186,13 @@ impl Witness {
         if self.is_lying {
             step.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
         } else if self.is_awake() {
-            let objections =
-                self.locks.vote(&submission, false, &mut self.books, turn.charter, &mut turn.effects.writes);
+            let objections = self.locks.vote(
+                &submission,
+                |_| Footing::Signed,
+                &mut self.books,
+                turn.charter,
+                &mut turn.effects.writes,
+            );
             step.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
             submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }

@@ -177,6 +177,8 @@ fn a_wiped_witness_takes_up_a_lock_that_was_taken_under_a_key_since_moved() {
     let mut exchange = exchange();
     half_done(&mut exchange, 4, 800);
     exchange.switch_off(handset(ANN));
+    // For all that the others know, the fifth has voted too, and holds the certificate.
+    exchange.switch_off(exchange.witnesses(ANN)[4]);
     exchange.heal();
     let (proof, wiped) = (Move::sign(ANN, 1, &WORDS, &exchange.charter), exchange.witnesses(ANN)[0]);
     amend(&mut exchange, Change::Move(proof), &[]);
@@ -184,6 +186,21 @@ fn a_wiped_witness_takes_up_a_lock_that_was_taken_under_a_key_since_moved() {
     exchange.wait_s(600);
     assert!(exchange.is_awake(wiped));
     assert_eq!(open_votes(&exchange.disks[&wiped]).unwrap(), [(0, pays_ben(0, 800))]);
+}
+
+#[test]
+fn one_peer_cannot_plant_a_thiefs_order_in_a_waking_witness() {
+    let mut exchange = exchange();
+    half_done(&mut exchange, 1, 800);
+    let [.., waking, absent, also_absent] = exchange.witnesses(ANN);
+    [handset(ANN), absent, also_absent].into_iter().for_each(|node| exchange.switch_off(node));
+    exchange.heal();
+    let proof = Move::sign(ANN, 1, &WORDS, &exchange.charter);
+    amend(&mut exchange, Change::Move(proof), &[]);
+    exchange.switch_on(waking);
+    exchange.wait_s(600);
+    assert!(exchange.is_awake(waking));
+    assert_eq!(open_votes(&exchange.disks[&waking]).unwrap(), []);
 }
 
 #[test]

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use harrow_air::{Kind, Medium, Reception};
 use harrow_base::radio::Frame;
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_charter::MemberId;
 use harrow_scenario::{NodeId, Part, Record, Scenario, Seen};
 use rand::SeedableRng;
 
@@ -132,7 +131,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
     fn close(&mut self, mut record: Record) -> Run {
         record.history.push((self.now, self.audit()));
         let scenario = self.scenario;
-        for member in (0..scenario.charter.members.len()).map(MemberId::at) {
+        for (member, _) in scenario.charter.directory() {
             if let Some(Machine::Handset(handset)) =
                 &self.stations[scenario.handset_of(member).index()].machine
                 && let Some(balance) = handset.balance(member)
