@@ -104,7 +104,7 @@ fn state(state: State) -> &'static str {
     match state {
         State::Pending => "pending, not yet paid",
         State::Completed => "completed",
-        State::Refused => "refused, since it would go below the credit limit",
+        State::Refused => "refused, since there was not that much left to spend",
         State::Released => "released",
     }
 }
@@ -133,7 +133,11 @@ fn balance(Balance { member, amount, credit_limit }: &Balance) -> String {
 fn account(account: &Account) -> String {
     let [balance, pending, room] = [account.balance, account.pending, account.room].map(money::show);
     let doubt = if account.checked { "" } else { " (still being checked with the witnesses)" };
-    let warning = if account.near_limit { ", which is close to the limit" } else { "" };
+    let warning = match (account.frozen, account.near_limit) {
+        (true, _) => ", since the steward has frozen the key",
+        (false, true) => ", which is close to the limit",
+        (false, false) => "",
+    };
     format!("{}: {balance}{doubt}, {pending} pending, {room} left to spend{warning}", account.member)
 }
 

@@ -29,7 +29,11 @@ pub struct Account {
     pub balance: i128,
     /// After a start the handset checks its balance with the witnesses. Until then it may be wrong either way.
     pub checked: bool,
+    /// What the money is called. It may be empty.
+    pub currency: String,
     pub credit_limit: u64,
+    /// By the steward. Then there is no room to spend.
+    pub frozen: bool,
     /// What pending payments would still take from the balance.
     pub pending: i128,
     pub room: i128,
@@ -49,13 +53,16 @@ pub fn routes() -> Router<Arc<Household>> {
 
 async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Account> {
     let own = caller.own("member", listing?.member.as_deref())?;
-    let (member, limit) = (caller.name(own), caller.charter().member(own).credit_limit);
     let ask = move |turn: Turn<Handset>| {
+        let charter = turn.node.charter();
+        let (limit, frozen) = (charter.member(own).credit_limit, charter.is_frozen(own));
         let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
         let pending = sum(payments.iter().filter(|payment| payment.outcome.is_none() && !is_spent(payment)));
-        let room = (balance + i128::from(limit) - pending).max(0);
+        let room = if frozen { 0 } else { (balance + i128::from(limit) - pending).max(0) };
         Ok(Account {
-            member,
+            member: charter.member(own).name.clone(),
+            currency: charter.stewardship.currency.clone(),
+            frozen,
             balance,
             checked: turn.node.is_balance_checked(own),
             credit_limit: limit.hundredths(),

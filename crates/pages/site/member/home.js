@@ -15,17 +15,18 @@ function line({ at_s, with: name, amount, state, note, id, seq }) {
   return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, stateBadge(state));
 }
 
-function standing({ balance, checked, credit_limit, pending, room, near_limit, radio_answering }) {
+function standing({ balance, currency, checked, credit_limit, frozen, pending, room, near_limit, radio_answering }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
     h("section.card", { "aria-label": "Balance" },
       h("span.soft", {}, checked ? "Balance" : "Balance, not yet checked"),
-      h("p.figure", {}, money(balance)),
+      h("p.figure", {}, money(balance), " ", h("small", {}, theirs(currency))),
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
       h("small", {}, `Your balance may go down to ${money(-credit_limit)}.`, pending > 0 && ` ${money(pending)} is set aside for pending payments.`)),
     !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in."),
     !checked && h("p.note.waiting", {}, "The handset is checking this balance with the witnesses. You can pay meanwhile."),
-    checked && near_limit && h("p.note.waiting", {}, warning),
+    frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to move your account to a new one."),
+    checked && near_limit && !frozen && h("p.note.waiting", {}, warning),
   ];
 }
 

@@ -17,7 +17,7 @@ const WHY = {
 const VERDICTS = {
   pending: ["waiting", "Pending, not paid yet"],
   completed: ["good", "Paid", "They have confirmed it."],
-  refused: ["bad", "Refused, not paid", "It would have taken your balance below your limit. No money has moved."],
+  refused: ["bad", "Refused, not paid", "You did not have that much left to spend. No money has moved."],
   released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
 };
 
