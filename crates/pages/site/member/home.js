@@ -7,6 +7,9 @@ import { link, wake } from "../shared/shell.js";
 import { me, personRow, stateBadge, time } from "./me.js";
 
 const LATEST_LINES = 6;
+/** The steward's newest notices stay on the front page for two days. */
+const NOTICES_SHOWN = 2;
+const NOTICE_S = 2 * 86_400;
 const PAGE_LINES = 50;
 
 function line({ at_s, with: name, amount, state, note, id, seq }) {
@@ -30,7 +33,10 @@ function standing({ balance, currency, checked, credit_limit, frozen, pending, r
   ];
 }
 
+const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, `From the steward, ${time(issued_s)}`), h("br"), theirs(body));
+
 export function home() {
+  const notices = h("div.stack", { role: "status" });
   const top = h("div.stack");
   const lines = h("ul.rows", { "data-empty": "No payments yet." });
   const buttons = h("div.pair", {},
@@ -39,9 +45,11 @@ export function home() {
   const heading = h("div.spread", {}, h("h2", {}, "Latest"), h("a", { href: link("statement") }, "Statement"));
   return {
     title: theirs(me.name),
-    body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, heading, lines)),
+    body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, notices, heading, lines)),
     async refresh() {
       show(top, { ...me.account, now_s: null }, standing);
+      const fresh = (await get("/v1/notices")).filter(({ issued_s }) => me.account.now_s - issued_s < NOTICE_S);
+      showEach(notices, fresh.slice(-NOTICES_SHOWN).reverse(), notice);
       showEach(lines, (await get("/v1/statement", { limit: LATEST_LINES })).lines, line);
     },
   };

@@ -4,6 +4,7 @@
 import { get, post } from "../shared/api.js";
 import { h, sentence } from "../shared/dom.js";
 import { rest, run } from "../shared/shell.js";
+import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle } from "./door.js";
 import { home, statement } from "./home.js";
 import { me } from "./me.js";
@@ -11,7 +12,7 @@ import { more, pin } from "./more.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
 import { receipt, refund } from "./receipt.js";
-import { blank, lost, recovering } from "./recovery.js";
+import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
 import { chat, showUnread, texts, write } from "./texts.js";
 import { till } from "./till.js";

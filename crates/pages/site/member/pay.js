@@ -4,7 +4,8 @@ import { freshId, get, post } from "../shared/api.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { duration, money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
-import { avatar, directory, me } from "./me.js";
+import { directory } from "./directory.js";
+import { avatar, me } from "./me.js";
 
 const NOTE_LETTERS_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
@@ -19,10 +20,9 @@ function toConfirm({ payee, amount, note }, options) {
   go("confirm", { id: freshId(), payee, amount: hundredths, note }, options);
 }
 
-export async function pay({ payee, amount = "", note = "", changing }) {
+export function pay({ payee, amount = "", note = "", changing }) {
   if (!payee) {
-    const hint = h("small", {}, "At a stall, you can point the camera at its code instead.");
-    return { title: "Pay", body: [await directory("Who do you want to pay?", (name) => link("pay", { payee: name })), hint] };
+    return { title: "Pay", ...directory("Who do you want to pay?", (name) => link("pay", { payee: name })) };
   }
   try {
     if (!changing) toConfirm({ payee, amount, note }, { replace: true });

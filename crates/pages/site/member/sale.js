@@ -4,7 +4,8 @@ import { get, post } from "../shared/api.js";
 import { action, field, form, h, show, svg, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
-import { directory, me, verdict } from "./me.js";
+import { directory } from "./directory.js";
+import { me, verdict } from "./me.js";
 
 /** A reader needs this many light squares all round a code. */
 const MARGIN = 4;
@@ -25,11 +26,11 @@ export const code = async () => ({
   body: h("div.card.centred", {}, h("h2", {}, "Pay ", theirs(me.name)), await drawCode({}), h("p", {}, "Scan it, and type the amount yourself.")),
 });
 
-export async function ask({ id, amount, customer }) {
+export function ask({ id, amount, customer }) {
   const price = money(Number(amount));
   if (!customer) {
-    const body = await directory("Who is the customer?", (name) => link("ask", { id, amount, customer: name }));
-    return { title: `Ask for ${price}`, back: link("till"), tab: "till", body };
+    const names = directory("Who is the customer?", (name) => link("ask", { id, amount, customer: name }));
+    return { title: `Ask for ${price}`, back: link("till"), tab: "till", ...names };
   }
   const send = async ({ note }) => {
     await post("/v1/sales", { id: Number(id), amount: Number(amount), customer, note });

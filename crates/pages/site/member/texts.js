@@ -4,7 +4,8 @@ import { freshId, get, post } from "../shared/api.js";
 import { form, h, icon, showEach, theirs } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
-import { directory, me, personRow, stateBadge, time } from "./me.js";
+import { directory } from "./directory.js";
+import { me, personRow, stateBadge, time } from "./me.js";
 
 const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*))?$/s;
 const TEXTS_SHOWN = 200;
@@ -49,11 +50,11 @@ export function texts() {
   };
 }
 
-export const write = async () => ({
+export const write = () => ({
   title: "Write a text",
   back: link("texts"),
   tab: "texts",
-  body: await directory("Who is it for?", (name) => link("chat", { name })),
+  ...directory("Who is it for?", (name) => link("chat", { name })),
 });
 
 /** Gives each request the first later payment of its amount. The newest request has first call. */

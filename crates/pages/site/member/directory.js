@@ -1,0 +1,44 @@
+// Picking a member by name.
+
+import { get, post } from "../shared/api.js";
+import { action, field, h, show, showEach } from "../shared/dom.js";
+import { plural } from "../shared/format.js";
+import { me, personRow } from "./me.js";
+
+const NAMES_SHOWN_MAX = 30;
+
+const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+
+/** A view's `body` and `refresh`. `linkTo(name)` is where picking a name leads, and Enter picks the first. */
+export function directory(label, linkTo) {
+  const rows = h("ul.rows", { "data-empty": "No member has that name." });
+  const tally = h("small", { role: "status" });
+  const asked = h("p.note", { role: "status" });
+  let [names, wanted] = [[], ""];
+
+  const ask = async () => {
+    await post("/v1/directory/refresh");
+    asked.textContent = "Any new members will appear here within a few minutes.";
+  };
+  const newcomers = action("Ask the network for new members", ask, ".plain");
+  function search() {
+    const found = names.filter((name) => plain(name).includes(wanted));
+    found.sort((one, other) => plain(other).startsWith(wanted) - plain(one).startsWith(wanted));
+    showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name));
+    show(tally, found.length, (count) => [plural(count, "member"), count > NAMES_SHOWN_MAX && ". Type more of the name to see the rest."]);
+    newcomers.hidden = found.length > 0;
+  }
+  const oninput = (event) => {
+    wanted = plain(event.target.value.trim());
+    search();
+  };
+  const onkeydown = (event) => event.key === "Enter" && rows.querySelector("a")?.click();
+  const box = field(label, { type: "search", placeholder: "Search by name", autofocus: true, oninput, onkeydown });
+  return {
+    body: [box, rows, tally, newcomers, asked],
+    async refresh() {
+      if (!newcomers.hidden) names = (await get("/v1/directory")).filter((name) => name !== me.name).sort(new Intl.Collator().compare);
+      search();
+    },
+  };
+}
