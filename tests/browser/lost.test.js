@@ -1,11 +1,4 @@
-import { expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
-
-async function enterWords(page, words, pin) {
-  await page.getByLabel("Recovery words").fill(words);
-  await page.getByLabel("New PIN", { exact: true }).fill(pin);
-  await page.getByLabel("New PIN again").fill(pin);
-  await press(page, "Continue");
-}
+import { enterWords, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
 
 test("a handset is lost in the middle of a payment, and a blank one ends it and pays again", async ({ valley }) => {
   await valley.cli("Bruno", ["pay", "Ada", "20", "--wait"]);
@@ -18,6 +11,9 @@ test("a handset is lost in the middle of a payment, and a blank one ends it and 
   await valley.mischief({ do: "heal" });
 
   const [ada, words] = [await valley.open("Ada"), await valley.words("Ada")];
+  await expect(heading(ada, "A new handset")).toBeVisible();
+  await inspect(ada, "blank");
+  await press(ada, "I lost my handset");
   const misspelt = words.replace(/ \w+/, " chedar");
   await enterWords(ada, misspelt, "2468");
   await expect(problem(ada)).toContainText("Word 2 is not one");
@@ -27,7 +23,7 @@ test("a handset is lost in the middle of a payment, and a blank one ends it and 
   await press(ada, "Go on without a backup");
   await ada.getByLabel("PIN", { exact: true }).fill("2468");
   await press(ada, "Unlock");
-  await expect(heading(ada, "Your account is back")).toBeVisible();
+  await expect(heading(ada, "Your account is ready")).toBeVisible();
   await inspect(ada, "recovered");
 
   // The half-done payment may end either way, but both sides must see the same end.
@@ -64,7 +60,7 @@ test("a household's old backup brings back its texts, and the witnesses the true
   await press(farm, "Cleo");
   await farm.getByLabel("PIN", { exact: true }).fill("2222");
   await press(farm, "Unlock");
-  await expect(heading(farm, "Your account is back")).toBeVisible();
+  await expect(heading(farm, "Your account is ready")).toBeVisible();
   await expect(farm.locator(".figure")).toHaveText("−3.00");
   await follow(farm, "Go to home");
   await follow(farm, "Statement");

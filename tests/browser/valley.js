@@ -52,7 +52,7 @@ export const test = base.extend({
     context.on("request", (request) => /^(blob:)?http:\/\/127\.0\.0\.1:/.test(request.url()) || wrongs.push(request.url()));
 
     const handset = async (name) =>
-      (await call(link, "/v1/valley")).body.nodes.find((node) => node.members.some((member) => member.name === name));
+      (await call(link, "/v1/valley")).body.nodes.find((node) => node.name === name || node.members.some((member) => member.name === name));
     await use({
       link,
       handset,
@@ -60,9 +60,10 @@ export const test = base.extend({
       words: async (name) => (await handset(name)).members.find((member) => member.name === name).words,
       api: async (name, ...request) => call((await handset(name)).link, ...request),
       cli: async (name, words, env) => harrow([...words, "--handset", (await handset(name)).folder], env),
-      async open(name, view = "") {
+      async open(name, view = "", path = "/") {
         const page = await context.newPage();
-        await page.goto(`${(await handset(name)).link}/${view}`);
+        const { origin, hash } = new URL((await handset(name)).link);
+        await page.goto(`${origin}${path}${hash}/${view}`);
         return page;
       },
     });
@@ -88,6 +89,13 @@ export async function preparePayment(page, payee, amount, note = "") {
   await page.getByLabel("Note").fill(note);
   await press(page, "Continue");
   await expect(heading(page, "Check and pay")).toBeVisible();
+}
+
+export async function enterWords(page, words, pin) {
+  await page.getByLabel("Recovery words").fill(words);
+  await page.getByLabel("New PIN", { exact: true }).fill(pin);
+  await page.getByLabel("New PIN again").fill(pin);
+  await press(page, "Continue");
 }
 
 export async function saved(page, button) {

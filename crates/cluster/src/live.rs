@@ -134,12 +134,13 @@ impl Live {
         process.stop(Signal::SIGKILL).await
     }
 
-    /// Swaps a handset for one with the same settings and nothing else.
+    /// Swaps a handset for a blank one on the same radio.
     pub async fn lose(&self, node: NodeId) -> Result<()> {
         ensure!(!self.scenario().is_relay(node), "only a handset can be lost");
         self.kill(node).await?;
         let folder = self.folder(node);
-        let settings = folder.settings()?;
+        let mut settings = folder.settings()?;
+        settings.handset.iter_mut().for_each(|handset| handset.guest = false);
         fs::remove_dir_all(folder.path())?;
         folder.create(&settings, &Keys::default(), Start::Restart)?;
         self.switch_on(node).await

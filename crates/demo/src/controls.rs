@@ -14,7 +14,7 @@ use harrow_scenario::{NodeId, Part, Scenario};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::valley::{SHOPPER, STALLHOLDER};
+use crate::valley::{SHOPPER, STALLHOLDER, STEWARD};
 
 type Shared = State<Arc<Live>>;
 
@@ -72,6 +72,7 @@ async fn valley(State(live): Shared) -> Json<Value> {
             "name": node.name,
             "site": node.site,
             "on": on.contains(&id),
+            "relay": scenario.is_relay(id),
             "witness": matches!(node.part, Part::Relay(relay) if is_witness(relay)),
             "members": members,
             "folder": folder.path(),
@@ -79,7 +80,9 @@ async fn valley(State(live): Shared) -> Json<Value> {
         })
     });
     let (sites, nodes): (Vec<_>, Vec<_>) = (sites.collect(), nodes.collect());
-    Json(json!({ "sites": sites, "nodes": nodes, "shopper": SHOPPER, "stallholder": STALLHOLDER }))
+    Json(
+        json!({ "sites": sites, "nodes": nodes, "shopper": SHOPPER, "stallholder": STALLHOLDER, "steward": STEWARD }),
+    )
 }
 
 async fn frames(

@@ -34,13 +34,16 @@ pub struct Demo {
 impl Demo {
     /// Returns once every node is answering.
     pub async fn start(options: Options, folder: &Path) -> Result<Self> {
-        let scenario = Scenario::found(&valley::draft(&options.visitors))?;
+        let mut scenario = Scenario::found(&valley::draft(&options.visitors))?;
+        let desk = scenario.charter.member(member(&scenario, valley::STEWARD)).handset;
+        scenario.appoint_steward(desk, valley::VACANCIES_PER_SPOT);
         let (start_unix_s, first_port) =
             (Clock::unix_now().as_secs(), Layout::free_ports(scenario.nodes.len())?);
         let layout = Layout { start_unix_s, speed: options.speed, machines: Vec::new(), first_port };
         let live = Arc::new(Live::set(scenario, layout, folder)?);
         for node in live.scenario().node_ids() {
-            live.switch_on(node).await?;
+            let is_spare = live.scenario().node(node).name == valley::SPARE;
+            if is_spare { live.lose(node).await? } else { live.switch_on(node).await? }
         }
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let token = format!("{:032x}", rand::random::<u128>());

@@ -2,10 +2,14 @@
 
 use harrow_base::radio::Band;
 use harrow_scenario::Draft;
-use harrow_scenario::draft::{HandsetRow, LinkRow, MemberRow, Settings, SiteKind, SiteRow};
+use harrow_scenario::draft::{HandsetRow, Line, LinkRow, MemberRow, Settings, SiteKind, SiteRow, Verb};
 
 pub const SHOPPER: &str = "Ada";
 pub const STALLHOLDER: &str = "Bruno";
+pub const STEWARD: &str = "Sam";
+/// A blank handset at the market, for whoever wants to join.
+pub const SPARE: &str = "spare";
+pub const VACANCIES_PER_SPOT: usize = 4;
 /// They pay the stall and text each other by themselves.
 pub const REGULARS: [&str; 5] = ["Edith", "Farid", "Greta", "Hugo", "Ines"];
 
@@ -28,9 +32,10 @@ const SITES: [(SiteKind, &str, &str, f64, f64); 11] = [
 ];
 
 /// Each household, and where its handset is.
-const HOUSEHOLDS: [(&[&str], &str); 8] = [
+const HOUSEHOLDS: [(&[&str], &str); 9] = [
     (&[SHOPPER], MARKET),
     (&[STALLHOLDER], MARKET),
+    (&[STEWARD], MARKET),
     (&["Cleo", "Dan"], "farm"),
     (&[REGULARS[0]], MARKET),
     (&[REGULARS[1]], MARKET),
@@ -65,12 +70,14 @@ pub fn draft(visitors: &[String]) -> Draft {
     }
     let radio =
         Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+    // A clone is the one way for a scenario to have a radio that is no household's.
+    let spare = Verb::Clone { member: SHOPPER.into(), handset: SPARE.into(), spot: MARKET.into() };
     Draft {
         settings: Settings { seed: 1, start_hour: 9.0, end_s: 365.0 * 86_400.0, nearby_km: 8.0, radio },
         links: links.collect(),
         handsets,
         members,
-        events: Vec::new(),
+        events: vec![Line { t: 0.0, verb: spare }],
         sites,
     }
 }

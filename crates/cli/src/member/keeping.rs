@@ -33,6 +33,9 @@ pub enum Command {
         /// A backup to start from. The last of the household gives it
         #[arg(long, value_name = "FILE")]
         backup: Option<PathBuf>,
+        /// Today's charter, for a member who has just been admitted or moved to a new key
+        #[arg(long, value_name = "FILE")]
+        charter: Option<PathBuf>,
         #[command(flatten)]
         handset: Handset,
     },
@@ -59,12 +62,14 @@ pub async fn run(command: Command) -> Result<()> {
             write_durably(&file, &handset.visit(async |visit| visit.download("/v1/backup").await).await?)?;
             handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
-        Command::Recover { backup, handset } => {
-            let read =
-                |file| std::fs::read(&file).with_context(|| format!("cannot read the backup {file:?}"));
+        Command::Recover { backup, charter, handset } => {
+            let read = |file| std::fs::read(&file).with_context(|| format!("cannot read {file:?}"));
             let (backup, visit) = (backup.map(read).transpose()?, handset.door());
             let mut door: Door = visit.get("/v1/household").await?;
             anyhow::ensure!(door.blank, "this handset is in use: recover onto one that has no keys.toml");
+            if let Some(charter) = charter {
+                visit.upload::<Door>("/v1/recovery/charter", read(charter)?).await?;
+            }
             door = visit.post("/v1/recovery/words", &Claim { words: words()?, new_pin: new_pin()? }).await?;
             if door.members.iter().all(|own| own.has_pin) {
                 door = visit.upload("/v1/recovery/finish", backup.unwrap_or_default()).await?;

@@ -13,14 +13,17 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::disk::Writes;
+use harrow_charter::keys::Words;
+use harrow_charter::stewardship::{Move, Slip};
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use super::locks::{Door, Resident, pin_problem, read_words};
 use super::{Problem, Reply};
 use crate::pins::Pins;
-use crate::{Clock, Folder, Keys, Store, backup, words};
+use crate::{Clock, Folder, Keys, Store, backup, entropy, words};
 
 /// Ten years at the busiest stall.
 const BACKUP_BYTES_MAX: usize = 512 << 20;
@@ -31,6 +34,12 @@ const CHARTER_BYTES_MAX: usize = 64 << 20;
 pub struct Claim {
     pub words: String,
     pub new_pin: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Proof {
+    words: String,
 }
 
 struct Blank {
@@ -55,6 +64,8 @@ pub fn routes(
     Router::new()
         .route("/v1/household", get(async |blank: Shared| Json(hold(&blank).door())))
         .route("/v1/recovery/words", post(claim))
+        .route("/v1/recovery/application", post(apply))
+        .route("/v1/recovery/move", post(prove_move))
         .route("/v1/recovery/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
         .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
         .with_state(Arc::new(Mutex::new(Blank {
@@ -83,11 +94,32 @@ impl Blank {
         self.charter.member(member).name.clone()
     }
 
+    fn holder(&self, words: &Words) -> Result<(MemberId, [u8; 32]), Problem> {
+        words::holder(words, &self.charter).ok_or_else(|| {
+            Problem::invalid(
+                "words: this handset knows no member with those: get today's charter from the steward",
+            )
+        })
+    }
+
     fn door(&self) -> Door {
         let resident = |own| Resident { member: self.name(own), has_pin: self.seeds.contains_key(&own) };
         let members = self.household().iter().copied().map(resident).collect();
         Door { exchange: self.charter.name.clone(), blank: true, members, clock: self.clock }
     }
+}
+
+/// The words are not kept. Having to type them back in proves that they were written down.
+async fn apply() -> Json<Value> {
+    let made = Words(entropy());
+    Json(json!({ "words": words::of(&made), "slip": made.apply().to_slip() }))
+}
+
+async fn prove_move(blank: Shared, form: Result<Json<Proof>, JsonRejection>) -> Reply<Value> {
+    let (words, blank) = (read_words(&form?.words)?, hold(&blank));
+    let (member, _) = blank.holder(&words)?;
+    let proof = Move::sign(member, blank.charter.generation(member) + 1, &words, &blank.charter);
+    Ok(Json(json!({ "slip": proof.to_slip() })))
 }
 
 /// A member who has just been admitted, or moved to a new key, is only in the steward's latest charter.
@@ -102,9 +134,7 @@ async fn take_charter(blank: Shared, file: Result<Bytes, BytesRejection>) -> Rep
 
 async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply<Door> {
     let (Json(Claim { words, new_pin }), mut blank) = (form?, hold(&blank));
-    let (member, seed) = words::holder(&read_words(&words)?, &blank.charter).ok_or_else(|| {
-        Problem::invalid("words: those belong to no member of this exchange: check them with the steward")
-    })?;
+    let (member, seed) = blank.holder(&read_words(&words)?)?;
     if !blank.seeds.is_empty() && !blank.household().contains(&member) {
         let name = blank.name(member);
         return Err(Problem::invalid(format!(

@@ -33,7 +33,7 @@ export function valleyMap(valley, onRelay) {
   const cuts = villages.slice(0, -1).map(({ edge }) =>
     svg("path", { class: "cut", d: `M${edge + 18} ${whole.y - 14}${"l16 15l-16 15".repeat(Math.floor(whole.height / 30))}` }));
 
-  const relays = nodes.filter((node) => !node.members.length).map((node, index) => {
+  const relays = nodes.filter((node) => node.relay).map((node, index) => {
     const pick = () => onRelay(nodes[index]);
     const onkeydown = (event) => ["Enter", " "].includes(event.key) && (event.preventDefault(), pick());
     const attributes = { class: node.witness ? "relay witness" : "relay", role: "switch", tabindex: 0, onclick: pick, onkeydown };
@@ -42,7 +42,7 @@ export function valleyMap(valley, onRelay) {
     return moved(shape, sites[node.site]);
   });
   const spots = sites.flatMap((site, index) => {
-    if (!nodes.some((node) => node.members.length && node.site === index)) return [];
+    if (!nodes.some((node) => !node.relay && node.site === index)) return [];
     const handset = svg("rect", { x: -8, y: -13, width: 16, height: 26, rx: 4 });
     return moved(svg("g", { class: "spot" }, handset, svg("text", { y: 31 }, site.name)), site);
   });

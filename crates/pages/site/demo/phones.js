@@ -1,10 +1,11 @@
 // Real handsets' own pages, each framed from its own process.
 
-import { h, theirs } from "../shared/dom.js";
+import { h, show, theirs } from "../shared/dom.js";
 
 const SAME_MACHINE = /^http:\/\/127\.0\.0\.1:\d+$/;
 
-function phone(valley, name, role, view, ...controls) {
+/** `page` is a path and a view, like `/#/till`. */
+function phone(valley, name, role, page, ...controls) {
   const index = valley.nodes.findIndex((node) => node.members[0]?.name === name);
   const frame = h("iframe", { title: `${name}’s handset` });
   let link;
@@ -16,7 +17,8 @@ function phone(valley, name, role, view, ...controls) {
     draw({ nodes }) {
       if (!nodes[index].link || nodes[index].link === link) return;
       link = nodes[index].link;
-      frame.src = `${link}/${view}`;
+      const [{ origin, hash }, [path, view]] = [new URL(link), page.split("#")];
+      frame.src = origin + path + hash + view;
     },
   };
 }
@@ -30,13 +32,23 @@ export function phones(valley, mischief) {
     await mischief({ do: "lose", node: name });
     words.replaceChildren(`${valley.shopper}’s recovery words: `, h("code", {}, members[0].words));
   };
-  const shopper = phone(valley, valley.shopper, "shopper", "home", h("button.small.plain", { onclick: lose }, "Lose it"), scan);
-  const stall = phone(valley, valley.stallholder, "cheese stall", "till");
-  const third = phone(valley, "Cleo", "and Dan, at the farm", "home");
+  const shopper = phone(valley, valley.shopper, "shopper", "/#/home", h("button.small.plain", { onclick: lose }, "Lose it"), scan);
+  const stall = phone(valley, valley.stallholder, "cheese stall", "/#/till");
+  const steward = phone(valley, valley.steward, "steward", "/site/steward/index.html#/");
   shopper.element.append(words);
   addEventListener("message", ({ origin, data }) => {
     if (SAME_MACHINE.test(origin) && data.code) [code, scan.disabled] = [data.code, false];
   });
-  const all = [shopper, stall, third];
-  return { element: h("div.phones", {}, all.map((one) => one.element)), draw: (now) => all.forEach((one) => one.draw(now)) };
+  const all = [shopper, stall, steward];
+  const others = h("p.others");
+  const opener = ({ link, members }) =>
+    h("a", { href: link, target: "_blank" }, theirs(members.map(({ name }) => name).join(" and ") || "A blank one, to join with"));
+  return {
+    element: h("div.phones", {}, all.map((one) => one.element), others),
+    draw(now) {
+      all.forEach((one) => one.draw(now));
+      const rest = now.nodes.filter((node, index) => !node.relay && all.every((one) => one.index !== index));
+      show(others, rest, () => ["Open another handset:", rest.map(opener)]);
+    },
+  };
 }

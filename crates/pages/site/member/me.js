@@ -22,7 +22,7 @@ export function avatar(name) {
 /** A line of a list: who, with a little under their name, and something at the end. */
 export const personRow = (href, name, below, ...end) =>
   h("li", {}, h("a.row", { href }, avatar(name),
-    h("span.grow", {}, h("strong", {}, theirs(name)), below && h("small", {}, below)),
+    h("span.grow", {}, h("strong", {}, theirs(name || "A new member")), below && h("small", {}, below)),
     h("span.end", {}, end)));
 
 const BADGES = {

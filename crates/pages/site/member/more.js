@@ -1,6 +1,6 @@
 // Keeping the account safe.
 
-import { download } from "../shared/api.js";
+import { download, get } from "../shared/api.js";
 import { action, form, h } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
 import { enter, newPinFields, pinField, withOnePin } from "./door.js";
@@ -9,9 +9,12 @@ import { me } from "./me.js";
 const card = (heading, words, control) => h("section.card", {}, h("h2", {}, heading), h("p.soft", {}, words), control);
 const way = (view, label) => h("a.button.plain", { href: link(view) }, label);
 
-export const more = () => ({
+const isSteward = () => get("/v1/steward").then(() => true, () => false);
+
+export const more = async () => ({
   title: "More",
   body: [
+    (await isSteward()) && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/index.html" }, "Open the steward’s pages")),
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
