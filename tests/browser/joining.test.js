@@ -22,6 +22,11 @@ test("a newcomer makes their own words, is admitted by the steward, and pays and
   const words = (await newcomer.getByRole("listitem").allTextContents()).join(" ");
   await inspect(newcomer, "new-words");
   await press(newcomer, "I have written them down");
+  await newcomer.getByLabel("Recovery words").fill(words.replace(/\w+$/, "chedar"));
+  await press(newcomer, "Check");
+  await expect(problem(newcomer)).toContainText("Word 24 is not right");
+  await newcomer.getByLabel("Recovery words").fill(words);
+  await press(newcomer, "Check");
   const slip = await newcomer.getByLabel("Your slip").inputValue();
   await inspect(newcomer, "slip");
 

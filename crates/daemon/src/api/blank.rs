@@ -109,7 +109,7 @@ impl Blank {
     }
 }
 
-/// The words are not kept. Having to type them back in proves that they were written down.
+/// The words are not kept: the newcomer gives them again once they have been admitted.
 async fn apply() -> Json<Value> {
     let made = Words(entropy());
     Json(json!({ "words": words::of(&made), "slip": made.apply().to_slip() }))

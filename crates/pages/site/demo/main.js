@@ -57,7 +57,7 @@ document.body.prepend(
     h("section.valley", { "aria-label": "The valley" }, map.element, h("p.spread", {}, h("small", {}, "The dark relays are the market’s witnesses."), tally)),
     h("section.guide", { "aria-label": "Things to try" },
       h("ol", {},
-        h("li", {}, `Key in a price at ${valley.stallholder}’s till and show its code. Have ${valley.shopper} scan it and pay.`),
+        h("li", {}, `Key in a price at the till. Have ${valley.shopper} scan its code and pay.`),
         h("li", {}, "Kill a relay, and paying still works. Cut the link, and it waits."),
         h("li", {}, "Heal the valley, and watch pending turn to paid.")),
       h("div.pair", {},

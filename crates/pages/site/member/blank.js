@@ -32,16 +32,28 @@ function welcome() {
 }
 
 function apply() {
-  const make = async () => {
-    const { words, slip } = await post("/v1/recovery/application");
-    turnTo("Write these words on paper",
-      h("p", {}, "They are your account. They are kept nowhere else, and nobody should see them, not even the steward."),
-      h("ol.card.words", { "aria-label": "Your recovery words" }, words.split(" ").map((word) => h("li", {}, word))),
-      h("button", { onclick: () => askCharter(slip) }, "I have written them down"));
-  };
   turnTo("Joining",
     h("p", {}, "The handset will make 24 secret words for you, and a slip for the steward. Have pen and paper ready."),
-    action("Make my words", make), back());
+    action("Make my words", async () => showWords(await post("/v1/recovery/application"))), back());
+}
+
+function showWords(made) {
+  turnTo("Write these words on paper",
+    h("p", {}, "They are your account. They are kept nowhere else, and nobody should see them, not even the steward."),
+    h("ol.card.words", { "aria-label": "Your recovery words" }, made.words.split(" ").map((word) => h("li", {}, word))),
+    h("button", { onclick: () => checkWords(made) }, "I have written them down"));
+}
+
+/** A slip of the pen that came to light after admission would leave an account that nobody could open. */
+function checkWords(made) {
+  const submit = ({ words }) => {
+    const typed = words.toLowerCase().match(/\p{L}+/gu) ?? [];
+    const wrong = made.words.split(" ").findIndex((word, place) => typed[place] !== word);
+    if (wrong >= 0) throw new Error(`words: word ${wrong + 1} is not right: check your paper`);
+    askCharter(made.slip);
+  };
+  turnTo("Now type them from your paper",
+    form(submit, wordsField("Recovery words"), h("button", {}, "Check")), choice("Show them again", () => showWords(made)));
 }
 
 function moveAccount() {

@@ -14,7 +14,7 @@ export const pinField = (label, name, more = {}, hint = null) =>
 
 export const wordsField = (label) =>
   field(label, { name: "words", rows: 6, autocapitalize: "none", spellcheck: "false", autofocus: true },
-    "All 24, in order, from the paper that was written on joining.");
+    "All 24, in order, with spaces between.");
 
 export const newPinFields = () => [
   pinField("New PIN", "new_pin", {}, "From 4 to 12 digits."),
