@@ -1,5 +1,6 @@
 mod duty;
 mod faults;
+mod porters;
 mod stories;
 mod valley;
 mod wire;

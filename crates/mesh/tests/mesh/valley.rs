@@ -47,7 +47,7 @@ pub fn address(node: usize) -> Address {
         .map_or(Address::Relay(RelayId(node as u16)), |id| Address::Handset(HandsetId::at(id)))
 }
 
-fn survey() -> Survey {
+pub fn survey() -> Survey {
     let snr_db = |low: u16, high: u16| match (low, high) {
         (_, ..=7) if high - low == 1 => Some(6.0),
         (_, ..=7) if high - low == 2 => Some(-8.0),
@@ -74,6 +74,10 @@ fn survey() -> Survey {
 }
 
 pub fn atlas(band: Band) -> Arc<Atlas> {
+    atlas_of(band, survey(), &HOMES)
+}
+
+pub fn atlas_of(band: Band, survey: Survey, homes: &[SiteId]) -> Arc<Atlas> {
     let member = |id| NewMember {
         name: format!("m{id}"),
         handset: HandsetId::at(id),
@@ -84,11 +88,11 @@ pub fn atlas(band: Band) -> Arc<Atlas> {
         name: "Test".into(),
         network_key: [7; 32],
         band,
-        survey: survey(),
+        survey,
         nearby_km: 6.0,
         relays: (0..RELAYS).map(|id| secret(id).enrol()).collect(),
-        handsets: HOMES.iter().map(|&home| ("h".into(), home)).collect(),
-        members: (0..HOMES.len()).map(member).collect(),
+        handsets: homes.iter().map(|&home| ("h".into(), home)).collect(),
+        members: (0..homes.len()).map(member).collect(),
     };
     Arc::new(Atlas::new(Arc::new(Charter::found(founding).unwrap())))
 }
@@ -114,7 +118,9 @@ impl Valley {
         let mut valley =
             Self { now, medium, events: Vec::new(), frames: Vec::new(), atlas, nodes: Vec::new(), dice };
         let relays = (0..RELAYS).map(|id| (Kind::Relay, SiteId::at(id)));
-        for (node, (kind, site)) in relays.chain(HOMES.map(|home| (Kind::Handset, home))).enumerate() {
+        let handsets: Vec<_> =
+            valley.atlas.charter().handsets.iter().map(|it| (Kind::Handset, it.home)).collect();
+        for (node, (kind, site)) in relays.chain(handsets).enumerate() {
             valley.medium.add_radio(kind, site);
             valley.nodes.push(None);
             valley.start(node, role(node), Start::Founding);
