@@ -67,14 +67,14 @@ impl Handset {
             // Relays may be keeping pieces for it, and it may have been moved while it was off.
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
-        Self::new(core, Name::Household(id), secret, locator, Shifts::new(forwards, now))
+        Self::new(core, Name::Household(id), secret, locator, Shifts::new(forwards, start, now))
     }
 
     pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
         let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
         locator.lose_way(now);
         let name = Name::Guest(member, core.dice.random());
-        Self::new(core, name, secret, locator, Shifts::new(false, now))
+        Self::new(core, name, secret, locator, Shifts::new(false, Start::Restart, now))
     }
 
     fn new(core: Core, name: Name, secret: Secret, locator: Locator, shifts: Shifts) -> Self {

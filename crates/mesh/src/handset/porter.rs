@@ -5,7 +5,7 @@
 
 use alloc::collections::BTreeMap;
 
-use harrow_base::{Duration, Time};
+use harrow_base::{Duration, Start, Time};
 use harrow_charter::{RelayId, SiteId};
 use rand::Rng;
 
@@ -24,9 +24,9 @@ const SECOND_CALL: Duration = Duration::from_secs(3);
 /// Below this the relays can manage alone, and nobody stands.
 const SCARCITY_MIN: f32 = 0.35;
 /// The share of the time that a handset gives to others, and what it can save up. Over a day they
-/// come to 0.25%.
-const GIFT_SHARE: f32 = 0.002;
-const GIFT_SAVED_MAX: Duration = Duration::from_secs(40);
+/// come to 0.27%. With 40 s saved, the few residents of the spots that matter had run dry by the rush.
+const GIFT_SHARE: f32 = 0.0012;
+const GIFT_SAVED_MAX: Duration = Duration::from_secs(130);
 /// A handset stands only with this much to give, and takes nothing more when it is down to the second.
 const TO_STAND: Duration = Duration::from_secs(7);
 const TO_SERVE: Duration = Duration::from_secs(1);
@@ -73,7 +73,8 @@ pub struct Shifts {
 }
 
 impl Shifts {
-    pub fn new(forwards: bool, now: Time) -> Self {
+    pub fn new(forwards: bool, start: Start, now: Time) -> Self {
+        let saved = if start == Start::Founding { GIFT_SAVED_MAX } else { Duration::ZERO };
         let (stage, until) = (Stage::Resting, forwards.then_some(now));
         Self {
             stage,
@@ -81,7 +82,7 @@ impl Shifts {
             spot: None,
             calls: [None; 3],
             taken: BTreeMap::new(),
-            gift: (now, TO_STAND),
+            gift: (now, saved),
             traded: None,
         }
     }

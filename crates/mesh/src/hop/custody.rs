@@ -14,6 +14,9 @@ use crate::wire::{End, Hop, Piece, Receipt, Who};
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
 
+/// A text is sent this often again the same way before another is tried.
+const STICKY_SENDINGS: u8 = 2;
+
 #[derive(Clone, Debug)]
 pub struct Held {
     pub piece: Piece,
@@ -72,7 +75,7 @@ impl Held {
         self.route.map_or(SpreadingFactor::Sf9, |(route, _)| route.sf).time_on_air(self.piece.bytes.len() + 8)
     }
 
-    /// Whether its route is that of a first sending, which may well have got there. Trying the same relay
+    /// Whether its route is that of an early sending, which may well have got there. Trying the same relay
     /// again cannot make a twin.
     pub fn sticks(&self) -> bool {
         let taker = self.route.and_then(|(route, _)| match route.hop {
@@ -80,7 +83,7 @@ impl Held {
             Hop::Porter { spot, .. } => Some(Who::Porter(spot)),
             _ => None,
         });
-        self.sendings == 1
+        (1..=STICKY_SENDINGS).contains(&self.sendings)
             && self.piece.urgency != Urgency::Payment
             && taker.is_some()
             && taker == self.last.map(|(_, who)| who)

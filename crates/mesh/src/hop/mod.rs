@@ -116,13 +116,19 @@ impl Core {
         self.seen.insert(now, held.piece.name(held.gist), patience::memory(held.piece.urgency))
     }
 
-    /// Notes what a frame says of its speaker as a porter, and lets go of what it acks. Whether it acked anything.
+    /// Notes what a frame says of its speaker as a porter, and lets go of what it acks. Whether there may be less to wait for.
     pub fn note_porter(&mut self, now: Time, frame: &Opened) -> bool {
         let (Speaker::Handset { id, spot, .. }, Some(porter)) = (frame.speaker, frame.body.porter) else {
             return false;
         };
         self.neighbours.porters.heard(now, spot, id, porter);
+        // To hear it pass a piece on is as good as its ack.
+        for (_, piece) in &frame.body.pieces {
+            let was_given = |held: &Held| held.last.is_some_and(|(_, taker)| taker == Who::Porter(spot));
+            self.custody.let_go(|held| was_given(held) && held.piece == *piece);
+        }
         !self.custody.take_acked(Who::Porter(spot), &frame.body.acks).is_empty()
+            || !frame.body.pieces.is_empty()
     }
 
     /// A piece has reached the end of its way.

@@ -26,7 +26,9 @@ const UNREACHED_PRICE: f32 = 100.0;
 /// fills a channel and drains a battery.
 pub const PORTER_PRICE: f32 = 0.06;
 /// The share of the time that a porter is not deaf with sending.
-const PORTER_AWAKE: f32 = 0.95;
+const PORTER_AWAKE: f32 = 0.88;
+/// Over weaker links, lost acks made more twins than the porters saved hops.
+const PORTER_CHANCE_MIN: f32 = 0.55;
 /// A spot with fewer is too often without a porter to count on.
 const RESIDENTS_MIN: u32 = 12;
 
@@ -188,14 +190,14 @@ impl Sender<'_> {
         let routes =
             self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site).filter_map(|link| {
                 let spot = link.to;
-                let keep = PORTER_AWAKE / f32::from(1 + porters.misses(spot));
+                let keep = PORTER_AWAKE * if porters.misses(spot) > 0 { 0.8 } else { 1.0 };
                 let chance = keep * self.atlas.chance_over(link, Sf7, self.neighbours.weather_db());
 
                 // A relay hears few of the porters that its own porters hear, and takes them to be there.
                 let is_foreseen = self.is_foresight && self.atlas.residents(spot) >= RESIDENTS_MIN;
                 let id = porters.at(self.now, spot).or(is_foreseen.then_some(HandsetId(0)))?;
-                let tuning = self.atlas.porter_tuning(spot).filter(|_| chance >= CHANCE_MIN)?;
-                if self.is_porter && (self.atlas.porter_tuning(self.site) != Some(tuning) || chance < 0.5) {
+                let tuning = self.atlas.porter_tuning(spot).filter(|_| chance >= PORTER_CHANCE_MIN)?;
+                if self.is_porter && self.atlas.porter_tuning(self.site) != Some(tuning) {
                     return None;
                 }
                 let porter = Sender {
@@ -236,7 +238,9 @@ impl Sender<'_> {
         };
         let Some(this) = self.atlas.relay_at(self.site) else {
             // A porter can afford to try again, but a payment cannot wait for that.
-            let chance = self.atlas.chance(self.site, place.spot, place.sf);
+            let is_drowned = self.atlas.market_drowns(self.site, place.spot);
+            let chance =
+                self.atlas.chance(self.site, place.spot, place.sf) * if is_drowned { 0.55 } else { 1.0 };
             let cost_ms = self.price * size * airtime_ms(place.sf, USUAL_BYTES) / (chance * chance);
             let is_porter = self.is_porter && hop == Hop::Pocket;
             return (is_porter && chance >= if piece.urgency == Urgency::Payment { 0.8 } else { 0.45 })

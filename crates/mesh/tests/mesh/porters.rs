@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::Text;
 use harrow_charter::{HandsetId, Link, Site, SiteId};
@@ -42,11 +43,18 @@ fn gossip(valley: &mut Valley, count: u16, gap_s: u64) -> usize {
     (0..count).filter(|&number| !valley.has(3, &text(number))).count()
 }
 
+fn text_bytes(valley: &Valley, relay: usize) -> usize {
+    let purposes =
+        valley.frames.iter().filter(|(_, node, _)| *node == relay).flat_map(|(_, _, frame)| &frame.purposes);
+    purposes.filter(|(purpose, _)| *purpose == Purpose::Texts).map(|&(_, bytes)| usize::from(bytes)).sum()
+}
+
 #[test]
-fn porters_spare_a_busy_relay_and_lose_nothing() {
+fn porters_carry_most_texts_past_a_busy_relay_and_lose_none() {
     let (mut with, mut without) = (ridge(true), ridge(false));
     assert_eq!((gossip(&mut with, 900, 12), gossip(&mut without, 900, 12)), (0, 0));
-    assert!(with.airtime(2..3) < without.airtime(2..3).mul_f32(0.8));
+    let (with, without) = (text_bytes(&with, 2), text_bytes(&without, 2));
+    assert!(2 * with < without, "{with} of {without}");
 }
 
 #[test]
