@@ -9,7 +9,7 @@ use harrow_base::Time;
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{OVERDUE, Pace, RESEND, STRANDED};
+use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Notice};
@@ -25,6 +25,8 @@ pub struct Outgoing {
     probe_due: Option<Time>,
     /// Probes since the recipient was last heard from.
     probes: u32,
+    /// How often the next probe has been put off.
+    put_offs: u32,
 }
 
 #[derive(Default)]
@@ -56,6 +58,7 @@ impl Outgoing {
             flights: VecDeque::new(),
             probe_due: None,
             probes: 0,
+            put_offs: 0,
         }
     }
 
@@ -152,10 +155,16 @@ impl Outgoing {
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
         self.probe_due.take_if(|due| *due <= now)?;
         let unacked = self.unacked()?;
-        self.probes = self.probes.saturating_add(1);
+        let is_holding_up = self.sent().position < self.written();
+        if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
+        {
+            (self.probe_due, self.put_offs) = (Some(now + PROBE_PUT_OFF), self.put_offs + 1);
+            return None;
+        }
+        (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
         self.probe_due = Some(now + self.pace.probe_wait(self.probes));
         let is_overdue = now.since(self.outbox[self.acked as usize].at) >= OVERDUE;
-        let pressing = is_overdue || self.sent().position < self.written();
+        let pressing = is_overdue || is_holding_up;
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
         Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
     }

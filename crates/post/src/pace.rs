@@ -16,6 +16,15 @@ const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
 /// Each wait for a probe is this many times the last, up to the most.
 const PROBE_FACTOR: u32 = 3;
 const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
+/// After this many unanswered probes, the most doubles with each, this many times.
+const BRISK_PROBES: u32 = 1;
+const PROBE_DOUBLINGS_MAX: u32 = 2;
+
+/// Above this scarcity the relays are queueing, and an unacknowledged text is far likelier slow than lost. Probes
+/// for such texts were half of all traffic by the evening of a market day, so they are put off, but not for ever.
+const SCARCITY_QUEUEING: f32 = 0.65;
+pub const PROBE_PUT_OFF: Duration = Duration::from_secs(600);
+pub const PROBE_PUT_OFFS_MAX: u32 = 36;
 
 /// How long a missing text may trail the parcel that revealed it before it is reported. It outlasts one retry
 /// on a hop.
@@ -60,11 +69,16 @@ pub struct Pace {
     /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
     pub ack_hold: Duration,
     first_probe: Duration,
+    pub is_queueing: bool,
 }
 
 impl Pace {
     const fn from_secs(ack_hold: u64, first_probe: u64) -> Self {
-        Self { ack_hold: Duration::from_secs(ack_hold), first_probe: Duration::from_secs(first_probe) }
+        Self {
+            ack_hold: Duration::from_secs(ack_hold),
+            first_probe: Duration::from_secs(first_probe),
+            is_queueing: false,
+        }
     }
 
     pub fn new(apart: Apart, scarcity: f32) -> Self {
@@ -78,11 +92,15 @@ impl Pace {
         Self {
             ack_hold: between(IDLE.ack_hold, busy.ack_hold),
             first_probe: between(IDLE.first_probe, busy.first_probe),
+            is_queueing: scarcity > SCARCITY_QUEUEING,
         }
     }
 
     /// From a text to the first probe, and from each probe to the next.
     pub fn probe_wait(self, probes: u32) -> Duration {
-        self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes)).min(PROBE_WAIT_MAX)
+        let doublings =
+            if self.first_probe > IDLE.first_probe { probes.saturating_sub(BRISK_PROBES) } else { 0 };
+        let most = PROBE_WAIT_MAX * (1 << doublings.min(PROBE_DOUBLINGS_MAX));
+        self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes)).min(most)
     }
 }

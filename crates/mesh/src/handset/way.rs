@@ -75,7 +75,8 @@ impl Handset {
     /// Where to try a handset directly, and how many times.
     fn direct_way(&self, now: Time, held: &mut Held) -> Option<(Place, u8)> {
         let End::Pocket(pocket, mut place) = held.piece.to else { return None };
-        let heard = self.contacts.find(now, pocket).filter(|&(_, at)| now.since(at) < CONTACT_LIFE);
+        let heard =
+            self.contacts.find(&self.core.atlas, now, pocket).filter(|&(_, at)| now.since(at) < CONTACT_LIFE);
         if let Some((known, _)) = heard {
             place = known;
             held.piece.to = End::Pocket(pocket, place);

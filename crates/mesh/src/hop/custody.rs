@@ -7,6 +7,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
 use super::patience;
+use crate::Port;
 use crate::handset::Carried;
 use crate::route::Route;
 use crate::wire::{End, Hop, Piece, Receipt, Who};
@@ -14,6 +15,10 @@ use crate::wire::{End, Hop, Piece, Receipt, Who};
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
 
+/// After this long among the errands, a text's ack joins the queue of texts.
+const ACK_HANDICAP: Duration = Duration::from_secs(900);
+/// A probe is a byte longer, and can wait.
+const ACK_BYTES_MAX: usize = 5;
 /// A text is sent this often again the same way before another is tried.
 const STICKY_SENDINGS: u8 = 2;
 
@@ -184,6 +189,22 @@ impl Custody {
 
     pub fn take_unacked(&mut self, now: Time) -> Vec<Flight> {
         self.flights.extract_if(.., |flight| flight.until <= now).collect()
+    }
+
+    /// A text's ack that starves is asked for again and again, which costs more than carrying it.
+    pub fn promote_old_acks(&mut self, now: Time) {
+        let errands = self.waiting.partition_point(|held| held.urgency < Urgency::Errand);
+        if self.waiting.get(errands).is_none_or(|oldest| now.since(oldest.since) < ACK_HANDICAP) {
+            return;
+        }
+        let is_due = |held: &mut Held| {
+            now.since(held.since) >= ACK_HANDICAP
+                && held.piece.port == Port::Post
+                && held.piece.bytes.len() <= ACK_BYTES_MAX
+        };
+        for held in self.waiting.extract_if(errands.., is_due).collect::<Vec<_>>() {
+            self.hold(Held { urgency: Urgency::Text, since: now, ..held });
+        }
     }
 
     pub fn take_stale(&mut self, now: Time) -> Vec<Held> {

@@ -60,7 +60,7 @@ pub fn pocket_ack_turn(sf: SpreadingFactor) -> Duration {
 pub fn life(urgency: Urgency) -> Duration {
     match urgency {
         Urgency::Payment => Duration::from_secs(600),
-        Urgency::Text => Duration::from_secs(6 * 3600),
+        Urgency::Text => Duration::from_secs(12 * 3600),
         Urgency::Errand => Duration::from_secs(12 * 3600),
     }
 }

@@ -16,6 +16,8 @@ const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
+/// By this long after a restart, every handset that is away has said so again.
+const FORGETFUL: Duration = Duration::from_secs(5 * 3600);
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -28,6 +30,12 @@ impl Relay {
             (_, _, Urgency::Errand) => return,
         };
         self.learn(now, pocket, place, as_of);
+        if let End::Around(left) = piece.to
+            && left.spot != place.spot
+            && piece.from.home(&self.core.atlas) != Some(left)
+        {
+            self.whereabouts.learn_left(pocket, left.spot);
+        }
     }
 
     pub(super) fn learn(&mut self, now: Time, pocket: Pocket, place: Place, as_of: Time) {
@@ -52,7 +60,7 @@ impl Relay {
     /// Points the piece to where its handset is, if this relay knows better.
     pub(super) fn redirect(&self, now: Time, held: &mut Held) {
         let End::Pocket(pocket, place) = held.piece.to else { return };
-        let Some((known, as_of)) = self.whereabouts.find(now, pocket) else { return };
+        let Some((known, as_of)) = self.whereabouts.find(&self.core.atlas, now, pocket) else { return };
         let believed = match held.piece.as_of {
             Some(moment) => moment.time(now),
             None if held.pocket_misses >= 2 => Time::ZERO,
@@ -60,6 +68,7 @@ impl Relay {
                 held.since - PAYMENT_AGE
             }
             None if held.piece.to.home(&self.core.atlas) == Some(place) => Time::ZERO,
+            None if self.whereabouts.has_left(pocket, place.spot) => Time::ZERO,
             None => held.since - TEXT_AGE * 3,
         };
         if known != place && Moment::of(as_of).time(now) > believed {
@@ -86,7 +95,10 @@ impl Relay {
         if let (MISSES_TO_MOVE_ON, Some(home)) = (held.pocket_misses, held.piece.to.home(atlas)) {
             let km = |market| atlas.charter().survey.km(home.spot, market);
             let market = atlas.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b)));
-            let is_stranger = held.piece.as_of.is_none() && self.whereabouts.find(now, pocket).is_none();
+            let may_have_forgotten = self.restarted.is_some_and(|at| now.since(at) < FORGETFUL);
+            let is_stranger = may_have_forgotten
+                && held.piece.as_of.is_none()
+                && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
             if place.spot != home.spot {
                 // Home is where word of its next move will go.
                 turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);

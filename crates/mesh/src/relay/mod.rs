@@ -42,6 +42,7 @@ pub struct Relay {
     pub core: Core,
     id: RelayId,
     whereabouts: Whereabouts,
+    restarted: Option<Time>,
     fairness: Fairness,
     /// The channels that it may use towards other relays.
     trunks: Range<u8>,
@@ -60,6 +61,7 @@ impl Relay {
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
+            restarted: (start == Start::Restart).then_some(now),
             fairness: Fairness::new(secret),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),
@@ -80,7 +82,7 @@ impl Relay {
                 let is_told = matches!(parcel.to, Address::HandsetAt { .. });
                 let known = self
                     .whereabouts
-                    .find(now, pocket)
+                    .find(&self.core.atlas, now, pocket)
                     .filter(|(known, _)| !is_told || known.spot == home.spot);
                 to = End::Pocket(pocket, known.map_or(home, |(place, _)| place));
             }
@@ -96,7 +98,7 @@ impl Relay {
 
     pub fn locate(&self, now: Time, address: Address) -> Option<Address> {
         let Address::Handset(handset) = address else { return None };
-        let (place, _) = self.whereabouts.find(now, Pocket::Handset(handset))?;
+        let (place, _) = self.whereabouts.find(&self.core.atlas, now, Pocket::Handset(handset))?;
         Some(Address::HandsetAt { handset, near: place.spot })
     }
 
@@ -110,6 +112,7 @@ impl Relay {
             self.retry(now, flight);
         }
         self.core.give_up_stale(now);
+        self.core.custody.promote_old_acks(now);
     }
 
     fn sender(&self, now: Time) -> Sender<'_> {

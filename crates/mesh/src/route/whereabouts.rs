@@ -3,14 +3,26 @@
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
+use harrow_charter::SiteId;
 
-use crate::wire::{Place, Pocket};
+use crate::Atlas;
+use crate::wire::{End, Place, Pocket};
 
-/// A handset that stays away says so again well within this.
-const LIFE: Duration = Duration::from_secs(10 * 3600);
+/// A handset that stays away says so again within this.
+const AWAY_LIFE: Duration = Duration::from_secs(5 * 3600);
+/// That it is home again is worth knowing for as long as a piece for its last place may be on the way.
+const LIFE: Duration = Duration::from_secs(20 * 3600);
+
+#[derive(Clone, Copy)]
+struct Known {
+    place: Place,
+    as_of: Time,
+    /// Where it was before.
+    left: Option<SiteId>,
+}
 
 pub struct Whereabouts {
-    known: BTreeMap<Pocket, (Place, Time)>,
+    known: BTreeMap<Pocket, Known>,
     capacity: usize,
 }
 
@@ -21,18 +33,33 @@ impl Whereabouts {
 
     /// Whether that was news, and not older than what was known.
     pub fn learn(&mut self, pocket: Pocket, place: Place, as_of: Time) -> bool {
-        if self.known.get(&pocket).is_some_and(|&(_, known)| known > as_of) {
+        let before = self.known.get(&pocket);
+        if before.is_some_and(|known| known.as_of > as_of) {
             return false;
         }
-        self.known.insert(pocket, (place, as_of));
+        let left =
+            before.and_then(
+                |known| if known.place.spot == place.spot { known.left } else { Some(known.place.spot) },
+            );
+        self.known.insert(pocket, Known { place, as_of, left });
         if self.known.len() > self.capacity {
-            let oldest = self.known.iter().min_by_key(|(_, (_, as_of))| *as_of).map(|(&pocket, _)| pocket);
+            let oldest = self.known.iter().min_by_key(|(_, known)| known.as_of).map(|(&pocket, _)| pocket);
             oldest.map(|oldest| self.known.remove(&oldest));
         }
         true
     }
 
-    pub fn find(&self, now: Time, pocket: Pocket) -> Option<(Place, Time)> {
-        self.known.get(&pocket).copied().filter(|&(_, as_of)| now.since(as_of) < LIFE)
+    pub fn learn_left(&mut self, pocket: Pocket, spot: SiteId) {
+        self.known.entry(pocket).and_modify(|known| known.left = Some(spot));
+    }
+
+    pub fn has_left(&self, pocket: Pocket, spot: SiteId) -> bool {
+        self.known.get(&pocket).is_some_and(|known| known.left == Some(spot))
+    }
+
+    pub fn find(&self, atlas: &Atlas, now: Time, pocket: Pocket) -> Option<(Place, Time)> {
+        let &Known { place, as_of, .. } = self.known.get(&pocket)?;
+        let is_home = End::Pocket(pocket, place).home(atlas).is_some_and(|home| home.spot == place.spot);
+        (now.since(as_of) < if is_home { LIFE } else { AWAY_LIFE }).then_some((place, as_of))
     }
 }
