@@ -81,10 +81,12 @@ impl<'a> Reader<'a> {
         Self { bytes, at: 0 }
     }
 
+    #[inline]
     pub fn flag(&mut self) -> Result<bool, Malformed> {
         Ok(self.fixed(1)? == 1)
     }
 
+    #[inline]
     pub fn fixed(&mut self, bits: u32) -> Result<u64, Malformed> {
         let end = self.at + bits as usize;
         let covering = self.bytes.get(self.at / 8..end.div_ceil(8)).ok_or(Malformed)?;
@@ -93,6 +95,7 @@ impl<'a> Reader<'a> {
         Ok((window >> (end.next_multiple_of(8) - end) & ((1 << bits) - 1)) as u64)
     }
 
+    #[inline]
     pub fn index(&mut self, count: usize) -> Result<usize, Malformed> {
         let index = self.fixed(width(count))? as usize;
         if index < count { Ok(index) } else { Err(Malformed) }

@@ -118,6 +118,11 @@ impl Atlas {
         surveyed.map(|db| (snr_db - db.max(USEFUL_DB_MIN)).abs()).fold(f32::INFINITY, f32::min)
     }
 
+    pub(crate) fn nearest_market(&self, spot: SiteId) -> Option<Place> {
+        let km = |market| self.charter.survey.km(spot, market);
+        self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b))).map(|market| self.place(market))
+    }
+
     pub(crate) fn residents(&self, spot: SiteId) -> u32 {
         self.residents[spot.index()]
     }

@@ -21,8 +21,8 @@ const CONTEST: Duration = Duration::from_secs(4);
 const SKEW: Duration = Duration::from_secs(3);
 /// A porter says that it serves twice, this far apart, since a relay that misses it loses the shift.
 const SECOND_CALL: Duration = Duration::from_secs(3);
-/// Below this the relays can manage alone, and nobody stands.
-const SCARCITY_MIN: f32 = 0.35;
+/// While every relay in earshot is below this they can manage alone, and nobody stands.
+const SCARCITY_MIN: f32 = 0.45;
 /// The share of the time that a handset gives to others, and what it can save up. Over a day they
 /// come to 0.27%. With 40 s saved, the few residents of the spots that matter had run dry by the rush.
 const GIFT_SHARE: f32 = 0.0012;
@@ -162,7 +162,7 @@ impl Shifts {
             return;
         }
         let shift = Time::from_secs((now + SKEW * 2).as_secs() / SHIFT.as_secs() * SHIFT.as_secs());
-        let is_needed = || core.neighbours.usual_scarcity(now).share() >= SCARCITY_MIN;
+        let is_needed = || core.neighbours.worst_scarcity(now).share() >= SCARCITY_MIN;
         let (stage, until) = match self.stage {
             Stage::Resting if is_free && now < shift && is_needed() && self.spare(core, now) >= TO_STAND => {
                 (Stage::Standing, shift + core.jitter(CONTEST))

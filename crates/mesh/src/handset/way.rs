@@ -83,7 +83,8 @@ impl Handset {
         }
         let chance = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf);
         let is_payment = held.piece.urgency == Urgency::Payment;
-        let in_crowd = self.in_crowd(now);
+        // Someone who lives nearer another market is seldom at this one.
+        let in_crowd = self.in_crowd(now) && self.core.atlas.nearest_market(place.spot) == self.market();
         match self.market() {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
             Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),

@@ -93,8 +93,7 @@ impl Relay {
         held.due += pause;
         let atlas = &self.core.atlas;
         if let (MISSES_TO_MOVE_ON, Some(home)) = (held.pocket_misses, held.piece.to.home(atlas)) {
-            let km = |market| atlas.charter().survey.km(home.spot, market);
-            let market = atlas.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b)));
+            let market = atlas.nearest_market(home.spot);
             let may_have_forgotten = self.restarted.is_some_and(|at| now.since(at) < FORGETFUL);
             let is_stranger = may_have_forgotten
                 && held.piece.as_of.is_none()
@@ -104,7 +103,7 @@ impl Relay {
                 turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);
             } else if let (true, Some(market)) = (is_stranger, market) {
                 // Word of its move may have been lost when this relay restarted.
-                turn(held, End::Pocket(pocket, atlas.place(market)), now - TEXT_AGE * 6);
+                turn(held, End::Pocket(pocket, market), now - TEXT_AGE * 6);
             }
         }
         true
