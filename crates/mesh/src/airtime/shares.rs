@@ -77,6 +77,17 @@ impl Shares {
         }
     }
 
+    /// A handset has so much to spare that its errands need not wait. After a restart it has so little that
+    /// a relay's reserves would keep it dumb for minutes.
+    pub fn handset_allowance(&self, now: Time, urgency: Urgency) -> Duration {
+        let headroom = self.duty.headroom(now);
+        let floor = self.text_credit(now).min(headroom.saturating_sub(ACK_RESERVE));
+        match urgency {
+            Urgency::Payment => headroom,
+            _ => floor.max(headroom.saturating_sub(self.duty.burst().mul_f32(RESERVE_SHARES.0))),
+        }
+    }
+
     /// `on_texts` is the part of `airtime` that did not go on payments.
     pub fn spend(&mut self, now: Time, airtime: Duration, on_texts: Duration) {
         self.duty.spend(now, airtime);

@@ -173,7 +173,10 @@ impl Handset {
         if let Some(sf) = self.locator.hail_due(now) {
             let mut draft = self.empty_draft(Tuning { channel: COMMON, sf }, Hint::NONE);
             draft.body.hail = true;
-            if self.can_pay(now, Urgency::Text, draft.airtime(&self.core.atlas)).is_some() {
+            // A payment cannot leave until the handset knows where it is.
+            let is_urgent = self.core.custody.all().any(|held| held.urgency == Urgency::Payment);
+            let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
+            if self.can_pay(now, urgency, draft.airtime(&self.core.atlas)).is_some() {
                 if clear != Some(draft.tuning) {
                     return self.sense(now, draft.tuning, false);
                 }
@@ -231,8 +234,7 @@ impl Handset {
 
     /// What may be spent, if that is enough. If not, the handset wakes when it may be.
     fn can_pay(&mut self, now: Time, urgency: Urgency, airtime: Duration) -> Option<Duration> {
-        // A handset has so much to spare that its errands need not wait.
-        let allowed = self.core.shares.allowance(now, false).of(urgency.min(Urgency::Text));
+        let allowed = self.core.shares.handset_allowance(now, urgency);
         if allowed < airtime {
             let wait = self.core.shares.time_to_earn(airtime - allowed);
             self.core.wake_at(now + wait.clamp(patience::SLACK, NO_WAY_PAUSE));
