@@ -203,6 +203,10 @@ impl fmt::Display for Figures {
             airtime_row(f, &format!("  {}", relay.name), std::slice::from_ref(relay))?;
         }
         airtime_row(f, "handsets", &self.handsets)?;
+        if let Some(handset) = self.handsets.iter().max_by(|one, other| one.seconds.total_cmp(&other.seconds))
+        {
+            airtime_row(f, &format!("  {}", handset.name), std::slice::from_ref(handset))?;
+        }
         write!(f, "\npayments p99: {}", Seconds(self.payments.percentile(99)))
     }
 }

@@ -8,7 +8,7 @@ use super::Outcome;
 use super::targets::{KINDS, Target, kind_of};
 
 pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
-    let mut page = String::from("| scenario | wait | target | worst run | met |\n|---|---|--:|--:|---|\n");
+    let mut page = String::from("| scenario | figure | target | worst run | met |\n|---|---|--:|--:|---|\n");
     for kind in &KINDS {
         let runs: Vec<_> = outcomes
             .iter()
@@ -29,8 +29,15 @@ pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
                 Seconds(worst)
             )?;
         }
+        if let Some(worst) = runs.iter().map(|run| run.summary.breaches.len() + run.troubles).max() {
+            let (count, met) = (runs.len(), if worst == 0 { "yes" } else { "**no**" });
+            writeln!(
+                page,
+                "| {name} ({count}) | promises broken, or payments unpaid | 0 | {worst} | {met} |"
+            )?;
+        }
     }
-    page += "\n| run | payments p50 | p99 | unpaid | texts p50 | p99 | offered an hour | completed an hour | faults found | took |\n";
+    page += "\n| run | payments p50 | p99 | unpaid | texts p50 | p99 | offered an hour | completed an hour | broken | took |\n";
     page += "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n";
     for Outcome { name, summary, troubles, took, .. } in outcomes {
         let figures = &summary.figures;
