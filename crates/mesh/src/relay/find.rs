@@ -6,7 +6,7 @@ use harrow_charter::Urgency;
 
 use super::Relay;
 use crate::hop::Held;
-use crate::wire::{End, Moment, Piece, Place, Pocket};
+use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 
 /// How old the place in a piece is taken to be, if it has no date. For a payment it is all but fresh.
 const PAYMENT_AGE: Duration = Duration::from_secs(20);
@@ -14,6 +14,11 @@ const TEXT_AGE: Duration = Duration::from_secs(600);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
+/// A handset that is a little wrong about its spot may hear only the relay that keeps it. So after this many
+/// misses any other relay lets the piece go round it.
+const MISSES_TO_STAND_ASIDE: u8 = 4;
+/// But not for a keeper that has missed three beacons, and may be down.
+const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
 /// By this long after a restart, every handset that is away has said so again.
@@ -92,6 +97,15 @@ impl Relay {
         held.ready += pause;
         held.due += pause;
         let atlas = &self.core.atlas;
+        if held.pocket_misses == MISSES_TO_STAND_ASIDE
+            && held.piece.urgency != Urgency::Payment
+            && held.piece.avoid.len() < AVOID_MAX
+            && !atlas.markets.contains(&place.spot)
+            && let Some(keeper) = atlas.keeper(place.spot).filter(|keeper| !held.piece.avoid.contains(keeper))
+            && self.core.neighbours.last_heard(keeper).is_some_and(|at| now.since(at) < KEEPER_SILENCE_MAX)
+        {
+            held.piece.avoid.push(self.id);
+        }
         if let (MISSES_TO_MOVE_ON, Some(home)) = (held.pocket_misses, held.piece.to.home(atlas)) {
             let market = atlas.nearest_market(home.spot);
             let may_have_forgotten = self.restarted.is_some_and(|at| now.since(at) < FORGETFUL);

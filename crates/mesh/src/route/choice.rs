@@ -166,6 +166,8 @@ impl Sender<'_> {
             .collect();
         let channel = self.answer_channel(piece, pocket_misses);
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
+        let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
+        best.take_if(|_| stands_aside && !steps.is_empty());
         let is_express = piece.urgency == Urgency::Payment && self.atlas.relay_at(self.site).is_some();
         let by_any = is_express.then(|| self.by_any(piece, &steps)).flatten();
         for near in steps.iter().filter(|_| by_any.is_none()) {

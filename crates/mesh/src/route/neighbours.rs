@@ -87,6 +87,10 @@ impl Neighbours {
         was_down
     }
 
+    pub fn last_heard(&self, relay: RelayId) -> Option<Time> {
+        self.known.get(&relay)?.scarcity.map(|(_, at)| at)
+    }
+
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {
         if link.snr_db >= WEATHER_LINK_DB_MIN {
             let news_db = link.snr_db - snr_db - self.weather_db;
