@@ -1,0 +1,74 @@
+# The simulator and the swarm
+
+## The medium
+
+**The problem.** About 1,000 handsets stand in the market and a day has around a million frames, so anything done for
+each radio and each frame is done a billion times.
+
+**What was chosen.** Listeners are indexed by site and tuning, so a frame never touches a handset that listens elsewhere.
+A frame's fading at a radio is a function of (seed, frame, radio), not the next number from a stream. That gives it one
+strength whether it is heard, sensed or interfering, with nothing stored, and lets us skip every draw that decides
+nothing. A stream would have needed a table of strengths for each frame in the air. Only this design was built: on
+`market-day` at `8033b3d` the medium's two hottest functions took 2.2% of the time, so there was nothing to compare.
+
+**Where the model is silent we took the harsher reading.** Sensing another channel costs a retune each way and drops the
+frame being received. A handset stays locked on a frame that will be lost. Any overlap counts a rival's whole power.
+
+**A wrong guess.** We expected pairings to be most of a run, and built the shared cache of verdicts first. In two
+10-second samples of `market-day`, the curve arithmetic was about a tenth and a fifth. The rest was routing and duty
+sums inside the nodes, spread thin, and it grows with frames: a run that collapses into retries is also slow to
+simulate. So the simulator has one thread. Two would have to keep the record identical, for a gain of less than two.
+
+## Our own checker
+
+Tests must run with Rust alone, so `crates/scenario/src/promises` holds a record to the promises. On `hamlet-storm` seeds 1
+to 100 at `a8637f8` it and the reference checker passed the same 95 runs and failed the same 5. Those five broke no safety
+rule: the ward's relays were spent, and stayed spent on retries to the end of the run. Ours leaves out the reference's
+checks on the runner (duty, only a working node acts, seven nearby witnesses), and adds "an affordable payment is paid".
+
+## The swarm
+
+**Cheap seeds.** Small valleys and a dozen payments, with real signatures, cost 0.3 s of one core a seed. Each storm
+leaves out a random set of fault kinds, so that the rest meet more often.
+
+**Two looks, not one.** The first plan was to heal, have every account pay, and check at the end. But a new payment makes
+its handset catch up, which hides exactly the bugs where something never settles by itself. So stock is taken after six
+quiet hours, and again after the coin has gone round.
+
+**Planted bugs**, each against seeds 1 to 200 (not counting seed 34, which failed twice for a reason of its own). The first round, at `62194ff`, missed five. We added a watch on waking
+relays, storms that split a ward's votes on purpose, and clones that ignore their limit, and tried those again at `a25b2d0`.
+
+| bug | seeds failing, first round | second | caught by |
+|---|--:|--:|---|
+| The radio goes before the disk | 7 | 6 | a vote is on disk before it leaves |
+| A quorum of four | 56 | | five witnesses voted for what a payee holds |
+| A witness votes twice in a round | 29 | | a sound witness votes once in a round |
+| A statement's credit is counted twice | 169 | | a handset shows the true balance |
+| No statement is asked for after a restart | 5 | | a handset shows the true balance |
+| No fence after a restart | 26 | | the true balance; five votes reach their payee |
+| Completed is shown before the receipt | 200 | | a request is paid once |
+| A certificate to deliver is not saved | 60 | | five votes reach their payee; nothing stays pending |
+| A taking is not saved | 37 | | a payee is shown a payment once |
+| Witnesses never nudge a payer | 18 | | the true balance; every node settles |
+| No catch-up after a restart | 0 | 35 | a relay catches up before it votes |
+| Witnesses do not check funds | 0 | 11 | no balance below its limit |
+| Three oaths, or one backer, rule a value out | 0 | 3 | only one order at a number can ever be certified |
+| A later round needs no proof | 0 | **0** | |
+| A waking witness does not take its peers' locks | 0 | **0** | |
+
+The last two are still missed. The first needs a payer who proposes what the reports forbid, and no node in the swarm
+does; that is the model check's ground. The second does no harm until a second witness is faulty, and a storm has one.
+
+**The test was wrong twice.** It damaged a disk while the relay was off, and then blamed an audit for reporting the damage
+(seed 464); the damage now comes with the power. And it wanted a lock on disk behind every vote, but a witness that votes
+and sees the seal in one turn writes only the certificate (seed 97); that is now accepted in the lock's place.
+
+**What it found.** 10,000 seeds at `af0f42c` took 486 s on six cores. Witnesses voted on 145,395 numbers, split over 1,002
+and went to a later round on 1,609. No rule of money was broken. Three seeds failed, all from one cause: a handset that
+moves a short way hears much the same relays, and goes on believing that it is where it was.
+
+- Seeds 747 and 6629: texts never arrived. The last hop was always tried by the cheapest relay for the believed spot, which
+  the handset could not hear. Now that relay stands aside after four misses. Both seeds pass with that change alone.
+- Seed 6348, like seed 34 at `a8637f8`: the handset had left the market and believed that it had not. A payment to it took
+  3.4 hours. Having a handset give up a village spot whose keeper it has not heard for an hour cured none of the three,
+  and was dropped. This case is open.
