@@ -68,7 +68,8 @@ and went to a later round on 1,609. No rule of money was broken. Three seeds fai
 moves a short way hears much the same relays, and goes on believing that it is where it was.
 
 - Seeds 747 and 6629: texts never arrived. The last hop was always tried by the cheapest relay for the believed spot, which
-  the handset could not hear. Now that relay stands aside after four misses. Both seeds pass with that change alone.
+  the handset could not hear. Now that relay stands aside after four misses, if it has lately heard the keeper of the
+  spot. (Without that condition it broke the test of a village that has lost its relay.) Both seeds pass with this alone.
 - Seed 6348, like seed 34 at `a8637f8`: the handset had left the market and believed that it had not. A payment to it took
   3.4 hours. Having a handset give up a village spot whose keeper it has not heard for an hour cured none of the three,
   and was dropped. This case is open.
