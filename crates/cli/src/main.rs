@@ -5,6 +5,7 @@ mod audit;
 mod bench;
 mod cluster;
 mod demo;
+mod directory;
 mod draw;
 mod join;
 mod member;
@@ -30,6 +31,7 @@ enum Command {
     #[command(flatten)]
     Member(member::Command),
     Verify(verify::Args),
+    Directory(directory::Args),
     Keys(steward::keys::Args),
     Steward(steward::Args),
     /// Run a relay, behind a Semtech packet forwarder
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Command::Keys(args) => steward::keys::run(args),
         Command::Steward(args) => steward::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Directory(args) => directory::run(args),
         Command::Relay(args) => node::relay(args),
         Command::Handset(args) => node::handset(args),
         Command::Audit(args) => audit::run(args),

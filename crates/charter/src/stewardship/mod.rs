@@ -18,7 +18,7 @@ pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MA
 use self::cards::{Fingerprint, Words};
 pub use self::slips::{BadSlip, Slip};
 use crate::keys::{PublicKey, Secret};
-use crate::{Amount, Charter, Handset, HandsetId, Member, MemberId, RelayId, SiteId, WardId};
+use crate::{Amount, Charter, Handset, HandsetId, Member, MemberId, RelayId, SEATS, SiteId, WardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Steward {
@@ -152,6 +152,20 @@ impl Charter {
     /// signatures from before and after a replacement never add up.
     pub fn bench(&self, ward: WardId) -> usize {
         self.stewardship.retired.iter().filter(|retired| self.sat_in(ward, retired.holder)).count()
+    }
+
+    /// The keys in the ward's seats at each bench, from the founding one to today's.
+    pub fn benches(&self, ward: WardId) -> Vec<[&PublicKey; SEATS]> {
+        let seats = self.ward(ward).seats;
+        let mut keys = seats.map(|relay| &self.relay(relay).key);
+        let mut benches = Vec::from([keys]);
+        for retired in self.stewardship.retired.iter().rev() {
+            if let Some(seat) = seats.iter().position(|&relay| retired.holder == Holder::Relay(relay)) {
+                keys[seat] = &retired.key;
+                benches.insert(0, keys);
+            }
+        }
+        benches
     }
 
     /// Whether `check` passes with today's keys, or with those that stood before some change of key among

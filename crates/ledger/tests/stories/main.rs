@@ -6,3 +6,4 @@ mod lost_handsets;
 mod paying;
 mod restarting_relays;
 mod stewards_word;
+mod wire_format;
