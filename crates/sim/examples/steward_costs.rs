@@ -1,7 +1,8 @@
 //! What a steward costs a valley: `steward_costs SCENARIO [HOURS]`.
 //!
 //! With `HOURS`, it plays so many hours of the scenario without a steward and with one, and then has the
-//! steward audit them. Without, it does each of the steward's tasks in an otherwise idle valley.
+//! steward audit them. Without, it does each of the steward's tasks in an otherwise idle valley. Every
+//! handset then has a charter of its own, which for 3,000 of them takes 6 GiB.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::{Card, Secret, Words};

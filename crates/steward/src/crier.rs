@@ -17,6 +17,7 @@ use rand::seq::IndexedRandom;
 use crate::Notice;
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short, tag};
+use crate::pace::if_idle;
 use crate::tree::Tree;
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
@@ -217,7 +218,7 @@ impl Crier {
                 }
                 let summary = Summary::of(stretch().map(|(key, _)| key));
                 let settled = (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it)));
-                (Answer::Books(Page { ward, summary, settled, certificates }), Urgency::Errand)
+                (Answer::Books(Page { ward, summary, settled, certificates }), if_idle(turn))
             }
         };
         let tag = tag(&self.secret, &steward.key, serial, ("answer", &answer));

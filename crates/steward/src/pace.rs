@@ -1,4 +1,5 @@
 use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
 use harrow_ledger::Turn;
 
 /// The least wait before asking again once the relays nearby are spent. An answer then queues for minutes,
@@ -11,4 +12,9 @@ const EASY: f32 = 0.5;
 pub fn after_patience(turn: &mut Turn, wait: Duration) -> Time {
     let pressure = ((turn.carrier.scarcity() - EASY) / (1.0 - EASY)).clamp(0.0, 1.0);
     turn.after_about(wait + WHEN_SPENT.mul_f32(pressure))
+}
+
+/// For the audit. Errands wait for company at every hop, which made one of 136 payments take 147 minutes.
+pub fn if_idle(turn: &Turn) -> Urgency {
+    if turn.carrier.scarcity() < EASY { Urgency::Text } else { Urgency::Errand }
 }

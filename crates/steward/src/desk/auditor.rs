@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, RelayId, SEATS, Urgency, WardId};
+use harrow_charter::{Charter, RelayId, SEATS, WardId};
 use harrow_ledger::message::{LOG_END, Position};
 use harrow_ledger::papers::{Certificate, Record, RecordKey, Seat, Stamp, Wire};
 use harrow_ledger::{Backoff, Turn, position};
@@ -14,7 +14,7 @@ use harrow_ledger::{Backoff, Turn, position};
 use super::Asker;
 use super::reckoning::{Audit, Verdict, reckon};
 use crate::message::{Page, Question, Summary, short};
-use crate::pace::after_patience;
+use crate::pace::{after_patience, if_idle};
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 
@@ -105,7 +105,7 @@ impl Auditor {
                     let held = (held.len() <= LIST_MAX).then_some(held);
                     let (relay, is_listed) = (turn.charter.ward(ward).seats[visit.seat], held.is_some());
                     let serial =
-                        asker.ask(turn, relay, Question::Books { ward, from, until, held }, Urgency::Errand);
+                        asker.ask(turn, relay, Question::Books { ward, from, until, held }, if_idle(turn));
                     visit.asked.get_or_insert((serial, is_listed));
                     (visit.due, visit.tries) =
                         (after_patience(turn, AGAIN.after(visit.tries)), visit.tries + 1);

@@ -1,36 +1,31 @@
 //! The steward's own part, which runs on a handset beside its [`Reader`].
 
 mod auditor;
+mod notices;
 mod reckoning;
 mod reports;
 
-use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
 use harrow_charter::{Address, Charter, QUORUM, RelayId, SiteId, Urgency, WardId};
-use harrow_ledger::{Backoff, Turn};
+use harrow_ledger::Turn;
 
 use self::auditor::Auditor;
+use self::notices::Notices;
 pub use self::reckoning::{Audit, Entry, Verdict};
 use self::reports::Reports;
 use crate::gossip::accept;
 use crate::message::{Answer, Message, Question, Report, tag};
-use crate::pace::after_patience;
 use crate::tree::keeper;
 use crate::{NOTICE_BYTES_MAX, Notice, Reader};
 
-const ISSUED: Table<u32, Notice> = Table::new(0x72);
-
-const NOTICE_AGAIN: Backoff = Backoff::secs(40, 1800);
-const NOTICE_TRIES_MAX: u32 = 8;
 /// A member is told of their own limit or freeze, once they have had the chance to hear it cried.
 const CRY_WAIT: Duration = Duration::from_secs(40);
-const ISSUED_MAX: usize = 50;
 /// A serial counts these.
 const SERIAL_MICROS: u64 = 100_000;
 
@@ -91,9 +86,7 @@ pub struct Desk {
     asker: Asker,
     reports: Reports,
     auditor: Auditor,
-    issued: BTreeMap<u32, Notice>,
-    /// The relays that have yet to say that they have the last notice: when to try next, and how often they were.
-    unnoted: BTreeMap<RelayId, (Time, u32)>,
+    notices: Notices,
 }
 
 impl Desk {
@@ -102,8 +95,7 @@ impl Desk {
             asker: Asker { secret, serial: 0 },
             reports: Reports::load(turn, disk, start)?,
             auditor: Auditor::load(disk)?,
-            issued: ISSUED.load(disk)?,
-            unnoted: BTreeMap::new(),
+            notices: Notices::load(disk)?,
         })
     }
 
@@ -116,7 +108,10 @@ impl Desk {
     ) -> Result<Option<Charter>, TaskError> {
         match task {
             Task::Amend(change) => return self.amend(turn, reader, change).map(Some),
-            Task::Announce { village, body } => self.announce(turn, reader, village, body)?,
+            Task::Announce { village, body } => {
+                let notice = self.notices.issue(turn, &self.asker.secret, village, body)?;
+                reader.keep(turn, &notice);
+            }
             Task::AskForReports => self.reports.ask_all(turn),
             Task::Audit => self.auditor.begin(turn),
         }
@@ -157,49 +152,10 @@ impl Desk {
         })
     }
 
-    fn announce(
-        &mut self,
-        turn: &mut Turn,
-        reader: &mut Reader,
-        village: Option<SiteId>,
-        body: String,
-    ) -> Result<(), TaskError> {
-        let charter = turn.charter;
-        let is_listed = village.is_none_or(|site| site.index() < charter.survey.sites.len());
-        if !is_listed || body.trim().is_empty() || body.len() > NOTICE_BYTES_MAX {
-            return Err(TaskError::BadNotice);
-        } else if self.unnoted.values().any(|&(_, tries)| tries <= 1) {
-            return Err(TaskError::NoticeWaiting);
-        }
-        let issued_s = (turn.now.as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
-        let notice = Notice::sign(issued_s, village, body, &self.asker.secret, charter);
-        let spots = (charter.relays.len()..charter.survey.sites.len()).map(SiteId::at);
-        let relays: Vec<_> = match village {
-            None => [own_relay(charter)].into(),
-            Some(_) => {
-                spots.filter(|&spot| notice.is_for(spot, charter)).map(|spot| keeper(charter, spot)).collect()
-            }
-        };
-        self.unnoted = relays.into_iter().map(|relay| (relay, (turn.now, 0))).collect();
-        reader.keep(turn, &notice);
-        ISSUED.put(turn.writes(), &issued_s, &notice);
-        self.issued.insert(issued_s, notice);
-        if self.issued.len() > ISSUED_MAX
-            && let Some((oldest, _)) = self.issued.pop_first()
-        {
-            ISSUED.remove(turn.writes(), &oldest);
-        }
-        Ok(())
-    }
-
     pub fn handle_message(&mut self, turn: &mut Turn, reader: &mut Reader, from: Address, message: &Message) {
         let Address::Relay(relay) = from else { return };
         match *message {
-            Message::Noted { issued_s } => {
-                if let Some(last) = self.issued.values().last().filter(|last| last.issued_s == issued_s) {
-                    self.unnoted.retain(|&other, _| other != relay && last.village.is_some());
-                }
-            }
+            Message::Noted { issued_s } => self.notices.hear_noted(relay, issued_s),
             Message::Answer { serial, ref answer, tag: given }
                 if given
                     == tag(
@@ -235,23 +191,13 @@ impl Desk {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let now = turn.now;
-        self.unnoted.retain(|_, &mut (due, tries)| due > now || tries < NOTICE_TRIES_MAX);
-        for (&relay, (due, tries)) in self.unnoted.iter_mut().filter(|(_, (due, _))| *due <= now) {
-            let Some(notice) = self.issued.values().last() else { break };
-            // A notice to all can start from any relay, so it does not wait for one that is down.
-            let stand_in =
-                own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats[*tries as usize % QUORUM]);
-            let to = stand_in.filter(|_| notice.village.is_none() && *tries % 2 == 1).unwrap_or(relay);
-            Message::Notice(notice.clone()).send(turn, Address::Relay(to), Urgency::Text);
-            (*due, *tries) = (after_patience(turn, NOTICE_AGAIN.after(*tries)), *tries + 1);
-        }
+        self.notices.handle_timeout(turn);
         self.reports.handle_timeout(turn, &mut self.asker);
         self.auditor.handle_timeout(turn, &mut self.asker);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.unnoted.values().map(|(due, _)| *due).chain(self.reports.due()).chain(self.auditor.due()).min()
+        [self.notices.due(), self.reports.due(), self.auditor.due()].into_iter().flatten().min()
     }
 
     pub fn progress(&self, amendment: &Amendment, charter: &Charter) -> Progress {
@@ -296,7 +242,7 @@ impl Desk {
 
     /// Oldest first, and whether the last has yet to reach its relays.
     pub fn notices(&self) -> (impl Iterator<Item = &Notice>, bool) {
-        (self.issued.values(), !self.unnoted.is_empty())
+        (self.notices.issued.values(), !self.notices.unnoted.is_empty())
     }
 }
 

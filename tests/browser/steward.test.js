@@ -1,0 +1,86 @@
+import { execFileSync, spawnSync } from "node:child_process";
+import { HOSTILE, MALLORY, expect, follow, inspect, press, problem, saved, tab, test } from "./valley.js";
+
+async function openDesk(valley, context) {
+  const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
+  await page.goto(`${origin}/site/steward/index.html${hash}`);
+  return page;
+}
+
+const pays = (valley, payer, payee, amount) => valley.cli(payer, ["pay", payee, amount, "--wait"]);
+const newest = (page) => page.getByRole("main").getByRole("listitem").first();
+
+test("a steward lowers a limit, freezes an account and thaws it, and each takes effect", async ({ valley, context }) => {
+  const desk = await openDesk(valley, context);
+  const openAda = () => tab(desk, "Members").then(() => follow(desk, "Ada"));
+  const inForce = async (words) => {
+    await expect(newest(desk)).toContainText(words);
+    await expect(newest(desk)).toContainText("In force");
+  };
+  const adaKnows = (holds) => expect.poll(async () => holds((await valley.api("Ada", "/v1/account")).body)).toBe(true);
+  await expect(desk.getByText(MALLORY)).toBeVisible();
+  await inspect(desk, "steward-members");
+
+  await openAda();
+  await desk.getByLabel("Credit limit").fill("lots");
+  await press(desk, "Set limit");
+  await expect(problem(desk)).toContainText("like 12.50");
+  await inspect(desk, "steward-member");
+  await desk.getByLabel("Credit limit").fill("10");
+  await press(desk, "Set limit");
+  await inForce("Limit set to 10.00");
+  await adaKnows(({ room }) => room === 1000);
+  expect(await pays(valley, "Ada", "Bruno", "10.01")).toContain("refused");
+
+  await openAda();
+  await press(desk, "Freeze");
+  await inForce("Frozen");
+  expect(await pays(valley, "Ada", "Bruno", "1")).not.toContain("completed");
+  await openAda();
+  await press(desk, "Thaw");
+  await inForce("May pay again");
+  await inspect(desk, "steward-log");
+  await expect.poll(() => pays(valley, "Ada", "Bruno", "1")).toContain("completed");
+  expect((await valley.api("Ada", "/v1/steward/freeze", { member: "Bruno", frozen: true })).status).toBe(403);
+});
+
+test("a steward broadcasts a notice, and sees the relays on a map", async ({ valley, context }) => {
+  const desk = await openDesk(valley, context);
+  await tab(desk, "Notices");
+  await desk.getByLabel("Notice", { exact: true }).fill(HOSTILE);
+  await press(desk, "Broadcast");
+  await expect(problem(desk)).toContainText("110 bytes");
+  await desk.getByLabel("Notice", { exact: true }).fill(HOSTILE.slice(0, 90));
+  await press(desk, "Broadcast");
+  await expect(newest(desk)).toContainText("Sent");
+  await inspect(desk, "steward-notices");
+  const heard = () => Promise.all(["Ada", "Bruno", "Hugo", "Ines"].map((name) => valley.cli(name, ["notices"])));
+  await expect.poll(async () => (await heard()).join()).toContain("<script>");
+
+  await tab(desk, "Relays");
+  await press(desk, "Ask for fresh reports");
+  await expect(desk.getByText("airtime left ·")).toHaveCount(8);
+  await inspect(desk, "steward-relays");
+  await follow(desk, "quarry");
+  await desk.getByLabel("The new relay's card").fill("relay:00");
+  await press(desk, "Replace this relay");
+  await expect(problem(desk)).toContainText("without proof");
+  await inspect(desk, "steward-replace");
+});
+
+test("an audit over the radio sums to zero, and hledger accepts its journal", async ({ valley, context }) => {
+  await pays(valley, "Ada", MALLORY, "12.50");
+  await pays(valley, "Hugo", "Ada", "3");
+  const desk = await openDesk(valley, context);
+  const audited = () => valley.cli("Sam", ["steward", "audit", "--json"]).then(JSON.parse, () => null);
+  await expect.poll(audited).toMatchObject({ in_order: true, sum: 0, payments: 2, balances: { Ada: -950, [MALLORY]: 1250 } });
+
+  await tab(desk, "Audit");
+  await expect(desk.getByText("The books are in order.")).toBeVisible();
+  await inspect(desk, "steward-audit");
+  const { path } = await saved(desk, "Save for hledger");
+  test.skip(Boolean(spawnSync("hledger", ["--version"]).error), "hledger is not installed");
+  const hledger = (...words) => execFileSync("hledger", ["-f", `journal:${path}`, ...words], { encoding: "utf8" });
+  hledger("check", "--strict", "ordereddates");
+  expect(hledger("balance", "Ada")).toContain("-9.50 Harrow");
+});
