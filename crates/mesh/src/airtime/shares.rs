@@ -21,7 +21,7 @@ const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
-/// What payments leave for a text that is waiting on its floor: a full frame at SF7.
+/// Payments leave a waiting text its floor once that has come to a full frame at SF7.
 const TEXT_TURN: Duration = Duration::from_millis(350);
 
 /// What is always left for acks. A relay that cannot ack is sent everything again.
@@ -64,9 +64,8 @@ impl Shares {
         let headroom = self.duty.headroom(now);
         let above = |share| headroom.saturating_sub(self.duty.burst().mul_f32(share));
         let credit = self.text_credit(now);
-        let turn = if texts_wait && credit >= TEXT_TURN { TEXT_TURN } else { Duration::ZERO };
-        let text = above(self.reserve_share(now))
-            .max(credit.min(headroom.saturating_sub(ACK_RESERVE + ANSWER_RESERVE)));
+        let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
+        let text = above(self.reserve_share(now)).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {
             headroom,
             by_urgency: [

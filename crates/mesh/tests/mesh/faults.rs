@@ -136,3 +136,16 @@ fn a_replayed_frame_costs_a_relay_nothing() {
     }
     assert_eq!((valley.arrivals(3, b"once").len(), valley.airtime(3..4)), (1, spent));
 }
+
+#[test]
+fn texts_still_move_through_a_relay_that_payments_would_drain() {
+    let mut valley = Valley::new(1);
+    for number in 0..720u16 {
+        valley.send(2, address(3), Payment, &number.to_le_bytes().repeat(70));
+        if number == 360 {
+            valley.send(2, address(3), Text, b"a word in edgeways");
+        }
+        valley.run(5);
+    }
+    assert!(valley.has(3, b"a word in edgeways"));
+}
