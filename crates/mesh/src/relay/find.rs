@@ -21,8 +21,6 @@ const MISSES_TO_STAND_ASIDE: u8 = 4;
 const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
-/// By this long after a restart, every handset that is away has said so again.
-const FORGETFUL: Duration = Duration::from_secs(5 * 3600);
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -108,15 +106,13 @@ impl Relay {
         }
         if let (MISSES_TO_MOVE_ON, Some(home)) = (held.pocket_misses, held.piece.to.home(atlas)) {
             let market = atlas.nearest_market(home.spot);
-            let may_have_forgotten = self.restarted.is_some_and(|at| now.since(at) < FORGETFUL);
-            let is_stranger = may_have_forgotten
-                && held.piece.as_of.is_none()
-                && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
+            let is_stranger =
+                held.piece.as_of.is_none() && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
             if place.spot != home.spot {
                 // Home is where word of its next move will go.
                 turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);
             } else if let (true, Some(market)) = (is_stranger, market) {
-                // Word of its move may have been lost when this relay restarted.
+                // Word of its move may have been lost on the way, or when this relay restarted.
                 turn(held, End::Pocket(pocket, market), now - TEXT_AGE * 6);
             }
         }

@@ -42,7 +42,7 @@ pub struct Relay {
     pub core: Core,
     id: RelayId,
     whereabouts: Whereabouts,
-    restarted: Option<Time>,
+
     fairness: Fairness,
     /// The channels that it may use towards other relays.
     trunks: Range<u8>,
@@ -61,7 +61,7 @@ impl Relay {
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
-            restarted: (start == Start::Restart).then_some(now),
+
             fairness: Fairness::new(secret),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),

@@ -252,6 +252,12 @@ impl Sender<'_> {
         let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;
         let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);
         let sf = if hop == Hop::Pocket { place.sf } else { Sf7 };
+        // Word of a move is said unacked, so it ends at the keeper, who must know, if there is any way there.
+        let airtime = if hop == Hop::All && self.atlas.keeper(place.spot) != Some(this) {
+            f32::INFINITY
+        } else {
+            airtime
+        };
         Some(Route { cost_ms: airtime * size * self.price, ..Route::direct(hop, sf) })
     }
 
