@@ -1,5 +1,7 @@
 import { execFileSync, spawnSync } from "node:child_process";
-import { HOSTILE, MALLORY, expect, follow, inspect, press, problem, saved, tab, test } from "./valley.js";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { HOSTILE, MALLORY, expect, follow, harrow, inspect, press, problem, saved, tab, test } from "./valley.js";
 
 async function openDesk(valley, context) {
   const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
@@ -83,4 +85,24 @@ test("an audit over the radio sums to zero, and hledger accepts its journal", as
   const hledger = (...words) => execFileSync("hledger", ["-f", `journal:${path}`, ...words], { encoding: "utf8" });
   hledger("check", "--strict", "ordereddates");
   expect(hledger("balance", "Ada")).toContain("-9.50 Harrow");
+});
+
+test("a dead relay is replaced, and its successor's vote completes a payment", async ({ valley }) => {
+  const sam = (...words) => valley.cli("Sam", ["steward", ...words]);
+  const switchRelay = (relay, on) => valley.mischief({ do: on ? "start" : "kill", node: relay });
+  await pays(valley, "Ada", "Bruno", "1");
+  const folder = join((await valley.handset("Sam")).folder, "..", "mill");
+  await switchRelay("mill", false);
+  ["keys.toml", "node.redb"].forEach((file) => rmSync(join(folder, file)));
+  const { slip } = JSON.parse(await harrow(["keys", "relay", folder, "mill", "--json"]));
+  await sam("replace", "mill", slip);
+  await sam("charter", join(folder, "charter.bin"));
+  const settings = join(folder, "settings.toml");
+  writeFileSync(settings, readFileSync(settings, "utf8").replace(/^charter = .*/m, 'charter = "charter.bin"'));
+  await switchRelay("mill", true);
+  await expect.poll(() => sam("log")).toContain("replace mill: in force");
+
+  for (const relay of ["barn", "chapel"]) await switchRelay(relay, false);
+  expect(await pays(valley, "Ada", "Bruno", "2")).toContain("completed");
+  expect((await valley.api("Bruno", "/v1/takings")).body.at(-1).signers).toContain("mill");
 });

@@ -21,7 +21,7 @@ export async function members() {
   }
   find("");
   const search = field("Find a member", { type: "search", oninput: (event) => find(event.target.value) });
-  return { title: desk.exchange, body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count] };
+  return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count] };
 }
 
 export function admit() {
