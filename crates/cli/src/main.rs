@@ -31,6 +31,7 @@ enum Command {
     #[command(flatten)]
     Member(member::Command),
     Verify(verify::Args),
+    #[command(name = "public-keys")]
     Directory(directory::Args),
     Keys(steward::keys::Args),
     Steward(steward::Args),
