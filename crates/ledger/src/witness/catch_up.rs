@@ -178,6 +178,8 @@ impl Witness {
         let (urgency, wait) = match state.questions {
             ..=BRISK_QUESTIONS if is_waking => (Urgency::Payment, ANSWER_WAIT.after(state.silences)),
             ..=BRISK_QUESTIONS => (Urgency::Text, ANSWER_WAIT.after(state.silences)),
+            // An errand can take longer than the wait, and then every answer is to a question that is forgotten.
+            _ if is_waking => (Urgency::Text, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT * 2)),
             _ => (Urgency::Errand, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT)),
         };
         state.due = turn.after_about(if is_waking { wait } else { wait.max(PATIENT_ANSWER_WAIT) });
