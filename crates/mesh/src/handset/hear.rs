@@ -81,6 +81,9 @@ impl Handset {
         }
         if let Speaker::Relay { id, scarcity } = speaker {
             self.core.neighbours.heard(now, id, scarcity);
+            if frame.body.wants_porters {
+                self.shifts.hear_want(now);
+            }
             if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
                 self.core.neighbours.measure_weather(link, heard.snr_db);
             }

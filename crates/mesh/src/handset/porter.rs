@@ -1,4 +1,4 @@
-//! While the relays are busy, one handset at each spot is its *porter*: it takes pieces from relays at
+//! While trade keeps the relays busy, one handset at each spot is its *porter*: it takes pieces from relays at
 //! SF7 and carries them on with its own airtime, past a relay or to a handset.
 //!
 //! There is a contest for every shift. A few handsets stand, by chance, and the first to say so serves.
@@ -21,8 +21,8 @@ const CONTEST: Duration = Duration::from_secs(4);
 const SKEW: Duration = Duration::from_secs(3);
 /// A porter says that it serves twice, this far apart, since a relay that misses it loses the shift.
 const SECOND_CALL: Duration = Duration::from_secs(3);
-/// While every relay in earshot is below this they can manage alone, and nobody stands.
-const SCARCITY_MIN: f32 = 0.45;
+/// Handsets stand for this long after a relay has asked for porters. It outlasts a missed beacon.
+const WANT_MEMORY: Duration = Duration::from_secs(1000);
 /// The share of the time that a handset gives to others, and what it can save up. Over a day they
 /// come to 0.27%. With 40 s saved, the few residents of the spots that matter had run dry by the rush.
 const GIFT_SHARE: f32 = 0.0012;
@@ -70,6 +70,7 @@ pub struct Shifts {
     taken: BTreeMap<Pocket, usize>,
     gift: (Time, Duration),
     traded: Option<Time>,
+    wanted_until: Time,
 }
 
 impl Shifts {
@@ -84,6 +85,7 @@ impl Shifts {
             taken: BTreeMap::new(),
             gift: (now, saved),
             traded: None,
+            wanted_until: now,
         }
     }
 
@@ -107,6 +109,10 @@ impl Shifts {
 
     pub fn has_traded(&self, now: Time) -> bool {
         self.traded.is_some_and(|at| now.since(at) < TRADE_MEMORY)
+    }
+
+    pub fn hear_want(&mut self, now: Time) {
+        self.wanted_until = now + WANT_MEMORY;
     }
 
     pub fn trade(&mut self, now: Time) {
@@ -162,9 +168,9 @@ impl Shifts {
             return;
         }
         let shift = Time::from_secs((now + SKEW * 2).as_secs() / SHIFT.as_secs() * SHIFT.as_secs());
-        let is_needed = || core.neighbours.worst_scarcity(now).share() >= SCARCITY_MIN;
+        let is_wanted = now < self.wanted_until;
         let (stage, until) = match self.stage {
-            Stage::Resting if is_free && now < shift && is_needed() && self.spare(core, now) >= TO_STAND => {
+            Stage::Resting if is_free && now < shift && is_wanted && self.spare(core, now) >= TO_STAND => {
                 (Stage::Standing, shift + core.jitter(CONTEST))
             }
             Stage::Standing if is_free => {

@@ -52,6 +52,7 @@ pub struct Relay {
     crowd: Crowd,
     /// As of the last turn.
     scarcity: Scarcity,
+    wants_porters: bool,
     /// Someone else's answer is due on the air, or a handset is still retuning.
     quiet_until: Time,
 }
@@ -69,6 +70,7 @@ impl Relay {
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
             scarcity: Scarcity::default(),
+            wants_porters: false,
             quiet_until: now,
             core,
         }

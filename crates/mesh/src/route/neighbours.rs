@@ -157,10 +157,6 @@ impl Neighbours {
         Scarcity::from_share(sum / f32::max(count, 1.0))
     }
 
-    pub fn worst_scarcity(&self, now: Time) -> Scarcity {
-        self.known.values().filter_map(|neighbour| neighbour.scarcity(now)).max().unwrap_or_default()
-    }
-
     pub fn scarcity_of(&self, now: Time, relay: RelayId) -> Scarcity {
         let heard = self.known.get(&relay).and_then(|neighbour| neighbour.scarcity(now));
         heard.unwrap_or_else(|| self.usual_scarcity(now))

@@ -157,6 +157,8 @@ pub struct Body {
     /// Handsets only: asks any relay to say something, so that the speaker can tell where it is.
     pub hail: bool,
     pub porter: Option<Porter>,
+    /// Relays only: trade is making this relay busy, so handsets should stand for porter.
+    pub wants_porters: bool,
     /// Handsets only: shows the near relay, and then the far one, whose share the frame draws on.
     pub proofs: Vec<u16>,
     pub acks: Vec<Receipt>,
@@ -166,7 +168,15 @@ pub struct Body {
 impl Default for Body {
     fn default() -> Self {
         let (proofs, acks, pieces) = Default::default();
-        Self { listening: SpreadingFactor::Sf7, hail: false, porter: None, proofs, acks, pieces }
+        Self {
+            listening: SpreadingFactor::Sf7,
+            hail: false,
+            porter: None,
+            wants_porters: false,
+            proofs,
+            acks,
+            pieces,
+        }
     }
 }
 
@@ -200,6 +210,8 @@ impl Body {
             for &proof in &self.proofs {
                 out.fixed(proof.into(), PROOF_BITS);
             }
+        } else {
+            out.flag(self.wants_porters);
         }
         for receipt in &self.acks {
             out.flag(true);
@@ -225,6 +237,8 @@ impl Body {
             for _ in 0..input.index(3)? {
                 body.proofs.push(input.fixed(PROOF_BITS)? as u16);
             }
+        } else {
+            body.wants_porters = input.flag()?;
         }
         while input.flag()? {
             body.acks.push(Receipt(input.fixed(RECEIPT_BITS)? as u16));

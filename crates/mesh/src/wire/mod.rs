@@ -34,7 +34,7 @@ pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
     let from_handset = 20 + site + width(charter.members.len()) + 16 + 7 + 9 + 2 * PROOF_BITS + piece;
     let from_porter =
         20 + site + width(charter.handsets.len()) + 9 + 2 * PROOF_BITS + piece + pocket_end + 16;
-    let from_relay = 16 + site + 7 + 3 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
+    let from_relay = 16 + site + 7 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
     charter
         .band
         .max_frame_bytes

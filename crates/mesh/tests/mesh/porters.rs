@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Start};
-use harrow_charter::Urgency::Text;
+use harrow_charter::Urgency::{Payment, Text};
 use harrow_charter::{HandsetId, Link, Site, SiteId};
 use harrow_mesh::Role;
 
@@ -32,11 +32,14 @@ fn ridge(forwards: bool) -> Valley {
     valley
 }
 
-/// Sends texts past the ridge, `gap_s` apart. How many did not arrive.
+/// Sends texts past the ridge, `gap_s` apart, with a little trade nearby. How many did not arrive.
 fn gossip(valley: &mut Valley, count: u16, gap_s: u64) -> usize {
     let text = |number: u16| number.to_le_bytes().repeat(12);
     for number in 0..count {
         valley.send(1, address(3), Text, &text(number));
+        if number % 2 == 0 {
+            valley.send(0, address(1), Payment, &number.to_le_bytes());
+        }
         valley.run(gap_s);
     }
     valley.run(1800);
