@@ -183,8 +183,9 @@ pub enum Want {
     Batch(Reference),
     /// What a peer took an open lock on.
     Paper(Reference),
-    /// What settles this payer's numbers from this one on, or else what proves their latest takings.
-    Account(MemberId, Seq),
+    /// What settles this payer's numbers from this one on, or else what proves their latest takings, but
+    /// for the records that the asker holds already, given by a byte of each one's hash.
+    Account(MemberId, Seq, Reference),
 }
 
 impl Wire for Want {
@@ -193,10 +194,11 @@ impl Wire for Want {
             Self::Seal(reference) => (0, reference),
             Self::Batch(reference) => (1, reference),
             Self::Paper(reference) => (2, reference),
-            Self::Account(payer, next) => {
+            Self::Account(payer, next, held) => {
                 to.fixed(3, 2);
                 payer.emit(to, charter);
-                return next.emit(to, charter);
+                next.emit(to, charter);
+                return held.emit(to, charter);
             }
         };
         to.fixed(kind, 2);
@@ -208,7 +210,11 @@ impl Wire for Want {
             0 => Self::Seal(Wire::parse(from, charter)?),
             1 => Self::Batch(Wire::parse(from, charter)?),
             2 => Self::Paper(Wire::parse(from, charter)?),
-            _ => Self::Account(Wire::parse(from, charter)?, Wire::parse(from, charter)?),
+            _ => Self::Account(
+                Wire::parse(from, charter)?,
+                Wire::parse(from, charter)?,
+                Wire::parse(from, charter)?,
+            ),
         })
     }
 }

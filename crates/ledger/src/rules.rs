@@ -37,6 +37,12 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// As it would be once the next number is settled by this amount. A vote that rests on this is cast in
+    /// a *chain*, and is part of a certificate only together with that settling.
+    pub fn after(self, amount: i128) -> Self {
+        Self { next: self.next + 1, room: self.room - amount }
+    }
+
     /// Asked before every vote, in every round. A void has an amount of zero.
     pub fn admits(&self, seq: Seq, amount: i128) -> Result<(), Objection> {
         if seq < self.next {

@@ -63,7 +63,8 @@ pub struct Batch {
     pub ward: WardId,
     pub stamp: Stamp,
     pub round: Round,
-    /// From one to [`Batch::ORDERS_MAX`], in the order of their payers, and no payer twice.
+    /// From one to [`Batch::ORDERS_MAX`], in the order of their payers. Orders of one payer make a *chain*:
+    /// up to four, at numbers that follow on.
     pub orders: Vec<Order>,
 }
 
@@ -85,14 +86,23 @@ impl Batch {
         Reference::of(&self.digest())
     }
 
-    /// How many of the ward's members lie between each payer and the one before.
+    pub fn chains(&self) -> impl Iterator<Item = &[Order]> {
+        self.orders.chunk_by(|one, other| one.payer == other.payer)
+    }
+
+    /// The order that the one at this place follows in a chain.
+    pub fn before(&self, place: usize) -> Option<&Order> {
+        self.orders.get(place.checked_sub(1)?).filter(|before| before.payer == self.orders[place].payer)
+    }
+
+    /// How far down the ward's list each payer is from the one before.
     fn gaps(&self, charter: &Charter) -> Vec<u64> {
         let members = &charter.ward(self.ward).members;
         let mut first = 0;
         let gap = |order: &Order| {
             let gap =
                 members[first..].binary_search(&order.payer).expect("payers are of the ward, and in order");
-            first += gap + 1;
+            first += gap;
             gap as u64
         };
         self.orders.iter().map(gap).collect()
@@ -131,13 +141,19 @@ impl Wire for Batch {
         let count = super::listed(from.small(2)?, Self::ORDERS_MAX)? + 1;
         let gap_order = from.fixed(4)? as u32;
         let columns = Columns { seq: from.fixed(4)? as u32, payee: from.fixed(4)? as u32 };
-        let mut members = charter.ward(ward).members.iter();
+        let mut members = &charter.ward(ward).members[..];
         let mut orders = Vec::with_capacity(count);
         for _ in 0..count {
-            let payer = *members.nth(from.small(gap_order)?).ok_or(Malformed)?;
+            members = members.get(from.small(gap_order)?..).ok_or(Malformed)?;
+            let payer = *members.first().ok_or(Malformed)?;
             orders.push(Order::parse_after_payer(from, payer, columns, charter)?);
         }
-        Ok(Self { ward, stamp, round, orders })
+        let batch = Self { ward, stamp, round, orders };
+        let is_chain = |chain: &[Order]| {
+            chain.len() <= 1 + SignedOrder::AHEAD_MAX
+                && chain.is_sorted_by(|before, after| after.follows(before))
+        };
+        if batch.chains().all(is_chain) { Ok(batch) } else { Err(Malformed) }
     }
 }
 
@@ -162,7 +178,7 @@ impl Submission {
     /// The same without the work of adding signatures, to see how long it would be.
     pub fn unsigned(orders: &[SignedOrder], stamp: Stamp, charter: &Charter) -> Option<Self> {
         let ward = charter.member(orders.first()?.order.payer).ward;
-        let mut orders: Vec<_> = orders.iter().map(|signed| signed.order).collect();
+        let mut orders: Vec<_> = orders.iter().flat_map(SignedOrder::chain).collect();
         orders.sort();
         Some(Self {
             batch: Batch { ward, stamp, round: 0, orders },
@@ -175,7 +191,11 @@ impl Submission {
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         let Batch { round, orders, .. } = &self.batch;
         let admits_split = self.grounds.as_ref().is_some_and(|grounds| grounds.admits_split);
-        let claims: Vec<_> = orders.iter().map(|order| order.claim(*round, admits_split, charter)).collect();
+        let claims: Vec<_> = self
+            .batch
+            .chains()
+            .map(|chain| Order::chain_claim(chain, *round, admits_split, charter))
+            .collect();
         let is_grounded = match (&self.grounds, orders.as_slice()) {
             (None, _) => *round == 0,
             (Some(Grounds { reports, .. }), [order]) => {

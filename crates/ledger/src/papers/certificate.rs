@@ -10,7 +10,7 @@ use harrow_charter::{Charter, MemberId, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Order, Seat, Seats, Wire, listed, seat_key, witness_heading};
-use crate::rules::Objection;
+use crate::rules::{Objection, Seq};
 
 /// The orders that one witness turned down, by their place in the batch. It voted for all the others.
 pub type Objections = BTreeMap<u8, Objection>;
@@ -128,8 +128,10 @@ impl Certificate {
         charter.ever(self.batch.ward, &[], |then| self.tally.is_genuine(&self.batch, then, verifier))
     }
 
+    /// An order in a chain was voted for only on condition that the one before it is certified too.
     pub fn certifies(&self, place: usize) -> bool {
         self.tally.backers(place).count() >= QUORUM
+            && (self.batch.before(place).is_none() || self.certifies(place - 1))
     }
 
     /// The certified orders, with their places in the batch.
@@ -137,9 +139,9 @@ impl Certificate {
         self.batch.orders.iter().enumerate().filter(|(place, _)| self.certifies(*place))
     }
 
-    /// This payer's order and its place, certified or not.
-    pub fn order_of(&self, payer: MemberId) -> Option<(usize, &Order)> {
-        self.batch.orders.iter().enumerate().find(|(_, order)| order.payer == payer)
+    /// This payer's order at this number, and its place, certified or not.
+    pub fn order_of(&self, payer: MemberId, seq: Seq) -> Option<(usize, &Order)> {
+        self.batch.orders.iter().enumerate().find(|(_, order)| (order.payer, order.seq) == (payer, seq))
     }
 }
 

@@ -119,7 +119,34 @@ impl Order {
 
     /// Signs for the first round.
     pub fn sign(self, secret: &Secret, charter: &Charter) -> SignedOrder {
-        SignedOrder { order: self, signature: secret.sign(&self.claim(0, false, charter).message) }
+        self.sign_with(&[], secret, charter)
+    }
+
+    /// Signs for the first round, together with the payer's orders at the numbers that follow.
+    pub fn sign_with(self, ahead: &[Order], secret: &Secret, charter: &Charter) -> SignedOrder {
+        let mut signed = SignedOrder {
+            order: self,
+            ahead: core::array::from_fn(|place| ahead.get(place).copied()),
+            signature: Signature::NONE,
+        };
+        signed.signature = secret.sign(&signed.claim(charter).message);
+        signed
+    }
+
+    /// The orders of a chain are signed as one, so none of them can be put forward without those before it.
+    pub(super) fn chain_claim<'a>(
+        chain: &[Order],
+        round: Round,
+        admits_split: bool,
+        charter: &'a Charter,
+    ) -> Claim<'a> {
+        let mut claim = chain[0].claim(round, admits_split, charter);
+        claim.message.extend(chain[1..].iter().flat_map(Order::canonical));
+        claim
+    }
+
+    pub(super) fn follows(&self, before: &Order) -> bool {
+        self.payer == before.payer && Some(self.seq) == before.seq.checked_add(1)
     }
 
     pub(super) fn emit_after_payer(&self, to: &mut Writer, columns: Columns) {
@@ -197,16 +224,39 @@ impl Wire for Order {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedOrder {
     pub order: Order,
+    /// The payer's next orders, which make a *chain* with it and need not wait for a later batch.
+    pub ahead: [Option<Order>; Self::AHEAD_MAX],
     pub signature: Signature,
+}
+
+impl SignedOrder {
+    pub const AHEAD_MAX: usize = 3;
+
+    pub fn chain(&self) -> Vec<Order> {
+        [self.order].into_iter().chain(self.ahead.into_iter().flatten()).collect()
+    }
+
+    pub fn claim<'a>(&self, charter: &'a Charter) -> Claim<'a> {
+        Order::chain_claim(&self.chain(), 0, false, charter)
+    }
 }
 
 impl Wire for SignedOrder {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.order.emit(to, charter);
+        self.chain().emit(to, charter);
         self.signature.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { order: Wire::parse(from, charter)?, signature: Wire::parse(from, charter)? })
+        let chain = Vec::<Order>::parse(from, charter)?;
+        let (&order, ahead) = chain.split_first().ok_or(Malformed)?;
+        if ahead.len() > Self::AHEAD_MAX || !chain.is_sorted_by(|before, after| after.follows(before)) {
+            return Err(Malformed);
+        }
+        Ok(Self {
+            order,
+            ahead: core::array::from_fn(|place| ahead.get(place).copied()),
+            signature: Wire::parse(from, charter)?,
+        })
     }
 }

@@ -61,6 +61,11 @@ impl Attempt {
         self.due
     }
 
+    /// Whether the order may still be on this device, waiting for its batch.
+    pub fn is_at_home(&self) -> bool {
+        !self.is_unlocking && self.left_at.is_none()
+    }
+
     pub fn is_unlocking(&self) -> bool {
         self.is_unlocking
     }
@@ -107,7 +112,7 @@ impl Purse {
             Manner::Sociable
         };
         self.handover = Some(Handover::Order {
-            order: order.sign(&self.secret, turn.charter),
+            order: order.sign_with(&self.account.ahead, &self.secret, turn.charter),
             manner,
             is_first_try: tries == 1,
         });

@@ -21,16 +21,15 @@ const TRADE_STEPS: [f32; 3] = [BRISK_PAYMENTS, 12.0, 40.0];
 const FULL_ORDERS: usize = 6;
 const SCARCITY_STEPS: [f32; 3] = [0.65, 0.85, 1.05];
 /// A payer is in the room by this long before a departure, whatever the clerk's clock says, or waits for the next.
-const BOARDED_BY: Duration = Duration::from_secs(6);
+const BOARDED_BY: Duration = Duration::from_secs(7);
 /// Payers come to the room spread over this long, and longer for each that is expected.
 const BOARDING_MIN: Duration = Duration::from_secs(3);
 const BOARDING_PER_ORDER: Duration = Duration::from_millis(400);
 /// What a batch's way to its ward and back takes when nothing holds it up.
 const ROUND_TRIP: Duration = Duration::from_secs(6);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1800);
-const ANSWERING_MEMORY: Duration = Duration::from_secs(200);
-/// A batch that is queued behind others is given this long after each of their answers.
-const QUEUE_PATIENCE: Duration = Duration::from_secs(75);
+const ANSWERING_MEMORY: Duration = Duration::from_secs(300);
+const JAM_PATIENCE: Duration = Duration::from_secs(600);
 /// The scarcity at which relays have used most of what they keep for payments, and hold them up.
 const JAM: f32 = 1.35;
 /// Receipts can wait and certificates cannot, so in a rush receipts are spread out by this much for
@@ -65,8 +64,10 @@ impl Bustle {
     pub fn hear_batch(&mut self, now: Time, batch: &Batch) {
         let (stamp, orders) = (batch.stamp, batch.orders.len());
         let is_recent = now.since(stamp.time()) < ROUND_TRIP_MAX && stamp.time().since(now) < ROUND_TRIP;
-        let is_news =
-            |latest: &Latest| stamp >= latest.stamp && (stamp, orders) != (latest.stamp, latest.orders);
+        let is_news = |latest: &Latest| {
+            (stamp, orders) != (latest.stamp, latest.orders)
+                && (stamp >= latest.stamp || latest.round_trip > ROUND_TRIP * 3)
+        };
         if is_recent && self.latest.get(&batch.ward).is_none_or(is_news) {
             let round_trip =
                 (self.round_trip(now, batch.ward) + now.since(stamp.time() + Stamp::UNIT / 2)) / 2;
@@ -92,17 +93,13 @@ impl Bustle {
         self.latest.get(&ward).is_some_and(|latest| now.since(latest.heard_at) < ANSWERING_MEMORY)
     }
 
-    /// Batches come back roughly in the order in which they left. So while the ward is still answering older
-    /// ones, or the relays are jammed, one that left at this time is waiting its turn and is not lost.
-    /// Sending its orders again would only lengthen the queue.
+    /// While relays are jammed or a ward is slow, a batch that left at this time is most likely waiting its
+    /// turn and not lost. Sending its orders again would only lengthen the queue.
     pub fn is_queued(&self, turn: &Turn, ward: WardId, left_at: Time) -> bool {
-        let latest = self.latest.get(&ward);
-        let is_passed = latest.is_some_and(|latest| latest.stamp.time() > left_at + Stamp::UNIT);
-        let is_behind = latest.is_some_and(|latest| {
-            latest.heard_at > left_at + ROUND_TRIP * 2 && turn.now.since(latest.heard_at) < QUEUE_PATIENCE
-        });
-        let is_jammed = turn.carrier.scarcity() >= JAM && turn.now.since(left_at) < QUEUE_PATIENCE * 3;
-        !is_passed && (is_behind || is_jammed)
+        let round_trip = self.round_trip(turn.now, ward);
+        let is_jammed = turn.carrier.scarcity() >= JAM;
+        let patience = (round_trip * 3).max(if is_jammed { JAM_PATIENCE } else { Duration::ZERO });
+        turn.now.since(left_at) < patience.min(ROUND_TRIP_MAX)
     }
 
     pub fn round_trip(&self, now: Time, ward: WardId) -> Duration {
@@ -119,7 +116,7 @@ impl Bustle {
         let payments = if self.latest.values().any(is_full) { f32::MAX } else { self.payments(turn.now) };
         let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
         let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
-        if self.round_trip(turn.now, ward) > HEADWAY {
+        if self.round_trip(turn.now, ward) > HEADWAY / 2 {
             return Some(HEADWAY * 2);
         }
         by_trade.max(by_scarcity).checked_sub(1).map(|step| HEADWAY / (4 >> step))
@@ -137,7 +134,7 @@ impl Bustle {
         let boarding = BOARDING_PER_ORDER.mul_f32(expected) + BOARDING_MIN;
         Departure {
             headway,
-            board_at: leaves_at - BOARDED_BY - boarding.mul_f32(turn.dice.random()),
+            board_at: leaves_at - BOARDED_BY - boarding.mul_f32(libm::sqrtf(turn.dice.random())),
             leaves_at,
         }
     }

@@ -30,6 +30,8 @@ pub enum Handover {
         manner: Manner,
         is_first_try: bool,
     },
+    /// The same order with more chained to it, if it has not gone to the room yet.
+    Longer(SignedOrder),
     /// A round after the first goes alone.
     Ballot(Submission),
 }
@@ -93,6 +95,12 @@ impl Clerk {
     pub fn take(&mut self, turn: &mut Turn, handover: Handover, bustle: &Bustle) {
         match handover {
             Handover::Ballot(submission) => self.dispatch(turn, submission, Vec::new(), bustle),
+            Handover::Longer(longer) => {
+                self.booked
+                    .iter_mut()
+                    .filter(|(held, ..)| held.order == longer.order)
+                    .for_each(|(held, ..)| *held = longer);
+            }
             Handover::Order { order, manner, is_first_try } => {
                 self.is_first_try = is_first_try;
                 self.withdraw(order.order.payer);
@@ -288,9 +296,8 @@ impl Clerk {
     /// An aggregate signature does not say which order spoiled it, so now each is checked, and the rest go again.
     fn weed(&mut self, turn: &mut Turn, batch: Reference, bustle: &Bustle) {
         let Some(place) = self.sent.iter().position(|sent| sent.reference == batch) else { return };
-        let is_genuine = |signed: &&SignedOrder| {
-            turn.verifier.verify(&[signed.order.claim(0, false, turn.charter)], &signed.signature)
-        };
+        let is_genuine =
+            |signed: &&SignedOrder| turn.verifier.verify(&[signed.claim(turn.charter)], &signed.signature);
         let genuine: Vec<_> = self.sent[place].orders.iter().filter(is_genuine).copied().collect();
         if genuine.len() < self.sent[place].orders.len() {
             self.sent.remove(place);

@@ -92,8 +92,8 @@ impl Deliveries {
 
     /// Expects each receipt under the key that its payee has now.
     pub fn rekey(&mut self, turn: &Turn, secret: &Secret) {
-        for delivery in self.open.values_mut() {
-            if let Some((_, order)) = delivery.certificate.order_of(self.payer) {
+        for (seq, delivery) in &mut self.open {
+            if let Some((_, order)) = delivery.certificate.order_of(self.payer, *seq) {
                 delivery.receipt = receipt(order, secret, delivery.payee, turn.charter);
             }
         }

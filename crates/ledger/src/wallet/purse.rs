@@ -29,7 +29,7 @@ use super::evidence::Evidence;
 use super::payments::{Keyed, Payments, Stage};
 use super::till::Till;
 use crate::message::Message;
-use crate::papers::{Certificate, Deed, Mark, Order, Reason, Record, Statement};
+use crate::papers::{Certificate, Deed, Mark, Order, Reason, Record, SignedOrder, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
@@ -52,6 +52,8 @@ pub struct Account {
     pub last: Option<Certificate>,
     /// What this device signed at `next` for the first round.
     pub signed: Option<Order>,
+    /// And at the numbers after that, for the next payments in line, to go in the same batch.
+    pub ahead: Vec<Order>,
     /// The last round that it has opened or signed in at `next`.
     pub round: Round,
 }
@@ -161,7 +163,12 @@ impl Purse {
             self.sign_next(turn);
         }
         self.release_if_curbed(turn);
+        let is_longer = self.sign_ahead(turn);
         self.tend_attempt(turn, bustle);
+        if let Some(order) = self.account.signed.filter(|_| is_longer && self.handover.is_none()) {
+            self.handover =
+                Some(Handover::Longer(order.sign_with(&self.account.ahead, &self.secret, turn.charter)));
+        }
 
         self.deliveries.handle_timeout(turn, bustle);
         self.till.handle_timeout(turn, &self.secret);
@@ -208,6 +215,46 @@ impl Purse {
         self.save(turn);
     }
 
+    /// Chains on the payments that are next in line, as far as they are plainly affordable. Says whether it did.
+    fn sign_ahead(&mut self, turn: &mut Turn) -> bool {
+        let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return false };
+        let before = self.account.ahead.len();
+        while self.account.ahead.len() < SignedOrder::AHEAD_MAX
+            && self.attempt.as_ref().is_none_or(Attempt::is_at_home)
+        {
+            let place = 1 + self.account.ahead.len();
+            let Some((request, keyed)) =
+                self.payments.line().nth(place).filter(|(_, keyed)| !keyed.wants_release)
+            else {
+                break;
+            };
+            let Purchase { payee, amount, .. } = keyed.purchase;
+            let mark = (keyed.must_mark || first.mark.is_some())
+                .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
+            let from_takings = self.signed_cost(turn) + i128::from(amount) - self.credit_left(turn);
+            if from_takings > self.till.at_least()
+                || !self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
+            {
+                break;
+            }
+            let seq = first.seq + place as Seq;
+            self.account.ahead.push(Order {
+                seq,
+                deed: Deed::Pay { payee, amount },
+                mark,
+                all_receipted: false,
+                ..first
+            });
+            turn.effects.notices.push(Notice::Signed { request, seq });
+            self.save(turn);
+        }
+        self.account.ahead.len() > before
+    }
+
+    fn signed_cost(&self, turn: &Turn) -> i128 {
+        self.account.signed.iter().chain(&self.account.ahead).map(|&order| self.cost_of(turn, order)).sum()
+    }
+
     /// What to sign for a request, or `None` until the wards have said more about the member's takings.
     fn decide(&mut self, turn: &mut Turn, keyed: &Keyed) -> Option<Deed> {
         let Purchase { payee, amount, .. } = keyed.purchase;
@@ -228,8 +275,7 @@ impl Purse {
 
     /// Shows the ward what it needs to see before it can vote for the signed order.
     pub(super) fn prove_funds(&mut self, turn: &mut Turn) {
-        let cost = self.account.signed.map_or(0, |order| self.cost_of(turn, order));
-        let from_takings = (cost - self.credit_left(turn)).min(self.till.at_least());
+        let from_takings = (self.signed_cost(turn) - self.credit_left(turn)).min(self.till.at_least());
         self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
     }
 
@@ -295,20 +341,20 @@ impl Purse {
     /// Says whether the certificate concerned this member.
     pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
         let is_paid = self.till.hear_certificate(turn, heard, bustle);
-        let certificate = heard.certificate;
-        let open = certificate
-            .order_of(self.member)
-            .filter(|(_, order)| order.seq == self.account.next && !self.is_blank);
-        match open {
-            Some((place, order)) if certificate.certifies(place) => {
-                if heard.is_genuine(turn) {
-                    self.settle(turn, *order, certificate, bustle);
-                }
+        let (certificate, mut is_payer) = (heard.certificate, false);
+        while let Some((place, order)) =
+            certificate.order_of(self.member, self.account.next).filter(|_| !self.is_blank)
+        {
+            is_payer = true;
+            if !certificate.certifies(place) {
+                self.hear_refusal(turn, heard, place);
+                break;
+            } else if !heard.is_genuine(turn) {
+                break;
             }
-            Some((place, _)) => self.hear_refusal(turn, heard, place),
-            None => return is_paid,
+            self.settle(turn, *order, certificate, bustle);
         }
-        true
+        is_paid || is_payer
     }
 
     /// The request that a certified order stands for, if it is one that this device knows.
@@ -362,7 +408,11 @@ impl Purse {
         }
         let (next, spent, last) =
             (order.seq + 1, self.account.spent + order.amount(), Some(certificate.clone()));
-        self.account = Account { next, spent, last_was_foreign, last, signed: None, round: 0 };
+        // What was signed ahead was signed on condition of this order, and lapses if another took its number.
+        let mut ahead = core::mem::take(&mut self.account.ahead);
+        ahead.truncate(if self.account.signed == Some(order) { ahead.len() } else { 0 });
+        let signed = (!ahead.is_empty()).then(|| ahead.remove(0));
+        self.account = Account { next, spent, last_was_foreign, last, signed, ahead, round: 0 };
         self.attempt = None;
         self.save(turn);
     }

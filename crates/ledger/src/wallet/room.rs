@@ -241,7 +241,8 @@ impl Room {
         if let Duty::Clerk { closes_at, .. } = &mut self.duty {
             *closes_at = turn.now;
         }
-        if let Some(call) = self.roll_call(successor, true) {
+        // Whoever misses this goes on to make a batch of their own, so it is said twice.
+        for call in core::iter::repeat_n(self.roll_call(successor, true), 2).flatten() {
             turn.send(Address::Room(self.ward), Urgency::Payment, &call);
         }
         (self.duty, self.closed) = (Duty::Away, Some(core::mem::take(&mut self.tray)));
@@ -251,6 +252,8 @@ impl Room {
         let submission = Submission::unsigned(&self.tray, Stamp::at(turn.now), turn.charter);
         let bytes =
             submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
-        bytes + SPARE_BYTES > turn.carrier.piece_bytes() || self.tray.len() >= Batch::ORDERS_MAX
+        bytes + SPARE_BYTES > turn.carrier.piece_bytes()
+            || self.tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX
+                >= Batch::ORDERS_MAX
     }
 }

@@ -161,6 +161,10 @@ impl Books {
         may_resume.then(|| account.spent - since.by_ref().map(Order::amount).sum::<i128>())
     }
 
+    pub fn settled(&self, payer: MemberId, seq: Seq) -> Option<&Order> {
+        self.settled.get(&(payer, seq)).map(|(order, _)| order)
+    }
+
     pub fn record(&self, key: &RecordKey) -> Option<&Record> {
         self.log.get(key)
     }

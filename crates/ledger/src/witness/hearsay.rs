@@ -7,9 +7,9 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
+use super::Witness;
 use super::books::Books;
 use super::locks::Paper;
-use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Want};
 use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Seq;
@@ -162,7 +162,7 @@ impl Witness {
     pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, want: Want) {
         let (ward, to) = (self.ward, self.aloud_to(peer));
         let message = match want {
-            Want::Account(payer, next) => return self.supply_account(turn, to, payer, next),
+            Want::Account(payer, next, held) => return self.supply_account(turn, to, payer, next, held),
             Want::Seal(batch) => self.hearsay.certificate(batch, &self.books).map(|it| Message::Seal {
                 ward,
                 batch,
@@ -188,10 +188,19 @@ impl Witness {
         }
     }
 
-    fn supply_account(&mut self, turn: &mut Turn, to: Address, payer: MemberId, next: Seq) {
-        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(RECORDS_PER_ANSWER).collect();
+    pub(super) fn want_account(&self, payer: MemberId) -> Want {
+        let mut latest = self.books.latest_takings(payer).map(|key| key.hash[0]);
+        Want::Account(
+            payer,
+            self.books.account(payer).next,
+            Reference(core::array::from_fn(|_| latest.next().unwrap_or(0))),
+        )
+    }
+
+    fn supply_account(&mut self, turn: &mut Turn, to: Address, payer: MemberId, next: Seq, held: Reference) {
+        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(2).collect();
         if keys.is_empty() {
-            keys.extend(self.books.latest_takings(payer));
+            keys.extend(self.books.latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
         }
         self.send_records(turn, to, Urgency::Payment, keys);
     }

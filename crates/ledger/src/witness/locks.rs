@@ -68,10 +68,45 @@ pub struct Open {
     pub lock: Lock<Order>,
     /// The batch behind each vote.
     batches: Vec<Reference>,
+    /// Votes at the numbers after this one, and their batches. Each was cast in a chain, and counts only if
+    /// the first round's vote here is what the number is settled by.
+    ahead: Vec<(Order, Reference)>,
     /// The opening behind the latest promise.
     opening: Option<Reference>,
     /// The latest stamp of any batch in which the witness voted on this number.
     until: Stamp,
+}
+
+impl Open {
+    /// The witness has voted for every order from this number up to the one before `order`.
+    fn vote_ahead(&mut self, order: &Order, batch: Reference) -> Result<(), Objection> {
+        match self.ahead.iter().find(|(voted, _)| voted.seq == order.seq) {
+            Some((voted, _)) if voted != order => return Err(Objection::Locked),
+            Some(_) => {}
+            None => self.ahead.push((*order, batch)),
+        }
+        Ok(())
+    }
+
+    /// What is left once this number is settled: the next vote of a chain becomes an ordinary lock, if its
+    /// condition was met. If not, no certificate can ever hold that vote.
+    fn after(&self, settled: Option<&Order>) -> Option<Self> {
+        let (&(order, batch), ahead) =
+            self.ahead.split_first().filter(|_| self.lock.vote_in(0) == settled)?;
+        let lock = Lock { promised: 0, votes: [(0, order)].into() };
+        Some(Self {
+            seq: order.seq,
+            lock,
+            batches: [batch].into(),
+            ahead: ahead.into(),
+            opening: None,
+            until: self.until,
+        })
+    }
+
+    fn orders(&self) -> impl Iterator<Item = &Order> {
+        self.lock.votes.iter().map(|(_, order)| order).chain(self.ahead.iter().map(|(order, _)| order))
+    }
 }
 
 pub struct Locks {
@@ -91,7 +126,7 @@ impl Locks {
         let locks =
             Self { ward, open: of_ward(ward, LOCKS.load(disk)?), papers: of_ward(ward, PAPERS.load(disk)?) };
         for open in locks.open.values() {
-            open.lock.votes.iter().for_each(|(_, order)| books.note_stamp(order, ward, open.until));
+            open.orders().for_each(|order| books.note_stamp(order, ward, open.until));
         }
         Ok(locks)
     }
@@ -112,21 +147,39 @@ impl Locks {
         let reference = batch.reference();
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders) {
-            let mut open = self.opened(order.payer, order.seq);
+            let next = books.account(order.payer).next;
+            let before = batch
+                .before(place.into())
+                .filter(|before| books.settled(before.payer, before.seq) != Some(before));
+            let mut open = self.opened(order.payer, next);
+            let votes = open.batches.len() + open.ahead.len();
             let has_room = open.lock.votes.len() < VOTES_MAX * (1 + charter.moves(order.payer));
-            let verdict = (books.admits(
-                order,
-                footing(order) == Footing::Recalled || submission.is_under_way(),
-                charter,
-            ))
-            .and((has_room && footing(order) != Footing::Hearsay).then_some(()).ok_or(Objection::Locked))
-            .and_then(|()| open.lock.vote(batch.round, order, &proof));
+            let may_vote =
+                (has_room && footing(order) != Footing::Hearsay).then_some(()).ok_or(Objection::Locked);
+            let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
+            let verdict = match before {
+                None => books
+                    .admits(order, &[], is_under_way, charter)
+                    .and(may_vote)
+                    .and_then(|()| open.lock.vote(batch.round, order, &proof)),
+                Some(_) if order.seq < next => Err(Objection::Settled),
+                Some(_) if objections.contains_key(&(place - 1)) => Err(Objection::Behind),
+                Some(_) => {
+                    let chain = &batch.orders[usize::from(place) - (order.seq - next) as usize..place.into()];
+                    books
+                        .admits(order, chain, is_under_way, charter)
+                        .and(may_vote)
+                        .and_then(|()| open.vote_ahead(order, reference))
+                }
+            };
             if let Err(objection) = verdict {
                 objections.insert(place, objection);
                 continue;
             }
             if open.batches.len() < open.lock.votes.len() {
                 open.batches.push(reference);
+            }
+            if open.batches.len() + open.ahead.len() > votes {
                 self.keep(reference, || Paper::Submission(submission.clone()), writes);
             }
             open.until = open.until.max(batch.stamp);
@@ -156,8 +209,15 @@ impl Locks {
 
     /// Lets go of every number that has been settled.
     pub fn release(&mut self, books: &Books, writes: &mut Writes) {
-        for (payer, _) in self.open.extract_if(.., |payer, open| open.seq < books.account(*payer).next) {
-            LOCKS.remove(writes, &(self.ward, payer));
+        let is_settled = |payer: &MemberId, open: &Open| open.seq < books.account(*payer).next;
+        let settled: Vec<_> = self.open.extract_if(.., |payer, open| is_settled(payer, open)).collect();
+        for (payer, open) in settled {
+            let mut left =
+                core::iter::successors(Some(open), |open| open.after(books.settled(payer, open.seq)));
+            match left.find(|open| !is_settled(&payer, open)) {
+                Some(open) => self.save(payer, open, writes),
+                None => LOCKS.remove(writes, &(self.ward, payer)),
+            }
         }
         self.drop_unused_papers(writes);
     }
@@ -185,7 +245,11 @@ impl Locks {
 
     fn drop_unused_papers(&mut self, writes: &mut Writes) {
         let is_used = |paper: &Reference| {
-            self.open.values().any(|open| open.batches.contains(paper) || open.opening == Some(*paper))
+            self.open.values().any(|open| {
+                open.batches.contains(paper)
+                    || open.opening == Some(*paper)
+                    || open.ahead.iter().any(|(_, batch)| batch == paper)
+            })
         };
         for (reference, _) in self.papers.extract_if(.., |reference, _| !is_used(reference)) {
             PAPERS.remove(writes, &(self.ward, reference));
@@ -206,10 +270,7 @@ impl Locks {
 
     /// The most that the votes at open numbers could yet bring `payee`.
     pub fn voted_to(&self, payee: MemberId) -> i128 {
-        let to_payee = |open: &Open| {
-            let payments = open.lock.votes.iter().filter_map(|(_, order)| order.payment());
-            payments.filter(|(to, _)| *to == payee).map(|(_, amount)| i128::from(amount)).max()
-        };
-        self.open.values().filter_map(to_payee).sum()
+        let payments = self.open.values().flat_map(Open::orders).filter_map(Order::payment);
+        payments.filter(|(to, _)| *to == payee).map(|(_, amount)| i128::from(amount)).sum()
     }
 }

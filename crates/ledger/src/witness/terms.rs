@@ -34,8 +34,15 @@ impl Submission {
 }
 
 impl Books {
-    /// Asked before every vote, in every round.
-    pub fn admits(&self, order: &Order, is_under_way: bool, charter: &Charter) -> Result<(), Objection> {
+    /// Asked before every vote, in every round. `chain` is what the witness has just voted for at the
+    /// numbers from the account's next up to this one.
+    pub fn admits(
+        &self,
+        order: &Order,
+        chain: &[Order],
+        is_under_way: bool,
+        charter: &Charter,
+    ) -> Result<(), Objection> {
         let Order { payer, seq, deed, .. } = *order;
         let binding = charter.binding_limit(payer, self.account(payer).heeded);
         let standing_under = |limit| self.standing(payer, limit);
@@ -49,6 +56,13 @@ impl Books {
             }
             Deed::Heed { .. } => Standing { room: -1, ..standing_under(binding) },
         };
-        standing.admits(seq, order.amount())
+        // A deed that lowers the limit changes what may follow it, so only payments are chained.
+        if !chain.is_empty() && chain.iter().chain([order]).any(|order| order.payment().is_none()) {
+            return Err(Objection::Behind);
+        }
+        chain
+            .iter()
+            .fold(standing, |standing, before| standing.after(before.amount()))
+            .admits(seq, order.amount())
     }
 }

@@ -209,12 +209,13 @@ impl Witness {
             None => [Want::Batch(guest.step.batch)].into(),
             Some(_) if !self.is_awake() || self.is_lying => Vec::new(),
             Some(submission) => (submission.batch.orders.iter().enumerate())
+                .filter(|(place, _)| submission.batch.before(*place).is_none())
                 .filter(|(place, _)| tally.votes.is_empty() || tally.backers(*place).count() > 0)
                 .filter(|(_, order)| {
-                    let verdict = self.books.admits(order, submission.is_under_way(), turn.charter);
+                    let verdict = self.books.admits(order, &[], submission.is_under_way(), turn.charter);
                     matches!(verdict, Err(Objection::Behind | Objection::Funds))
                 })
-                .map(|(_, order)| Want::Account(order.payer, self.books.account(order.payer).next))
+                .map(|(_, order)| self.want_account(order.payer))
                 .collect(),
         };
         if wants.is_empty() {
@@ -223,7 +224,7 @@ impl Witness {
         if !guest.has_asked {
             (guest.has_asked, guest.due) = (true, turn.now + HOLD);
             if let Some(peer) = guest.from.or_else(|| self.cheapest_peer(turn, Seats::default())) {
-                wants.into_iter().take(RECORDS_PER_ANSWER).for_each(|want| self.want(turn, peer, want));
+                wants.into_iter().take(2).for_each(|want| self.want(turn, peer, want));
             }
         }
         if turn.now >= guest.due {

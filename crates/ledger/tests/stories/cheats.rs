@@ -1,6 +1,7 @@
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Record, Stamp, Submission, Tally};
+use harrow_ledger::rules::Objection;
 use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::exchange::*;
@@ -110,11 +111,7 @@ fn only_the_payees_own_receipt_completes_a_payment() {
 #[test]
 fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
     let mut exchange = Exchange::new();
-    for _ in 0..4 {
-        exchange.pay(DAN, VENDOR, 1);
-        exchange.wait_s(9);
-    }
-    exchange.wait_s(10);
+    exchange.make_trade_brisk();
     let request = exchange.pay(ANN, VENDOR, 100);
     exchange.wait_until_said(|message| matches!(message, Message::Roll { .. }));
     let room = Address::Room(exchange.charter.member(ANN).ward);
@@ -158,4 +155,48 @@ fn a_member_who_floods_the_ward_is_soon_ignored() {
     let request = exchange.pay(BEN, CAT, 100);
     exchange.wait_s(60);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+fn chain(exchange: &Exchange, orders: &[Order]) -> Submission {
+    let signed = orders[0].sign_with(&orders[1..], &secret(orders[0].payer), &exchange.charter);
+    Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap()
+}
+
+#[test]
+fn a_chain_is_paid_only_as_far_as_the_money_goes() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let submission =
+        chain(&exchange, &[order(ANN, 0, BEN, LIMIT - 1), order(ANN, 1, CAT, 2), order(ANN, 2, CAT, 1)]);
+    exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.wait_s(30);
+    assert_eq!((exchange.audit().payments, exchange.audit().balances[&CAT]), (1, 0));
+}
+
+#[test]
+fn a_vote_in_a_chain_locks_its_number_once_the_one_before_is_settled() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let first = order(ANN, 0, BEN, 1);
+    exchange
+        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() >= 4));
+    let submission = chain(&exchange, &[first, order(ANN, 1, BEN, 100)]);
+    exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.wait_s(30);
+    exchange.heal();
+    submit_everywhere(&mut exchange, first, ANN);
+    submit_everywhere(&mut exchange, order(ANN, 1, CAT, 100), ANN);
+    assert_eq!((exchange.audit().balances[&BEN], exchange.audit().balances[&CAT]), (1, 0));
+}
+
+#[test]
+fn five_votes_for_an_order_in_a_chain_certify_nothing_without_the_one_before() {
+    let exchange = Exchange::new();
+    let (batch, mut tally) =
+        (chain(&exchange, &[order(ANN, 0, BEN, 1), order(ANN, 1, BEN, 100)]).batch, Tally::default());
+    for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate().take(5) {
+        let objections = (seat < 2).then_some((0, Objection::Locked)).into_iter().collect();
+        tally.sign(&batch, seat, objections, &relay_secret(relay), &exchange.charter);
+    }
+    assert_eq!(Certificate { batch, tally }.certified().count(), 0);
 }

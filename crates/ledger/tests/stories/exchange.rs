@@ -262,6 +262,15 @@ impl Exchange {
         self.pay_from(handset(payer), payer, payee, hundredths)
     }
 
+    /// Dan pays until the others have overheard enough to start gathering batches.
+    pub fn make_trade_brisk(&mut self) {
+        for _ in 0..4 {
+            self.pay(DAN, VENDOR, 1);
+            self.wait_s(9);
+        }
+        self.wait_s(10);
+    }
+
     pub fn release(&mut self, payer: MemberId, request: RequestId) {
         self.with_machine(handset(payer), |machine, turn| machine.wallet().release(turn, request));
     }
