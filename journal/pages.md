@@ -61,3 +61,9 @@ Waits in the demo's valley at 167a37d, three runs each, played at ten times the 
 A radio that restarts cannot know how much of its hour it has used, and earns its airtime from nothing. The first guide told a
 newcomer to kill three witnesses, which would have looked like a hang. A looser band would have hidden that. Instead the
 guide uses a cut to show pending, and the page says why a restarted witness is slow.
+
+## Can the browser tests fail?
+
+Six bugs were planted together, and each failed its own test at the line meant for it: a retry under a new id, a formula
+left live in the CSV, an inbox shown to a housemate, a receipt's amount left unchecked, a text called delivered once it had left,
+and a message set as markup (which the content policy refused, so that the page never drew).
