@@ -120,7 +120,11 @@ impl Handset {
         let sender = self.sender(now);
         let price =
             sender.price * if held.piece.urgency == Urgency::Payment { PAYMENT_DISCOUNT } else { 1.0 };
-        Sender { porters, price, ..sender }.route(&mut held.piece, 0)
+        // In a crowd, relays that do not ack are spent or drowned, and longer frames only drown them more.
+        let retries =
+            if self.in_crowd(now) { held.sendings.saturating_sub(held.pocket_misses).min(4) } else { 0 };
+        Sender { porters, price: price * f32::from(1u16 << (2 * retries)), ..sender }
+            .route(&mut held.piece, 0)
     }
 
     /// The way on for someone else's piece. Failing one, it goes back to any relay.
@@ -156,6 +160,8 @@ impl Handset {
                 let doubling = f32::from(1u8 << held.pocket_misses.min(6));
                 held.pocket_misses += 1;
                 (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
+            } else if is_payment && self.in_crowd(now) {
+                0.3 * f32::from(3u16.pow(held.sendings.saturating_sub(2).min(5).into()))
             } else if is_payment || flight.is_prompt {
                 0.2 * f32::from(1u8 << held.sendings.saturating_sub(2).min(7))
             } else {
