@@ -1,0 +1,25 @@
+# Finding a handset
+
+**Problem.** Two thirds of the handsets go to market and back, and are not told. Figures are for the morning of `routing.md`.
+
+We did not build a search, since a flood costs every relay a frame. A handset tells its home when it has moved, relays remember what they
+overhear, and any of them may turn a piece round. That takes about 650 words an hour of 6 hops each, 5% of the relays' airtime.
+
+## What went wrong
+
+| symptom | cause | cure |
+|---|---|---|
+| 1,928 words an hour for 650 moves, and moves at night | A faint link is only ever heard at its luckiest, which looked like a move | 12.5 dB to be surprised, not 8 (8fa399e) |
+| 3,520 words an hour in the second valley | The market's three spots were averaged, and differ by 10 dB at some relays | Judge by the spot that fits best (30bade6): 638 |
+| Hails took 165% of the common channel | A busy relay's silence was taken for being lost | No hails in a crowd (8fa399e) |
+| 55% of last hops failed | Word waited behind the very texts that it would have turned | Word goes first, and fewer tries (025735a): 20% |
+| 1,161 failed last hops an hour into the empty market at 19:00 | Relays off the word's way kept turning texts to it | Remember the place that was left (3b86060) |
+| A text never arrived | Word ended at a relay near home, whose one unacked frame the keeper missed | Word goes to the keeper (31bf548) |
+
+A wrong guess: that only a restarted relay need look for a silent handset at the market. The swarm test lost a text within minutes of
+that change, and 31bf548 took it back.
+
+## Still open
+
+A handset that moves between two spots with the same loud relay may not notice. It is mostly reached all the same, but in one storm of
+10,000 a payment to one took 3.4 hours.
