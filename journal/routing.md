@@ -28,7 +28,7 @@ each, and p90 moves by about 100 s between builds that should not differ.
 The first version collapsed with no payments at all. Handsets that missed three acks hailed, the hails drowned the acks, and
 any frame heard next was taken for an answer and moved the handset, which then sent word of it.
 
-Lucky links were a surprise. One 6 km link at −5 dB put its near end below all its neighbours, so every piece from the east queued
+Lucky links were a surprise. One 4 km link at −5 dB put its near end below all its neighbours, so every piece from the east queued
 there for 20 minutes with no other way down. Heights now fall with distance too, and prices still find the link.
 
 ## What each idea is worth
