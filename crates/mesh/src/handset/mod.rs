@@ -1,6 +1,7 @@
 //! A handset: it hears one channel at a time, senses the carrier, has airtime to spare, and is not
 //! told where it is.
 
+mod access;
 mod hear;
 mod locator;
 mod porter;
@@ -15,10 +16,11 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use rand::Rng;
 
+use self::access::Access;
 use self::locator::Locator;
 pub use self::porter::Carried;
 use self::porter::Shifts;
-use self::speak::{Access, Owed};
+use self::speak::Owed;
 use crate::Port;
 use crate::hop::{Core, Held, Proofs};
 use crate::route::Whereabouts;

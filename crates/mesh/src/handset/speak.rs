@@ -1,12 +1,12 @@
 //! When a handset sends, and what it listens to meanwhile.
 
-use harrow_base::radio::{Answer, Command, Heard, SpreadingFactor, Tuning};
+use harrow_base::radio::{Command, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Handset;
 use crate::channels::COMMON;
-use crate::hop::{Core, Draft, Held, patience};
+use crate::hop::{Draft, Held, patience};
 use crate::route::Route;
 use crate::wire::{Body, End, Header, Hint, Hop, Receipt};
 
@@ -24,73 +24,6 @@ pub struct Owed {
     pub due: Time,
     pub tuning: Tuning,
     pub hint: Hint,
-}
-
-/// Carrier sense with backoff. After any frame, relays may start first, then handsets with a payment
-/// for all to hear, then the rest.
-#[derive(Default)]
-pub struct Access {
-    last_end: Time,
-    /// The share of the last seconds that the channel was busy, as of `last_end`.
-    load: f32,
-    /// When the load was last that of a crowd.
-    pub crowd_heard: Option<Time>,
-    /// Busy answers in a row.
-    busy: u8,
-    not_before: Time,
-    /// What is being sensed for, and whether it goes first.
-    sensing: Option<(Tuning, bool)>,
-    clear: Option<(Tuning, Time)>,
-}
-
-impl Access {
-    const MEMORY_S: f32 = 8.0;
-    const CROWD_LOAD: f32 = 0.04;
-    /// A relay that starts in the gap can be sensed after this.
-    const FIRST_GAP: Duration = Duration::from_millis(16);
-    const GAP: Duration = Duration::from_millis(50);
-    const FIRST_BACKOFF: Duration = Duration::from_millis(60);
-    const BACKOFF: Duration = Duration::from_millis(120);
-    const DOUBLINGS_MAX: u8 = 6;
-    /// A clear channel is no longer known to be clear after this.
-    const CLEAR_LIFE: Duration = Duration::from_millis(100);
-
-    pub fn heard(&mut self, now: Time, heard: Heard) {
-        self.load =
-            self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
-        self.last_end = now;
-    }
-
-    /// The last frame came from a market.
-    pub fn heard_market(&mut self, now: Time) {
-        if self.load > Self::CROWD_LOAD {
-            self.crowd_heard = Some(now);
-        }
-    }
-
-    pub fn load(&self, now: Time) -> f32 {
-        self.load / (1.0 + now.since(self.last_end).as_secs_f32() / Self::MEMORY_S)
-    }
-
-    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
-        match (answer, self.sensing.take()) {
-            (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
-            (Answer::Busy, Some((tuning, goes_first))) => {
-                let span = match goes_first {
-                    true => Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4),
-                    false => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
-                };
-                self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
-                self.busy = self.busy.saturating_add(1);
-            }
-            _ => self.last_end = now,
-        }
-    }
-
-    /// Something that goes first need not sit out the backoff of something that did not.
-    pub fn hurry(&mut self) {
-        (self.not_before, self.busy) = (Time::ZERO, 0);
-    }
 }
 
 impl Handset {
@@ -165,8 +98,7 @@ impl Handset {
     }
 
     fn speak(&mut self, now: Time) -> Option<Command> {
-        let clear = self.access.clear.take().filter(|&(_, at)| now.since(at) <= Access::CLEAR_LIFE);
-        let clear = clear.map(|(tuning, _)| tuning);
+        let clear = self.access.take_clear(now);
         if !self.owed.is_empty() || self.core.custody.awaits_prompt_ack() || self.locator.awaits_answer(now) {
             return None;
         }
@@ -178,7 +110,7 @@ impl Handset {
             let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
             if self.can_pay(now, urgency, draft.airtime(&self.core.atlas)).is_some() {
                 if clear != Some(draft.tuning) {
-                    return self.sense(now, draft.tuning, false);
+                    return self.access.sense(&mut self.core, now, draft.tuning, false);
                 }
                 self.locator.hailed(&mut self.core, now, sf);
                 return Some(draft.send(&mut self.core, now).0);
@@ -194,7 +126,7 @@ impl Handset {
             return if clear == Some(tuning) {
                 Some(draft.send(&mut self.core, now).0)
             } else {
-                self.sense(now, tuning, false)
+                self.access.sense(&mut self.core, now, tuning, false)
             };
         }
         let (index, route, allowed) = self.first_due(now)?;
@@ -211,25 +143,9 @@ impl Handset {
         };
         let tuning = Tuning { channel, sf: route.sf };
         if clear != Some(tuning) {
-            return self.sense(now, tuning, goes_first);
+            return self.access.sense(&mut self.core, now, tuning, goes_first);
         }
         self.send_pieces(now, tuning, index, route, allowed)
-    }
-
-    fn sense(&mut self, now: Time, tuning: Tuning, goes_first: bool) -> Option<Command> {
-        let gap = if goes_first { Access::FIRST_GAP } else { Access::GAP };
-        if now < self.access.last_end + gap {
-            // All who were put off by the gap must not come back at its end together.
-            let after = self.access.last_end + gap + self.core.jitter(gap * 2);
-            self.access.not_before = self.access.not_before.max(after);
-        }
-        if now < self.access.not_before {
-            self.core.wake_at(self.access.not_before);
-            return None;
-        }
-        self.access.sensing = Some((tuning, goes_first));
-        self.core.await_answer();
-        Some(Command::Sense(tuning))
     }
 
     /// What may be spent, if that is enough. If not, the handset wakes when it may be.

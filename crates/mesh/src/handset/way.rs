@@ -21,8 +21,7 @@ const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
 const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
 const CROWD_MEMORY: Duration = Duration::from_secs(120);
-const PAYMENT_DISCOUNT: f32 = 1.0;
-const UP_PORTERS: u8 = 0;
+
 const PAYMENT_SENDINGS_MAX: u8 = 12;
 /// How often a porter tries a handset with a text that the relays have paid to bring. Else it tries twice.
 const CARRIED_TRIES: u8 = 5;
@@ -112,18 +111,16 @@ impl Handset {
             Some(_) if self.in_crowd(now) => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
             _ => {}
         }
-        // A payment goes straight to a relay, which is quicker and owes it more.
+        // A porter takes only a little from each handset, and could not find one that was missed in a village.
         let is_light = (held.pocket_misses == 0 || self.market().is_some())
-            && (held.piece.urgency != Urgency::Payment && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2
-                || held.piece.urgency == Urgency::Payment && UP_PORTERS > 0);
+            && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2;
         let porters = if is_light && held.sendings < held.pocket_misses + 3 { PORTERS_MAX } else { 0 };
         let sender = self.sender(now);
-        let price =
-            sender.price * if held.piece.urgency == Urgency::Payment { PAYMENT_DISCOUNT } else { 1.0 };
+
         // In a crowd, relays that do not ack are spent or drowned, and longer frames only drown them more.
         let retries =
             if self.in_crowd(now) { held.sendings.saturating_sub(held.pocket_misses).min(4) } else { 0 };
-        Sender { porters, price: price * f32::from(1u16 << (2 * retries)), ..sender }
+        Sender { porters, price: sender.price * f32::from(1u16 << (2 * retries)), ..sender }
             .route(&mut held.piece, 0)
     }
 
@@ -134,8 +131,7 @@ impl Handset {
         let onward =
             Sender { below: carried.below, porters: carried.is_first.into(), is_porter: true, ..sender };
         let is_hopeful = !held.piece.is_returned
-            && held.pocket_misses
-                < if carried.below.is_some() && held.urgency != Urgency::Payment { CARRIED_TRIES } else { 2 };
+            && held.pocket_misses < if carried.below.is_some() { CARRIED_TRIES } else { 2 };
         is_hopeful.then(|| onward.route(&mut held.piece, 0)).flatten().or_else(|| {
             held.piece.is_returned = carried.below.is_some();
             sender.route(&mut held.piece, 0)

@@ -20,7 +20,7 @@ const DELAY_MS: f32 = 50.0;
 const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 /// Each time that a handset does not answer, the link to it counts as this much weaker.
 const POCKET_MISS_DB: f32 = 2.0;
-const PAYMENT_PORTERS: u8 = 0;
+
 const UNREACHED_PRICE: f32 = 100.0;
 /// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
 /// fills a channel and drains a battery.
@@ -183,8 +183,8 @@ impl Sender<'_> {
 
     /// The best of the porters in earshot, each priced by the choice that it would make itself.
     fn by_porter(&self, piece: &Piece, size: f32, slope: &Slope, prices: &[f32]) -> Option<Route> {
-        if piece.urgency == Urgency::Payment && PAYMENT_PORTERS == 0 || self.porters == 0 || piece.is_returned
-        {
+        // A payment keeps to the relays, which are quicker.
+        if piece.urgency == Urgency::Payment || self.porters == 0 || piece.is_returned {
             return None;
         }
         let porters = &self.neighbours.porters;
@@ -239,13 +239,13 @@ impl Sender<'_> {
             _ => return None,
         };
         let Some(this) = self.atlas.relay_at(self.site) else {
-            // A porter can afford to try again, but a payment cannot wait for that.
+            // A porter can afford to try again.
             let is_drowned = self.atlas.market_drowns(self.site, place.spot);
             let chance =
                 self.atlas.chance(self.site, place.spot, place.sf) * if is_drowned { 0.55 } else { 1.0 };
             let cost_ms = self.price * size * airtime_ms(place.sf, USUAL_BYTES) / (chance * chance);
             let is_porter = self.is_porter && hop == Hop::Pocket;
-            return (is_porter && chance >= if piece.urgency == Urgency::Payment { 0.8 } else { 0.45 })
+            return (is_porter && chance >= 0.45)
                 .then_some(Route { cost_ms, ..Route::direct(hop, place.sf) });
         };
         cost::last_hop_ms(self.atlas, this, place, 0.0)?;

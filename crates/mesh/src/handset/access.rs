@@ -1,0 +1,95 @@
+//! Taking turns on a channel with a crowd.
+
+use harrow_base::radio::{Answer, Command, Heard, Tuning};
+use harrow_base::{Duration, Time};
+
+use crate::hop::Core;
+
+/// Carrier sense with backoff. After any frame, relays may start first, then handsets with a payment
+/// for all to hear, then the rest.
+#[derive(Default)]
+pub struct Access {
+    last_end: Time,
+    /// The share of the last seconds that the channel was busy, as of `last_end`.
+    load: f32,
+    /// When the load was last that of a crowd.
+    pub crowd_heard: Option<Time>,
+    /// Busy answers in a row.
+    busy: u8,
+    not_before: Time,
+    /// What is being sensed for, and whether it goes first.
+    sensing: Option<(Tuning, bool)>,
+    clear: Option<(Tuning, Time)>,
+}
+
+impl Access {
+    const MEMORY_S: f32 = 8.0;
+    const CROWD_LOAD: f32 = 0.04;
+    /// A relay that starts in the gap can be sensed after this.
+    const FIRST_GAP: Duration = Duration::from_millis(16);
+    const GAP: Duration = Duration::from_millis(50);
+    const FIRST_BACKOFF: Duration = Duration::from_millis(60);
+    const BACKOFF: Duration = Duration::from_millis(120);
+    const DOUBLINGS_MAX: u8 = 6;
+    /// A clear channel is no longer known to be clear after this.
+    const CLEAR_LIFE: Duration = Duration::from_millis(100);
+
+    pub fn heard(&mut self, now: Time, heard: Heard) {
+        self.load =
+            self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
+        self.last_end = now;
+    }
+
+    /// The last frame came from a market.
+    pub fn heard_market(&mut self, now: Time) {
+        if self.load > Self::CROWD_LOAD {
+            self.crowd_heard = Some(now);
+        }
+    }
+
+    pub fn load(&self, now: Time) -> f32 {
+        self.load / (1.0 + now.since(self.last_end).as_secs_f32() / Self::MEMORY_S)
+    }
+
+    /// The tuning that has just been found clear, if any.
+    pub fn take_clear(&mut self, now: Time) -> Option<Tuning> {
+        self.clear.take().filter(|&(_, at)| now.since(at) <= Self::CLEAR_LIFE).map(|(tuning, _)| tuning)
+    }
+
+    /// Asks the radio, or wakes the handset when its backoff is over.
+    pub fn sense(&mut self, core: &mut Core, now: Time, tuning: Tuning, goes_first: bool) -> Option<Command> {
+        let gap = if goes_first { Self::FIRST_GAP } else { Self::GAP };
+        if now < self.last_end + gap {
+            // All who were put off by the gap must not come back at its end together.
+            let after = self.last_end + gap + core.jitter(gap * 2);
+            self.not_before = self.not_before.max(after);
+        }
+        if now < self.not_before {
+            core.wake_at(self.not_before);
+            return None;
+        }
+        self.sensing = Some((tuning, goes_first));
+        core.await_answer();
+        Some(Command::Sense(tuning))
+    }
+
+    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
+        match (answer, self.sensing.take()) {
+            (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
+            (Answer::Busy, Some((tuning, goes_first))) => {
+                let span = match goes_first {
+                    true => Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4),
+                    false => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
+                };
+                self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                self.busy = self.busy.saturating_add(1);
+            }
+            _ => self.last_end = now,
+        }
+    }
+
+    /// Something that goes first need not sit out the backoff of something that did not.
+    pub fn hurry(&mut self) {
+        (self.not_before, self.busy) = (Time::ZERO, 0);
+    }
+}
