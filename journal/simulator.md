@@ -59,9 +59,11 @@ relays, storms that split a ward's votes on purpose, and clones that ignore thei
 The last two are still missed. The first needs a payer who proposes what the reports forbid, and no node in the swarm
 does; that is the model check's ground. The second does no harm until a second witness is faulty, and a storm has one.
 
-**The test was wrong twice.** It damaged a disk while the relay was off, and then blamed an audit for reporting the damage
+**The test was wrong three times.** It damaged a disk while the relay was off, and then blamed an audit for reporting the damage
 (seed 464); the damage now comes with the power. And it wanted a lock on disk behind every vote, but a witness that votes
 and sees the seal in one turn writes only the certificate (seed 97); that is now accepted in the lock's place.
+When batches came to hold chains of orders (`abd1552`), it could not see a chained vote on the disk, and failed 175 seeds
+of 400; it now reads those too.
 
 **What it found.** 10,000 seeds at `af0f42c` took 486 s on six cores. Witnesses voted on 145,395 numbers, split over 1,002
 and went to a later round on 1,609. No rule of money was broken. Three seeds failed, all from one cause: a handset that
@@ -73,3 +75,6 @@ moves a short way hears much the same relays, and goes on believing that it is w
 - Seed 6348, like seed 34 at `a8637f8`: the handset had left the market and believed that it had not. A payment to it took
   3.4 hours. Having a handset give up a village spot whose keeper it has not heard for an hour cured none of the three,
   and was dropped. This case is open.
+
+At `3c21d22`, after changes made for speed, 44 seeds of 1,500 no longer settled, and about 40 of the 100 `hamlet-storm` runs.
+None showed a wrong answer, only a missing one. With `0635fef` and the reading of chained votes, seeds 1 to 500 passed again.

@@ -82,6 +82,12 @@ pub fn open_votes(disk: &Disk) -> Result<Vec<(Round, Order)>, Damaged> {
     Ok(LOCKS.load::<Vec<_>>(disk)?.into_iter().flat_map(|(_, open)| open.lock.votes).collect())
 }
 
+/// The orders that a relay has voted for in a chain, on condition that the order before is certified.
+pub fn chained_votes(disk: &Disk) -> Result<Vec<Order>, Damaged> {
+    let ahead = LOCKS.load::<Vec<_>>(disk)?.into_iter().flat_map(|(_, open)| open.ahead);
+    Ok(ahead.map(|(order, _)| order).collect())
+}
+
 /// The certificates that a relay holds, unchecked.
 pub fn certificates(disk: &Disk) -> Result<Vec<Certificate>, Damaged> {
     let certificate = |(_, record)| if let Record::Certificate(it) = record { Some(it) } else { None };

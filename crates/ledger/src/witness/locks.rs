@@ -70,7 +70,7 @@ pub struct Open {
     batches: Vec<Reference>,
     /// Votes at the numbers after this one, and their batches. Each was cast in a chain, and counts only if
     /// the first round's vote here is what the number is settled by.
-    ahead: Vec<(Order, Reference)>,
+    pub ahead: Vec<(Order, Reference)>,
     /// The opening behind the latest promise.
     opening: Option<Reference>,
     /// The latest stamp of any batch in which the witness voted on this number.

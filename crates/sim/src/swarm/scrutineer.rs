@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::{MemberId, QUORUM, RelayId};
-use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::audit::{certificates, chained_votes, open_votes};
 use harrow_ledger::papers::{Certificate, Order};
 use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
@@ -22,7 +22,7 @@ type Votes = BTreeMap<(Round, Order), BTreeSet<RelayId>>;
 pub struct Scrutineer<'a> {
     scenario: &'a Scenario,
     votes: BTreeMap<(MemberId, Seq), Votes>,
-    /// Who has written a certificate for which order.
+    /// Who has written a certificate, or a vote in a chain, for which order.
     holders: BTreeSet<(RelayId, Order)>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
@@ -101,6 +101,8 @@ impl<'a> Scrutineer<'a> {
         for (round, order) in open_votes(written)? {
             self.count(relay, round, order);
         }
+        // A vote in a chain is counted once its condition is met, when it is written again as a lock.
+        self.holders.extend(chained_votes(written)?.into_iter().map(|order| (relay, order)));
         // A witness that sees a number settled in the turn in which it votes writes the certificate, and no lock.
         for certificate in certificates(written)? {
             let Certificate { batch, tally } = &certificate;
