@@ -19,6 +19,9 @@ frame being received. A handset stays locked on a frame that will be lost. Any o
 sums inside the nodes, spread thin, and it grows with frames: a run that collapses into retries is also slow to
 simulate. So the simulator has one thread. Two would have to keep the record identical, for a gain of less than two.
 
+**The five-minute target is missed so far.** At `27111e6`, with the market collapsed into 760,000 frames by 10:00, those ten
+hours took 97 s. A whole `market-day` at `3c21d22` had not ended after eight minutes on a busy machine.
+
 ## Our own checker
 
 Tests must run with Rust alone, so `crates/scenario/src/promises` holds a record to the promises. On `hamlet-storm` seeds 1
@@ -77,4 +80,5 @@ moves a short way hears much the same relays, and goes on believing that it is w
   and was dropped. This case is open.
 
 At `3c21d22`, after changes made for speed, 44 seeds of 1,500 no longer settled, and about 40 of the 100 `hamlet-storm` runs.
-None showed a wrong answer, only a missing one. With `0635fef` and the reading of chained votes, seeds 1 to 500 passed again.
+None broke a limit or paid twice, but payments stayed pending, so that balances and audits disagreed at the end, and some
+texts never arrived. With `0635fef` and the reading of chained votes, seeds 1 to 500 passed again.
