@@ -26,7 +26,8 @@ const LIST_MAX: usize = 12;
 const LATER_QUESTIONS_MAX: u32 = 6;
 /// A liar could otherwise have the desk halve the whole log, stretch by stretch.
 const FRUITLESS_MAX: u32 = 64;
-const AGAIN: Backoff = Backoff::secs(30, 1800);
+/// A page takes up to 100 s to cross an idle valley. Asking again after 30 had most pages sent twice.
+const AGAIN: Backoff = Backoff::secs(150, 1800);
 /// While a witness is answering, silence more likely means that errands have no airtime.
 const TRIES_MAX: u32 = 4;
 const TRIES_MAX_ONCE_HEARD: u32 = 12;
