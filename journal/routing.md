@@ -48,7 +48,8 @@ Prices spend 10% more airtime in all, and halve the wait.
 With all 100,000 texts and no payments, 17d4aee took 44,048 s of relay airtime and was still draining at 35 h: p50 15 s, p90 1.9 h,
 p99 11 h. Acks starved as errands, so senders asked after them at the urgency of texts, and by evening those probes were a third to a
 half of the bytes. Relays that had missed word of a return also went on sending texts to the empty market. After 3b86060: 28,556 s,
-p50 12 s, p90 49 min, p99 5.1 h.
+p50 12 s, p90 49 min, p99 5.1 h. At 799a016: 28,112 s, p50 12 s, p90 50 min, p99 4.5 h. `ordinary-day` there has texts at p50 2.7 s and
+p99 299 s, and payments at p50 3.5 s and p99 14 s.
 
 ## What binds
 
