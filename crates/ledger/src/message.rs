@@ -254,7 +254,7 @@ impl Nonce {
     /// A forger gets one guess in four thousand million for each frame that it can send.
     pub fn tag(key: &[u8; 32], message: &[u8]) -> Self {
         let [a, b, c, d, ..] = *blake3::keyed_hash(key, message).as_bytes();
-        Self(u32::from_be_bytes([a, b, c, d]))
+        Self(if cfg!(fuzzing) { 0 } else { u32::from_be_bytes([a, b, c, d]) })
     }
 }
 

@@ -50,7 +50,7 @@ impl Fairness {
         let Some(member) = member else { return Standing::Refused };
         let pieces = &frame.body.pieces;
         let expected = self.proofs.make(member, &charter.member(member).key, frame.ticks, pieces);
-        if frame.body.proofs.get(proof) != Some(&expected) {
+        if frame.body.proofs.get(proof) != Some(&expected) && !cfg!(fuzzing) {
             return Standing::Refused;
         }
         let bytes: usize = pieces.iter().map(|(_, piece)| piece.bytes.len() + PIECE_BYTES).sum();

@@ -1,0 +1,18 @@
+//! Any bytes expand or are refused, and any text comes back as it was.
+#![no_main]
+
+use harrow_post::BODY_BYTES_MAX;
+use harrow_post::compress::{compress, expand};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    match input {
+        [0, body @ ..] if body.len() <= BODY_BYTES_MAX => {
+            let Ok(body) = str::from_utf8(body) else { return };
+            let packed = compress(body);
+            assert!(packed.len() <= body.len() + 1);
+            assert_eq!(expand(&packed).as_deref(), Ok(body));
+        }
+        [_, packed @ ..] => assert!(expand(packed).unwrap_or_default().len() <= BODY_BYTES_MAX),
+        [] => {}
+    }
+});
