@@ -22,7 +22,8 @@ struct Nodes(Vec<Box<dyn Node>>);
 impl Cast for Nodes {
     fn new(stage: &mut Stage, start: Start) -> Self {
         let (disk, now) = (&Disk::new(), stage.now);
-        let (relay, entropy) = (RelayId::at(stage.dice.random_range(0..stage.charter.relays.len() - 1)), stage.dice.random());
+        let (relay, entropy) =
+            (RelayId::at(stage.dice.random_range(0..stage.charter.relays.len() - 1)), stage.dice.random());
         let boot = || Boot { atlas: ATLAS.clone(), verifier: Arc::new(Credulous), disk, start, entropy, now };
         let mut nodes: Vec<Box<dyn Node>> = Vec::new();
         for id in [relay, RelayId(relay.0 + 1)] {
@@ -32,7 +33,8 @@ impl Cast for Nodes {
             let (own, other) = (members[0].0, MemberId(3));
             let mut handset = Handset::new(boot(), Owner::Household { members, forwards: true }).unwrap();
             let text = Text { sender: own, recipient: other, body: "Any eggs today?".into() };
-            let purchase = Purchase { payer: own, payee: other, amount: 5.try_into().unwrap(), note: "".into() };
+            let purchase =
+                Purchase { payer: own, payee: other, amount: 5.try_into().unwrap(), note: "".into() };
             handset.handle_request(now, Request::Text(RequestId(1), text)).unwrap();
             handset.handle_request(now, Request::Pay(RequestId(2), purchase)).unwrap();
             nodes.push(Box::new(handset));
@@ -73,7 +75,10 @@ fn carry_out(node: &mut dyn Node, stage: &mut Stage) {
                 node.handle_answer(now, Answer::Sent);
             }
             Some(Output::Radio(Command::Sense(_))) => {
-                node.handle_answer(now, if stage.dice.random_bool(0.8) { Answer::Clear } else { Answer::Busy });
+                node.handle_answer(
+                    now,
+                    if stage.dice.random_bool(0.8) { Answer::Clear } else { Answer::Busy },
+                );
             }
             Some(_) => {}
         }

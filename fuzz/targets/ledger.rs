@@ -23,7 +23,8 @@ struct Ledger {
 impl Cast for Ledger {
     fn new(stage: &mut Stage, start: Start) -> Self {
         stage.with_turn(|turn| {
-            let (ward, seat, disk) = (turn.charter.member(PAYER).ward, turn.dice.random_range(0..SEATS), &Disk::new());
+            let (ward, seat, disk) =
+                (turn.charter.member(PAYER).ward, turn.dice.random_range(0..SEATS), &Disk::new());
             let secret = relay_secret(turn.charter.ward(ward).seats[seat]);
             let own = Wallet::new(turn, &household(HandsetId(0)), false, disk, start).unwrap();
             let guest = Wallet::new(turn, &[(PAYER, member_secret(PAYER))], true, disk, start).unwrap();

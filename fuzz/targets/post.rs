@@ -19,7 +19,8 @@ impl Cast for Household {
     fn hear(&mut self, stage: &mut Stage, from: Address, cue: u8, bytes: &[u8]) {
         let (Self(post), now) = (self, stage.now);
         if stage.dice.random_ratio(1, 100) {
-            let text = Text { sender: MemberId(0), recipient: MemberId(u32::from(cue % 8)), body: "Hello".into() };
+            let text =
+                Text { sender: MemberId(0), recipient: MemberId(u32::from(cue % 8)), body: "Hello".into() };
             post.write(now, RequestId(stage.dice.random()), text).ok();
         }
         post.handle_parcel(now, from, bytes);

@@ -22,7 +22,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if let Some(FromModem::Radio(modulation)) = from_modem {
             modulation.tuning(&plan);
         }
-        assert_eq!(from_modem.as_ref().and_then(|it| FromModem::parse(&sent(|out| it.emit(out)))), from_modem);
+        assert_eq!(
+            from_modem.as_ref().and_then(|it| FromModem::parse(&sent(|out| it.emit(out)))),
+            from_modem
+        );
         assert_eq!(to_modem.as_ref().and_then(|it| ToModem::parse(&sent(|out| it.emit(out)))), to_modem);
     }
 });

@@ -282,6 +282,10 @@ impl Clerk {
                 .certified()
                 .any(|(_, order)| (order.payer, order.seq) == (held.order.payer, held.order.seq))
         };
+        let is_news = self.sent.iter().flat_map(|sent| &sent.orders).any(is_settled);
+        if !is_news || !certificate.is_genuine(turn.charter, turn.verifier) {
+            return;
+        }
         let mut is_for_others = false;
         self.sent.retain_mut(|sent| {
             let settled = sent.orders.extract_if(.., |held| is_settled(held)).count();

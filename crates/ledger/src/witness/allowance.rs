@@ -5,6 +5,10 @@ use alloc::collections::BTreeMap;
 use harrow_base::{Duration, Time};
 use harrow_charter::Address;
 
+use super::Witness;
+use crate::message::Message;
+use crate::turn::Turn;
+
 /// Enough for a blank handset to find its place, and for a day's shopping done at once.
 const BURST: u32 = 24;
 const REFILL: Duration = Duration::from_secs(90);
@@ -31,5 +35,25 @@ impl Allowances {
             *whole_at = (*whole_at).max(now) + REFILL;
         }
         is_allowed
+    }
+}
+
+impl Witness {
+    /// Anyone can use up a device's allowance by speaking in its name. So a payer has a second one, which
+    /// takes their signature on something that could settle their next number.
+    pub(super) fn draw_on_payer(&mut self, turn: &Turn, message: &Message) -> bool {
+        let (charter, verifier) = (turn.charter, turn.verifier);
+        let payer = match message {
+            Message::Submit { submission } => (submission.batch.orders.iter())
+                .find(|order| self.books.admits(order, &[], submission.is_under_way(), charter).is_ok())
+                .filter(|_| submission.is_genuine(charter, verifier))
+                .map(|order| order.payer),
+            Message::Open { opening } => (opening.seq == self.books.account(opening.payer).next
+                && opening.is_genuine(charter, verifier))
+            .then_some(opening.payer),
+            _ => None,
+        };
+        let handset = |payer| Address::Handset(charter.member(payer).handset);
+        payer.is_some_and(|payer| self.payers_allowances.draw(turn.now, handset(payer)))
     }
 }

@@ -240,7 +240,7 @@ impl Witness {
         let lists_open = is_waking && !self.is_lying && holding.is_whole();
         let open: Vec<_> =
             self.locks.papers().keys().copied().take(if lists_open { OPEN_PAPERS_MAX } else { 0 }).collect();
-        let tag = self.answer_tag(turn, peer, self.seat, (nonce, holding), &differing, &open);
+        let tag = self.answer_tag(turn, peer, self.seat, (nonce, is_waking, holding), &differing, &open);
         let to = self.address_of(peer);
         // The answer follows the records, so that the next question is not asked before they have come.
         let urgency = if is_waking && lacking.is_empty() { Urgency::Payment } else { Urgency::Text };
@@ -253,13 +253,14 @@ impl Witness {
         turn: &Turn,
         peer: Seat,
         answerer: Seat,
-        (nonce, holding): (Nonce, &Holding),
+        (nonce, is_waking, holding): (Nonce, bool, &Holding),
         differing: &[bool],
         open: &[Reference],
     ) -> Nonce {
         let key =
             self.secret.shared_with(&turn.charter.relay(self.seats[peer]).key, "harrow 2027 log comparison");
-        let question = Message::Compare { ward: self.ward, nonce, is_waking: true, holding: holding.clone() };
+        // Locks are listed only for a waking witness, so the tag must show that the question said so.
+        let question = Message::Compare { ward: self.ward, nonce, is_waking, holding: holding.clone() };
         let answer =
             Message::Compared { ward: self.ward, differing: differing.into(), open: open.into(), tag: nonce };
         // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.
@@ -283,7 +284,7 @@ impl Witness {
             .filter(|waking| !waking.done.contains(peer))
             .and_then(|waking| waking.aloud.clone());
         let is_answered = |(nonce, holding): &(Nonce, Holding)| {
-            tag == self.answer_tag(turn, peer, peer, (*nonce, holding), differing, &open)
+            tag == self.answer_tag(turn, peer, peer, (*nonce, !self.is_awake(), holding), differing, &open)
         };
         let Some((_, holding)) = asked.into_iter().chain(aloud).find(is_answered) else { return };
         let lacks_papers = holding.is_whole() && self.want_papers(turn, peer, open);

@@ -1,20 +1,29 @@
 //! The first half of an unlocking round: the key holder's opening goes round all seven seats, and each
 //! promises and reports.
 
-use harrow_charter::{Address, Urgency};
+use harrow_charter::{Address, QUORUM, SEATS, Urgency};
+use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::Witness;
 use super::locks::Paper;
 use crate::message::{Message, Trip};
-use crate::papers::{Opening, Reports};
+use crate::papers::{Opening, Reports, Seats};
 use crate::rules::Lock;
 use crate::turn::Turn;
 
+/// How often an inquiry that is being tried again leaves two seats out. A split may need all seven.
+const SHORT_CUT_CHANCE: f64 = 0.4;
+
 impl Witness {
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
-        if let Some(trip) = self.begin_trip(turn) {
-            self.inquire(turn, opening, asker, trip, None);
+        let Some(mut trip) = self.begin_trip(turn) else { return };
+        // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
+        if self.locks.has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
+            let peers = Seats::default().with(self.seat).others().iter();
+            trip.visited = peers.choose_multiple(turn.dice, SEATS - QUORUM).into_iter().collect();
         }
+        self.inquire(turn, opening, asker, trip, None);
     }
 
     pub(super) fn inquire(

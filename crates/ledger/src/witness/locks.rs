@@ -18,6 +18,9 @@ use crate::rules::{Lock, Objection, Proof, Round, Seq, Thresholds};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
 const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
+/// For each payee, the latest stamp of a batch that was voted for, where an earlier one settled the order.
+/// It may have been certified too, unknown to this witness, so statements must go on covering it.
+const OUTRUN: Table<(WardId, MemberId), (Order, Stamp)> = Table::new(0x1f);
 
 /// Only a key holder can make a witness vote in round after round, and it stalls only their own account.
 const VOTES_MAX: usize = 64;
@@ -128,6 +131,9 @@ impl Locks {
         for open in locks.open.values() {
             open.orders().for_each(|order| books.note_stamp(order, ward, open.until));
         }
+        for (order, stamp) in of_ward(ward, OUTRUN.load(disk)?).into_values() {
+            books.note_stamp(&order, ward, stamp);
+        }
         Ok(locks)
     }
 
@@ -157,7 +163,11 @@ impl Locks {
             let may_vote =
                 (has_room && footing(order) != Footing::Hearsay).then_some(()).ok_or(Objection::Locked);
             let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
+            let is_lapsed = (batch.orders[..place.into()].iter())
+                .filter(|earlier| earlier.payer == order.payer)
+                .any(|earlier| books.settled(earlier.payer, earlier.seq).is_some_and(|it| it != earlier));
             let verdict = match before {
+                _ if is_lapsed && order.seq >= next => Err(Objection::Behind),
                 None => books
                     .admits(order, &[], is_under_way, charter)
                     .and(may_vote)
@@ -212,6 +222,14 @@ impl Locks {
         let is_settled = |payer: &MemberId, open: &Open| open.seq < books.account(*payer).next;
         let settled: Vec<_> = self.open.extract_if(.., |payer, open| is_settled(payer, open)).collect();
         for (payer, open) in settled {
+            let is_outrun = |order: &&Order| {
+                books.settling(payer, order.seq).next().is_some_and(|key| key.stamp < open.until)
+            };
+            for order in open.orders().filter(is_outrun) {
+                if let Some((payee, _)) = order.payment() {
+                    OUTRUN.put(writes, &(self.ward, payee), &(*order, books.paid_to(payee).until));
+                }
+            }
             let mut left =
                 core::iter::successors(Some(open), |open| open.after(books.settled(payer, open.seq)));
             match left.find(|open| !is_settled(&payer, open)) {
@@ -254,6 +272,10 @@ impl Locks {
         for (reference, _) in self.papers.extract_if(.., |reference, _| !is_used(reference)) {
             PAPERS.remove(writes, &(self.ward, reference));
         }
+    }
+
+    pub fn has_promised(&self, opening: &Opening) -> bool {
+        self.opened(opening.payer, opening.seq).lock.promised >= opening.round
     }
 
     pub fn is_open(&self, payer: MemberId) -> bool {

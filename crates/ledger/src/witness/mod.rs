@@ -48,6 +48,7 @@ pub struct Witness {
     catch_up: CatchUp,
     nudges: Nudges,
     allowances: Allowances,
+    payers_allowances: Allowances,
     is_lying: bool,
 }
 
@@ -75,6 +76,7 @@ impl Witness {
             catch_up: CatchUp::new(turn, start),
             nudges: Nudges::default(),
             allowances: Allowances::default(),
+            payers_allowances: Allowances::default(),
             is_lying: false,
         };
         let payers: BTreeSet<_> = witness.books.accounts().chain(witness.locks.payers()).collect();
@@ -123,8 +125,10 @@ impl Witness {
         }
         self.note_trip(turn, message);
         if is_device(from) {
-            if self.allowances.draw(turn.now, from) {
+            if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
+            } else if let Message::Show { record } = message {
+                self.learn(turn, record.clone());
             }
         } else if let Some(peer) = self.seat_of(from) {
             self.handle_peer(turn, peer, message.clone());

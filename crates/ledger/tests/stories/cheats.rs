@@ -6,17 +6,17 @@ use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::exchange::*;
 
-fn order(payer: MemberId, seq: u32, payee: MemberId, sum: u64) -> Order {
+pub fn order(payer: MemberId, seq: u32, payee: MemberId, sum: u64) -> Order {
     Order { payer, seq, deed: Deed::Pay { payee, amount: amount(sum) }, mark: None, all_receipted: true }
 }
 
 /// Signed with `signer`'s key, whoever the payer is.
-fn submission(exchange: &Exchange, order: Order, signer: MemberId) -> Submission {
+pub fn submission(exchange: &Exchange, order: Order, signer: MemberId) -> Submission {
     let signed = order.sign(&secret(signer), &exchange.charter);
     Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap()
 }
 
-fn submit_everywhere(exchange: &mut Exchange, order: Order, signer: MemberId) {
+pub fn submit_everywhere(exchange: &mut Exchange, order: Order, signer: MemberId) {
     for witness in exchange.witnesses(order.payer) {
         let submission = submission(exchange, order, signer);
         exchange.say(handset(signer), witness, Message::Submit { submission });
@@ -64,7 +64,7 @@ fn one_taking_shown_in_two_certificates_is_spent_once() {
     assert_eq!(exchange.audit().balances[&BEN], 500);
 }
 
-fn signed_by(exchange: &Exchange, order: Order, witnesses: usize) -> Certificate {
+pub fn signed_by(exchange: &Exchange, order: Order, witnesses: usize) -> Certificate {
     let (batch, mut tally) = (submission(exchange, order, order.payer).batch, Tally::default());
     for (seat, &relay) in exchange.charter.witnesses(order.payer).iter().enumerate().take(witnesses) {
         tally.sign(&batch, seat, Objections::new(), &relay_secret(relay), &exchange.charter);

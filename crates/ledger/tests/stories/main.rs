@@ -2,6 +2,7 @@
 
 mod cheats;
 mod exchange;
+mod impostors;
 mod lost_handsets;
 mod paying;
 mod restarting_relays;
