@@ -30,7 +30,7 @@ fn nobody_can_wake_an_emptied_witness_without_its_peers_locks() {
     for _ in 0..600 {
         let heard = exchange.said.len();
         exchange.wait_s(1);
-        for (from, to, message) in exchange.said[heard..].to_vec() {
+        for (from, to, message) in exchange.said.split_off(heard) {
             if let Message::Compare { ward, nonce, is_waking: true, holding } = message {
                 exchange.say(from, to, Message::Compare { ward, nonce, is_waking: false, holding });
             }
