@@ -2,6 +2,7 @@
 
 mod cheats;
 mod exchange;
+mod forged_papers;
 mod impostors;
 mod lost_handsets;
 mod paying;
