@@ -17,10 +17,11 @@ use rand::seq::IndexedRandom;
 use crate::Notice;
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short, tag};
-use crate::pace::if_idle;
+use crate::pace::{if_idle, is_idle};
 use crate::tree::Tree;
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
+/// But not where it may only be busy, or in a jam every relay ends up calling every other.
 const SKIP_AT_TRY: u32 = 3;
 /// Relays that share a spot should not cry at the same moment.
 const CRY_DELAY: Duration = Duration::from_secs(8);
@@ -151,8 +152,9 @@ impl Crier {
             _ => self.peers(turn.charter).choose(turn.dice).copied(),
         };
         if let Some(peer) = peer.filter(|&peer| self.doubts.entry(peer).or_default().heeds(turn)) {
-            self.gossip.hang_up(Address::Relay(peer));
-            self.gossip.call(Address::Relay(peer), turn.now);
+            // Asked once: if it matters, another signature will fail.
+            let question = Message::Edition { edition: turn.charter.edition(), is_question: true };
+            question.send(turn, Address::Relay(peer), Urgency::Payment);
         }
     }
 
@@ -232,7 +234,9 @@ impl Crier {
             self.doubt(turn, None);
         }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
-            if let (Address::Relay(silent), SKIP_AT_TRY) = (peer, tries) {
+            if let (Address::Relay(silent), SKIP_AT_TRY..) = (peer, tries)
+                && (turn.carrier.price_of(silent).is_none() || is_idle(turn))
+            {
                 for next in self.tree.beyond(silent, Some(self.id)).map(Address::Relay) {
                     self.gossip.call(next, turn.now);
                 }

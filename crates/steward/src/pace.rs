@@ -14,7 +14,11 @@ pub fn after_patience(turn: &mut Turn, wait: Duration) -> Time {
     turn.after_about(wait + WHEN_SPENT.mul_f32(pressure))
 }
 
+pub fn is_idle(turn: &Turn) -> bool {
+    turn.carrier.scarcity() < EASY
+}
+
 /// For the audit. Errands wait for company at every hop, which about doubles the time that it takes.
 pub fn if_idle(turn: &Turn) -> Urgency {
-    if turn.carrier.scarcity() < EASY { Urgency::Text } else { Urgency::Errand }
+    if is_idle(turn) { Urgency::Text } else { Urgency::Errand }
 }

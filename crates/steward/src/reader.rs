@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(240);
 /// A relay that has been called this often is given up for another.
 const TRIES_PER_RELAY: u32 = 2;
 /// And after this many relays the handset is taken to be out of reach, until the next doubt.
-const RELAYS_MAX: u32 = 6;
+const RELAYS_MAX: u32 = 3;
 const ACQUAINTED_MAX: usize = 4096;
 
 pub struct Reader {
@@ -34,6 +34,8 @@ pub struct Reader {
     doubts: Doubts,
     /// The relay that is being asked, and how many have been.
     source: Option<(Address, u32)>,
+    /// It is in no hurry to ask.
+    is_leisurely: bool,
     /// When to wonder why the wallet is still busy.
     impatient_at: Option<Time>,
     /// Set where the household has a key that the founding charter lacks. These handsets know of it.
@@ -63,6 +65,7 @@ impl Reader {
             gossip: Gossip::default(),
             doubts: Doubts::default(),
             source: None,
+            is_leisurely: false,
             impatient_at: None,
             acquainted: turn.charter.amendments().iter().any(brings_key).then(BTreeSet::new),
             notices: NOTICES.load(disk)?,
@@ -148,7 +151,8 @@ impl Reader {
 
     /// Something has failed that an amendment might explain, or a member wants today's directory.
     pub fn doubt(&mut self, turn: &mut Turn) {
-        if !self.gossip.is_fetching() && self.doubts.heeds(turn) {
+        let is_at_it = self.gossip.is_fetching() || self.is_asking() && !self.is_leisurely;
+        if !is_at_it && self.doubts.heeds(turn) {
             self.ask(turn, Duration::ZERO);
         }
     }
@@ -162,6 +166,7 @@ impl Reader {
     }
 
     fn ask(&mut self, turn: &mut Turn, wait: Duration) {
+        self.is_leisurely = !wait.is_zero();
         let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
         self.turn_to(Address::Relay(keeper(turn.charter, home)), 1, turn.now + wait);
     }
