@@ -24,6 +24,8 @@ const DEVICE_TRIES_MAX: u32 = 8;
 /// Payments may be failing for want of an amendment, and their retries would starve anything less urgent.
 const URGENT_TRIES: u32 = 2;
 const DEVICES_MAX: usize = 64;
+/// In a jam an amendment often loses a piece, and backing off at each loss left it hours on one hop.
+const WANTS_IN_A_ROW: u32 = 6;
 const SOURCES_MAX: usize = 4;
 
 /// The charter with the amendments on the disk, or `None` if they add nothing to it.
@@ -125,7 +127,7 @@ impl Gossip {
         self.sources.retain(|(_, theirs)| *theirs > edition);
         self.wanted_by = self.sources.front().map(|&(source, _)| {
             Message::Want { number: edition + 1 }.send(turn, source, Urgency::Payment);
-            after_patience(turn, AGAIN.after(self.misses))
+            after_patience(turn, AGAIN.after(self.misses / WANTS_IN_A_ROW))
         });
     }
 
@@ -164,8 +166,14 @@ impl Gossip {
         let (now, mut called) = (turn.now, Vec::new());
         if self.wanted_by.is_some_and(|by| by <= now) {
             self.misses += 1;
-            if let Some((relay @ Address::Relay(_), _)) = self.sources.pop_front() {
-                self.calls.entry(relay).or_insert(Call { due: now, tries: self.misses });
+            match self.sources.pop_front() {
+                Some(source @ (Address::Relay(_), _)) if !self.misses.is_multiple_of(WANTS_IN_A_ROW) => {
+                    self.sources.push_back(source);
+                }
+                Some((relay @ Address::Relay(_), _)) => {
+                    _ = self.calls.entry(relay).or_insert(Call { due: now, tries: self.misses })
+                }
+                _ => {}
             }
             self.want_after(turn, turn.charter.edition());
         }
