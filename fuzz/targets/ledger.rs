@@ -35,7 +35,8 @@ impl Cast for Ledger {
 
     fn hear(&mut self, stage: &mut Stage, from: Address, cue: u8, bytes: &[u8]) {
         // The padding stands in for a signature, so that the fuzzer need not find the exact length.
-        let padded = [bytes, &[0xff; 56]].concat();
+        // After two ones, zeros are even a point of the curve.
+        let padded = [bytes, &[if cue < 0x80 { 0 } else { 0xff }; 56]].concat();
         let Ok(message) = Message::parse(&mut Reader::new(&padded), &stage.charter) else { return };
         let again = Message::from_bytes(&message.to_bytes(&stage.charter), &stage.charter);
         assert_eq!(again.as_ref(), Ok(&message));

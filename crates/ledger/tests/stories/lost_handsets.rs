@@ -123,3 +123,13 @@ fn witnesses_split_four_to_three_are_unlocked_and_the_money_is_spent_once() {
         _ => false,
     }));
 }
+
+#[test]
+fn a_taking_that_was_receipted_outlasts_a_power_cut_with_no_witness_in_reach() {
+    let mut exchange = Exchange::new();
+    let request = exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    exchange.lose(|_, _, _| true);
+    exchange.switch_on(handset(VENDOR));
+    assert_eq!((exchange.outcome(request), exchange.balance(VENDOR)), (Some(Completed), 400));
+}
