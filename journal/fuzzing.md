@@ -1,0 +1,35 @@
+# Fuzzing
+
+`fuzz/run` runs seven libFuzzer targets, with overflow checks and assertions on. **None has found a panic, a hang or a
+failed round trip.**
+
+| target | what hears the input | inputs | edges | inputs a second |
+|---|---|--:|--:|--:|
+| `frames` | Two whole relays and two whole handsets, behind the network's seal | 2 × 10 million | 10,984 | 22,000 |
+| `ledger` | A witness, a household's wallet and a guest's | 2 × 10 million | 9,010 | 37,000 |
+| `steward` | A crier, a reader and the desk | 2 × 10 million | 4,164 | 100,000 |
+| `post` | A household's post | 10 million | 3,153 | 22,000 |
+| `compression` | The expander, and the round trip | 3 × 3.4 million, on one corpus | 217 | 16,000 |
+| `radios` | The Semtech and KISS parsers | 10 million | 1,125 | 182,000 |
+| `client` | The API's JSON forms, amounts, recovery words, slips, certificates and charters | 10 million | 5,436 | 154,000 |
+
+All ran on the code of `3960a7c`. The first three ran again on `9828d5a`, after chains and the review's fixes.
+
+## Getting deep
+
+A fuzzer that stops at the first signature tests nothing, and an insider can make most of them. So:
+
+- The verifier takes nearly any signature, and `cfg(fuzzing)` lets inputs past the three keyed tags.
+- An input can take something that the nodes said lately and change it, and so match their hashes and nonces.
+- A ledger message is padded, so that its length need not be exact. Ones are no point of the curve, so nothing could be added
+  to such a signature. Zeros as well, in the second run, raised the edges from 8,037 to 9,010, though new code is part of that.
+- Starting nodes costs milliseconds, so one cast hears 4,000 inputs. The price is that a crash may not replay from one input.
+
+Replaying the corpora reached 179 of the ledger's 202 compiled functions, 48 of the steward's 52 and 32 of the post's 34.
+Comparison tracing made the compressor five times slower for nothing, so that target ran with `--no-trace-compares`.
+
+## Not covered
+
+- The API's handlers and the radio drivers' threads: only what they parse is fuzzed, and not a few small private forms.
+- Inputs over 300 bytes, and a node's own disk.
+- A vote in a later round was never reached in that replay. The model check and `forged_papers.rs` cover it.
