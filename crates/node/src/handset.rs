@@ -151,7 +151,9 @@ impl Handset {
                 Some(Event::Stranded { port: Port::Post, parcel }) => {
                     self.with_post(now, |post| post.handle_stranded(now, &parcel));
                     // The relay in earshot may have a new key.
-                    self.refresh_charter(now);
+                    if let Some(reader) = &mut self.reader {
+                        self.chassis.with_turn(now, |turn| reader.wonder(turn));
+                    }
                 }
                 // The wallet tries again by its own clock.
                 Some(Event::Stranded { .. } | Event::Overheard { .. }) => {}

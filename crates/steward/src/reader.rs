@@ -13,6 +13,7 @@ use rand::Rng;
 use crate::Notice;
 use crate::gossip::{Doubts, Gossip};
 use crate::message::Message;
+use crate::pace::is_idle;
 use crate::tree::keeper;
 
 const NOTICES: Table<u32, Notice> = Table::new(0x71);
@@ -157,6 +158,13 @@ impl Reader {
         }
     }
 
+    /// Something is not getting through. In a jam that is true of everyone, and asking would only add to it.
+    pub fn wonder(&mut self, turn: &mut Turn) {
+        if is_idle(turn) {
+            self.doubt(turn);
+        }
+    }
+
     pub fn watch_wallet(&mut self, now: Time, is_settled: bool) {
         self.impatient_at = (!is_settled).then(|| self.impatient_at.unwrap_or(now + PATIENCE));
     }
@@ -183,7 +191,7 @@ impl Reader {
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         if self.impatient_at.is_some_and(|at| at <= turn.now) {
             self.impatient_at = Some(turn.now + PATIENCE);
-            self.doubt(turn);
+            self.wonder(turn);
         }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
             if let Some((_, count)) =
