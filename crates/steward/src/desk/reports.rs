@@ -97,6 +97,10 @@ impl Reports {
         round.is_fresh = true;
         if report.is_awake && report.edition == turn.charter.edition() {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
+        } else {
+            // The longest waits are for relays that are down, and the steward is waiting on this one.
+            round.tries = round.tries.min(OVERDUE_TRIES);
+            round.due = round.due.min(after_patience(turn, AGAIN.after(round.tries)));
         }
         let earlier = self.heard.get(&relay).and_then(|heard| heard.awake_at_edition);
         let heard = Heard {
