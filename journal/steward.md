@@ -30,7 +30,7 @@ plant a thief's order, so it takes two. That was first counted by batch, which m
 ## Carrying amendments
 
 `harrow swarm --steward` puts five amendments into each storm, with payments racing each. No run broke a rule about money. The failures
-are valleys that were still jammed six hours later. The ledger and the mesh changed between rows, so only the last three compare closely.
+are valleys that were still jammed six hours later. The ledger and the mesh changed between rows, so only the last four compare closely.
 
 | design | seeds passed | commit |
 |---|---|---|
@@ -41,8 +41,9 @@ are valleys that were still jammed six hours later. The ledger and the mesh chan
 | The same, with the ledger's chained orders | 588 of 600 | 8786e51 |
 | Skip only relays that seem down: in a jam, each had come to call every other | 589 of 600 | the parent of the next |
 | Ask six times in a row before backing off | 596 of 600, and 590 of seeds 601 to 1200 | 685bb2f |
+| Handsets keep quiet in a jam, and the desk follows a relay that is catching up | 593 of 600 | 8cbd03f |
 
-Those fourteen (seeds 273, 308, 470 and 532 are the first) pass if the valley is given 18 hours of peace in place of 6. They are still
+The fourteen at 685bb2f (seeds 273, 308, 470 and 532 are the first) pass if the valley is given 18 hours of peace in place of 6. They are still
 failures. A jam that starts while a ward's relays hold different keys feeds itself, so replace a relay in a quiet hour.
 
 ## The audit
