@@ -25,6 +25,9 @@ pub struct Args {
     /// Have a steward admit, curb, move and replace in the middle of each storm
     #[arg(long)]
     steward: bool,
+    /// Let each storm last so many days. Wards close their books from the seventh on
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=365))]
+    days: Option<u32>,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -49,7 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (began, count) = (Instant::now(), (args.seeds.end() - args.seeds.start()).saturating_add(1));
     let (bar, coverage) = (progress_bar(count), Mutex::new(Coverage::default()));
     let play = |seed| {
-        let verdict = Trial::draw_with(seed, args.steward).play(());
+        let verdict = Trial::draw_over(seed, args.steward, args.days).play(());
         *coverage.lock().expect("adding does not panic") += verdict.coverage;
         let failure = verdict.failures.into_iter().next();
         bar.inc(1);
@@ -63,10 +66,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     failed.sort();
     println!("{} of {count} seeds passed, in {:.0?}", count - failed.len() as u64, began.elapsed());
-    let Coverage { numbers, split, unlocked } = coverage.into_inner()?;
+    let Coverage { numbers, split, unlocked, closings } = coverage.into_inner()?;
     println!(
         "witnesses voted on {numbers} numbers, split over {split}, and went to a later round on {unlocked}"
     );
+    if args.days.is_some() {
+        println!("wards closed their books {closings} times");
+    }
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     for (seed, failure) in &failed {
         kinds.entry(failure.split(" (").next().unwrap_or(failure)).or_default().push(seed);
@@ -77,14 +83,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match failed.first() {
         Some(&(seed, _)) => {
             let flag = if args.steward { " --steward" } else { "" };
-            bail!("replay the first failure with `{}{flag}`", replay_command(seed))
+            let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();
+            bail!("replay the first failure with `{}{flag}{days}`", replay_command(seed))
         }
         None => Ok(()),
     }
 }
 
 fn replay(args: &Args) -> anyhow::Result<()> {
-    let trial = Trial::draw_with(*args.seeds.start(), args.steward);
+    let trial = Trial::draw_over(*args.seeds.start(), args.steward, args.days);
     let verdict = trial.play(args.trace.of(&trial.scenario)?);
     if let Some(folder) = &args.out {
         trial.draft.write(folder)?;

@@ -7,7 +7,7 @@ use harrow_steward::desk::Audit;
 
 use crate::{Clock, money};
 
-/// Every payment, and last an assertion of every balance, so that `hledger check` adds it all up afresh.
+/// What was brought forward, every payment since, and last an assertion of every balance, so that `hledger check` adds it all up afresh.
 pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
     let unit = &charter.stewardship.currency;
     let day =
@@ -16,6 +16,13 @@ pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
         format!("; {}: every certified payment\n\ncommodity 1000.00 {unit}\n", plain(&charter.name));
     let mut line = |words: String| writeln!(lines, "{words}").expect("memory takes any write");
     audit.balances.keys().for_each(|&member| line(format!("account {}", account(member, charter))));
+
+    if !audit.brought_forward.is_empty() {
+        line(format!("\n{} * brought forward from the closed books", day(0.0)));
+    }
+    for (&member, &balance) in &audit.brought_forward {
+        line(format!("    {}  {} {unit}", account(member, charter), money::show(balance)));
+    }
 
     // A clerk's stamp may say anything, and hledger checks assertions in the order of their dates.
     let last_s = audit.as_of.as_secs_f64();

@@ -2,6 +2,7 @@
 //!
 //! Witnesses are seen at different moments, but each holds everything that its votes rested on. So the
 //! certificates of all of them together have no gaps, and every payment in them has both its sides.
+//! Where a ward has closed its books, the totals that five of it signed stand in for the older certificates.
 
 use alloc::collections::BTreeMap;
 use alloc::format;
@@ -10,16 +11,17 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, MemberId, RelayId};
+use harrow_charter::{Charter, MemberId, RelayId, WardId};
 
-use crate::papers::{Certificate, Order, Record};
+use crate::papers::{Carried, Certificate, ClosedBooks, Order, Record};
 use crate::rules::{Round, Seq};
-use crate::witness::books::LOG;
+use crate::witness::books::{CLOSED, LOG};
 use crate::witness::locks::LOCKS;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
     pub balances: BTreeMap<MemberId, i128>,
+    /// Those that the books have not been closed on.
     pub payments: usize,
     /// Whatever should never be, in plain words. Empty in a sound exchange.
     pub findings: Vec<String>,
@@ -33,12 +35,22 @@ pub fn audit<'a>(
     let mut findings = Vec::new();
     let mut verified = BTreeMap::new();
     let mut settled: BTreeMap<(MemberId, Seq), Order> = BTreeMap::new();
+    let mut closed: BTreeMap<WardId, ClosedBooks> = BTreeMap::new();
     for (relay, disk) in disks {
         let relay = charter.relay_name(relay);
-        let rows: Vec<_> = LOG.load(disk).unwrap_or_else(|damage| {
+        let read = LOG.load::<Vec<_>>(disk).and_then(|rows| Ok((rows, closed_books(disk)?)));
+        let (rows, closings) = read.unwrap_or_else(|damage| {
             findings.push(format!("{relay} cannot be read: {damage}"));
-            Vec::new()
+            Default::default()
         });
+        for books in closings {
+            let ward = books.closing.ward;
+            if ward.index() >= charter.wards.len() || !books.is_proof(charter, verifier) {
+                findings.push(format!("{relay} holds totals that do not verify"));
+            } else if closed.get(&ward).is_none_or(|known| known.closing.until < books.closing.until) {
+                closed.insert(ward, books);
+            }
+        }
         for (_, record) in rows {
             let Record::Certificate(certificate) = &record else { continue };
             let key = (record.key(), certificate.tally.signature);
@@ -59,8 +71,11 @@ pub fn audit<'a>(
     }
 
     let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
+    findings.extend(closed.values().filter_map(|books| bring_forward(books, &mut balances)));
+    let carried = |member| carried(closed.get(&charter.member(member).ward), member);
+    settled.retain(|&(payer, seq), _| seq >= carried(payer).open_from);
     for (&(payer, seq), order) in &settled {
-        if seq > 0 && !settled.contains_key(&(payer, seq - 1)) {
+        if seq > carried(payer).open_from && !settled.contains_key(&(payer, seq - 1)) {
             findings.push(format!("no relay holds {}'s number {}", charter.member(payer).name, seq - 1));
         }
         if let Some((payee, _)) = order.payment() {
@@ -70,11 +85,33 @@ pub fn audit<'a>(
     }
     for (&member, balance) in &balances {
         let orders = settled.range((member, 0)..=(member, Seq::MAX)).map(|(_, order)| order);
-        if *balance < -i128::from(charter.binding_limit(member, orders.filter_map(Order::heeded).max())) {
+        let heeded = orders.filter_map(Order::heeded).max().max(carried(member).heeded);
+        if *balance < -i128::from(charter.binding_limit(member, heeded)) {
             findings.push(format!("{} stands at {balance}, below their limit", charter.member(member).name));
         }
     }
     Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings }
+}
+
+/// Adds both sides of a ward's closed payments to the balances. Returns a finding if they are not equal.
+pub fn bring_forward(books: &ClosedBooks, balances: &mut BTreeMap<MemberId, i128>) -> Option<String> {
+    let debits = books.totals.accounts.iter().map(|(&payer, carried)| (payer, -carried.spent));
+    let mut sum = 0;
+    for (member, amount) in debits.chain(books.totals.paid.clone()) {
+        *balances.entry(member).or_default() += amount;
+        sum += amount;
+    }
+    (sum != 0).then(|| format!("the closed books of ward {} are out by {sum}", books.closing.ward.0))
+}
+
+/// What a member's ward has closed of their account, if it has closed anything.
+pub fn carried(books: Option<&ClosedBooks>, member: MemberId) -> Carried {
+    books.map(|books| books.totals.account(member)).unwrap_or_default()
+}
+
+/// The closed books that a relay holds, unchecked.
+pub fn closed_books(disk: &Disk) -> Result<Vec<ClosedBooks>, Damaged> {
+    Ok(CLOSED.load::<Vec<_>>(disk)?.into_iter().map(|(_, books)| books).collect())
 }
 
 /// The votes that a relay has cast at numbers which it has not seen settled.

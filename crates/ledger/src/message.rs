@@ -8,7 +8,8 @@ use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 
 use crate::papers::{
-    Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Statement, Submission, Tally, Wire,
+    Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement, Submission,
+    Tally, Wire,
 };
 use crate::rules::Seq;
 
@@ -94,10 +95,22 @@ messages! {
 
     /// A witness to one peer, aloud.
     9 Want Retries { ward: WardId, of: Seats, want: Want }
-    /// This is what I hold of the log. Send me what I lack.
-    19 Compare Upkeep { ward: WardId, nonce: Nonce, is_waking: bool, holding: Holding }
+    /// This is what I hold of the log. Send me what I lack. It means nothing to a peer that has closed its
+    /// books up to some other day.
+    19 Compare Upkeep { ward: WardId, closed: Option<Stamp>, nonce: Nonce, is_waking: bool, holding: Holding }
     /// The answer to `Compare`. `tag` authenticates it.
     20 Compared Upkeep { ward: WardId, differing: Vec<bool>, open: Vec<Reference>, tag: Nonce }
+
+    // Closing the books.
+
+    /// A witness to the next.
+    24 Close Upkeep { closing: Closing, trip: Trip }
+    /// A witness to a peer: this is my latest closing. Tell me yours if it is later.
+    25 Closed Upkeep { ward: WardId, closing: Option<Closing> }
+    /// A witness to a peer.
+    26 WantTotals Upkeep { ward: WardId, until: Stamp, page: u32 }
+    /// The answer to `WantTotals`.
+    27 Totals Upkeep { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> }
 }
 
 /// What a clerk says every second or two.
@@ -327,6 +340,16 @@ impl Wire for u32 {
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
         from.small(4)
+    }
+}
+
+impl Wire for u8 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.fixed((*self).into(), 8);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        Ok(from.fixed(8)? as Self)
     }
 }
 

@@ -151,3 +151,25 @@ fn a_second_seat_of_a_ward_cannot_change_until_the_first_has_caught_up() {
     );
     assert_eq!(handset(&scenario, &simulation, STEWARD).charter().edition(), 2);
 }
+
+#[test]
+fn an_audit_brings_forward_what_the_wards_have_closed_their_books_on() {
+    const WEEK_S: u64 = 7 * 86_400;
+    let pay = |number: u64| Verb::Pay {
+        id: format!("p{number}"),
+        payer: "m0".into(),
+        payee: "m1".into(),
+        amount: 5,
+        handset: None,
+    };
+    let payments = (0..40).map(|number| (300 * number, pay(number))).chain([(WEEK_S, pay(40))]);
+    let mut scenario = scenario(payments);
+    scenario.end = Time::from_secs(2 * WEEK_S);
+    // The first audit leaves the desk with some of the certificates that are later dropped.
+    let simulation =
+        play(&scenario, &[(3000, Task::Audit), (WEEK_S + 4 * 3600, Task::Audit)], WEEK_S + 6 * 3600);
+    let steward = handset(&scenario, &simulation, STEWARD);
+    let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
+    assert!(audit.is_in_order(), "{audit:?}");
+    assert_eq!((audit.brought_forward[&BEN], audit.payments.len(), audit.balances[&BEN]), (195, 2, 205));
+}

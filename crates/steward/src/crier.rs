@@ -220,7 +220,14 @@ impl Crier {
                 }
                 let summary = Summary::of(stretch().map(|(key, _)| key));
                 let settled = (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it)));
-                (Answer::Books(Page { ward, summary, settled, certificates }), if_idle(turn))
+                let closing = witness.closed_books().filter(|_| from == 0).map(|it| it.closing.clone());
+                (Answer::Books(Page { ward, summary, settled, certificates, closing }), if_idle(turn))
+            }
+            Question::Totals { ward, page } => {
+                let witness = witnesses.iter().find(|witness| witness.ward() == ward);
+                let Some(closed) = witness.and_then(Witness::closed_books) else { return };
+                let (until, bytes) = (closed.closing.until, closed.page(page));
+                (Answer::Totals { ward, until, page, bytes }, if_idle(turn))
             }
         };
         let tag = tag(&self.secret, &steward.key, serial, ("answer", &answer));

@@ -9,7 +9,7 @@ use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, Parcel, Urgency, WardId};
 use harrow_ledger::Turn;
 use harrow_ledger::message::{Nonce, Position};
-use harrow_ledger::papers::{Certificate, RecordKey};
+use harrow_ledger::papers::{Certificate, Closing, RecordKey, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;
@@ -59,12 +59,18 @@ pub enum Question {
         until: Position,
         held: Option<Vec<[u8; 4]>>,
     },
+    /// For a page of the totals that stand in for the ward's older certificates.
+    Totals {
+        ward: WardId,
+        page: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Report(Report),
     Books(Page),
+    Totals { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +82,8 @@ pub struct Page {
     /// several certificates, and a liar can make more, so it is by this that books are judged.
     pub settled: Option<Summary>,
     pub certificates: Vec<Vec<u8>>,
+    /// The witness's latest, for a stretch that starts where the log does.
+    pub closing: Option<Closing>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

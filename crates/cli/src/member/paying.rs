@@ -114,6 +114,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::InLine => " (behind an earlier payment)",
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Witnesses => " (waiting for five witnesses)",
+        Waiting::Lapsed => " (from an old backup: it will not be paid now, so ask the payee whether it was)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });

@@ -2,6 +2,7 @@
 
 mod batch;
 mod certificate;
+mod closing;
 mod order;
 mod record;
 mod statement;
@@ -11,6 +12,8 @@ use alloc::vec::Vec;
 
 pub use batch::{Batch, Reference, Stamp, Submission};
 pub use certificate::{Certificate, Objections, Tally};
+pub(crate) use closing::DAY;
+pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::SigningKey;
 use harrow_charter::signature::Signature;

@@ -1,4 +1,4 @@
-//! What a witness keeps for good: anything that five witnesses have signed.
+//! What a witness keeps until the books are closed on it: anything that five witnesses have signed.
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::Charter;

@@ -28,6 +28,8 @@ pub struct Figures {
     pub resume_at: Seq,
     /// And what the member had paid before that number.
     pub spent: i128,
+    /// And a number before which every signer has closed the books.
+    pub open_from: Seq,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +53,8 @@ impl Statement {
     }
 
     pub(super) fn contents(&self) -> Vec<u8> {
-        let Figures { least, most, until, resume_at, spent } = self.figures;
-        let fields: [&[u8]; 8] = [
+        let Figures { least, most, until, resume_at, spent, open_from } = self.figures;
+        let fields: [&[u8]; 9] = [
             &self.ward.0.to_be_bytes(),
             &self.member.0.to_be_bytes(),
             &self.challenge.to_be_bytes(),
@@ -61,6 +63,7 @@ impl Statement {
             &until.0.to_be_bytes(),
             &resume_at.to_be_bytes(),
             &spent.to_be_bytes(),
+            &open_from.to_be_bytes(),
         ];
         fields.concat()
     }
@@ -100,7 +103,7 @@ fn parse_total(from: &mut Reader, order: u32) -> Result<i128, Malformed> {
 
 impl Wire for Statement {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let Figures { least, most, until, resume_at, spent } = self.figures;
+        let Figures { least, most, until, resume_at, spent, open_from } = self.figures;
         self.ward.emit(to, charter);
         self.member.emit(to, charter);
         to.fixed(self.challenge.into(), 32);
@@ -109,6 +112,7 @@ impl Wire for Statement {
         until.emit(to, charter);
         to.number(resume_at.into(), 0);
         emit_total(to, spent, 4);
+        to.number(open_from.into(), 0);
         self.signers.emit(to, charter);
         self.signature.emit(to, charter);
     }
@@ -117,7 +121,8 @@ impl Wire for Statement {
         let (ward, member) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (challenge, least) = (from.fixed(32)? as u32, parse_total(from, 8)?);
         let (most, until) = (least + parse_total(from, 0)?, Wire::parse(from, charter)?);
-        let figures = Figures { least, most, until, resume_at: from.small(0)?, spent: parse_total(from, 4)? };
+        let (resume_at, spent) = (from.small(0)?, parse_total(from, 4)?);
+        let figures = Figures { least, most, until, resume_at, spent, open_from: from.small(0)? };
         let (signers, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         Ok(Self { ward, member, challenge, figures, signers, signature })
     }

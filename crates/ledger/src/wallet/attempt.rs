@@ -147,6 +147,9 @@ impl Purse {
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         let is_repeated = attempt.objections > 1;
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
+        if objections.contains(&Objection::Settled) && is_repeated {
+            self.ask_if_closed(turn);
+        }
         if objections.contains(&Objection::Funds) {
             self.evidence.doubt();
             self.prove_funds(turn);
@@ -171,6 +174,7 @@ impl Purse {
         // Witnesses that missed the number before cannot report on this one.
         if tries % 3 == 0 {
             self.show_last(turn, to);
+            self.ask_if_closed(turn);
         }
         let opening = Opening::sign(self.member, self.account.next, round, &self.secret, turn.charter);
         turn.send(to, Urgency::Payment, &Message::Open { opening });

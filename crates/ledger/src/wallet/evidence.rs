@@ -8,7 +8,7 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 
 use super::till::{Drawer, Till};
 use crate::message::Message;
-use crate::papers::{Certificate, Record, Wire};
+use crate::papers::{Certificate, Closing, Record, Stamp, Wire};
 use crate::rules::Seq;
 use crate::turn::Turn;
 
@@ -21,6 +21,8 @@ struct Shown {
     payments: BTreeSet<(MemberId, Seq)>,
     certified: i128,
     stated: i128,
+    /// The earliest stamp of the certificates.
+    oldest: Option<Stamp>,
 }
 
 impl Shown {
@@ -35,6 +37,7 @@ impl Shown {
             unshown.max_by_key(|(_, held)| held.taking.amount).and_then(|(payment, held)| {
                 let mut after = self.clone();
                 after.payments.insert(*payment);
+                after.oldest = Some(after.oldest.map_or(held.stamp, |oldest| oldest.min(held.stamp)));
                 after.certified += i128::from(held.taking.amount);
                 Some((
                     after,
@@ -56,6 +59,8 @@ pub struct Evidence {
     shown: BTreeMap<WardId, Shown>,
     /// What was shown before the last showing, which may not have arrived.
     before: BTreeMap<WardId, Shown>,
+    /// How far the ward could have closed its books when anything was last shown.
+    closed_until: Stamp,
 }
 
 impl Evidence {
@@ -65,6 +70,7 @@ impl Evidence {
         if needed <= 0 {
             return true;
         }
+        self.forget_closed(Closing::latest_at(turn.now));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
         let (mut shown, mut records) = (self.shown.clone(), Vec::new());
@@ -100,6 +106,17 @@ impl Evidence {
             turn.send(Address::Ward(home), Urgency::Payment, &Message::Show { record });
         }
         true
+    }
+
+    /// Once the ward has closed its books on a certificate, it adds no new one to it.
+    fn forget_closed(&mut self, until: Stamp) {
+        if core::mem::replace(&mut self.closed_until, until) < until {
+            for shown in self.shown.values_mut().chain(self.before.values_mut()) {
+                if shown.oldest.is_some_and(|oldest| oldest < until) {
+                    *shown = Shown { stated: shown.stated, ..Shown::default() };
+                }
+            }
+        }
     }
 
     /// The witnesses have not seen the money. First the last showing is taken back, and then all of them.

@@ -4,6 +4,7 @@ mod attempt;
 mod bustle;
 mod clerk;
 mod client;
+mod closed;
 mod deliveries;
 mod evidence;
 mod payments;

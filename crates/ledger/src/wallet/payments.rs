@@ -20,6 +20,8 @@ pub enum Stage {
     /// Final, and not yet receipted.
     Certified,
     Done(Outcome),
+    /// The books were closed before this device learnt what became of it.
+    Lapsed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

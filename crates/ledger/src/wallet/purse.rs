@@ -78,7 +78,7 @@ pub struct Purse {
     fence_at: Option<Time>,
     fence_mark: u32,
     /// The place of the first payment keyed in since the start.
-    first_fresh: usize,
+    pub(super) first_fresh: usize,
     nudged_at: Option<Time>,
 }
 
@@ -312,7 +312,13 @@ impl Purse {
     }
 
     fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {
-        if self.till.hear_statement(turn, statement) && self.is_blank && statement.ward == self.ward {
+        let is_answer = self.till.hear_statement(turn, statement) && statement.ward == self.ward;
+        if is_answer && (self.is_blank || self.account.next < statement.figures.open_from) {
+            if !self.is_blank {
+                self.lapse_untraceable(turn);
+                self.attempt = None;
+                self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
+            }
             let (next, spent) = (statement.figures.resume_at, statement.figures.spent);
             self.account = Account { next, spent, last_was_foreign: true, ..Account::default() };
             self.is_blank = false;
@@ -431,6 +437,7 @@ impl Purse {
         let describe = |(request, keyed): (RequestId, &Keyed)| {
             let (outcome, waiting) = match keyed.stage {
                 Stage::Done(outcome) => (Some(outcome), None),
+                Stage::Lapsed => (None, Some(Waiting::Lapsed)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
                 Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {

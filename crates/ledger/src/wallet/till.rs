@@ -37,7 +37,7 @@ const TRADING_MEMORY: Duration = Duration::from_secs(1200);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Held {
     pub taking: Taking,
-    stamp: Stamp,
+    pub stamp: Stamp,
 }
 
 /// What the till knows of one ward's payments to the member.

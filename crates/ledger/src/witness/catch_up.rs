@@ -107,6 +107,13 @@ impl CatchUp {
         self.fruitless = 0;
     }
 
+    /// Peers that would not compare logs until this witness had their closing now will.
+    pub fn note_closing(&mut self, now: Time) {
+        if !self.is_awake() {
+            (self.asked, self.silent, self.silences, self.due) = (None, Seats::default(), 0, now);
+        }
+    }
+
     /// Brings the next routine comparison forward.
     pub fn suspect_gap(&mut self, turn: &Turn) {
         if self.is_awake() && self.comparisons.is_empty() {
@@ -183,7 +190,8 @@ impl Witness {
             _ => (Urgency::Errand, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT)),
         };
         state.due = turn.after_about(if is_waking { wait } else { wait.max(PATIENT_ANSWER_WAIT) });
-        turn.send(address, urgency, &Message::Compare { ward: self.ward, nonce, is_waking, holding });
+        let closed = self.books.closed_until();
+        turn.send(address, urgency, &Message::Compare { ward: self.ward, closed, nonce, is_waking, holding });
     }
 
     /// A waking peer has little airtime to ask with. So whoever overhears its question, and has nothing
@@ -260,7 +268,10 @@ impl Witness {
         let key =
             self.secret.shared_with(&turn.charter.relay(self.seats[peer]).key, "harrow 2027 log comparison");
         // Locks are listed only for a waking witness, so the tag must show that the question said so.
-        let question = Message::Compare { ward: self.ward, nonce, is_waking, holding: holding.clone() };
+        // The log says nothing of what has been dropped from it, so the two must have dropped the same.
+        let closed = self.books.closed_until();
+        let question =
+            Message::Compare { ward: self.ward, closed, nonce, is_waking, holding: holding.clone() };
         let answer =
             Message::Compared { ward: self.ward, differing: differing.into(), open: open.into(), tag: nonce };
         // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.

@@ -3,6 +3,8 @@
 pub(crate) mod allowance;
 pub(crate) mod books;
 mod catch_up;
+mod closing;
+mod copying;
 mod hearsay;
 mod inquiry;
 pub(crate) mod locks;
@@ -12,8 +14,6 @@ mod terms;
 mod tour;
 mod trips;
 
-use alloc::collections::BTreeSet;
-
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
@@ -22,13 +22,15 @@ use harrow_charter::{Address, RelayId, SEATS, Urgency, WardId};
 use self::allowance::Allowances;
 use self::books::Books;
 use self::catch_up::CatchUp;
+use self::closing::Closer;
+use self::copying::Copyist;
 use self::hearsay::Hearsay;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::tour::Tours;
 use self::trips::Trips;
 use crate::message::{LOG_END, Message, Position, Step, is_device};
-use crate::papers::{Certificate, Record, RecordKey, Seat};
+use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
 
 use crate::turn::{Turn, earliest};
 
@@ -46,6 +48,8 @@ pub struct Witness {
     tours: Tours,
     trips: Trips,
     catch_up: CatchUp,
+    closer: Closer,
+    copyist: Option<Copyist>,
     nudges: Nudges,
     allowances: Allowances,
     payers_allowances: Allowances,
@@ -74,13 +78,14 @@ impl Witness {
             tours: Tours::default(),
             trips: Trips::new(turn.charter, ward),
             catch_up: CatchUp::new(turn, start),
+            closer: Closer::load(turn.now, ward, seat, disk)?,
+            copyist: None,
             nudges: Nudges::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
             is_lying: false,
         };
-        let payers: BTreeSet<_> = witness.books.accounts().chain(witness.locks.payers()).collect();
-        payers.into_iter().for_each(|payer| witness.watch(turn, payer));
+        witness.watch_all(turn);
         Ok(witness)
     }
 
@@ -96,11 +101,16 @@ impl Witness {
 
     /// Whether it is awake, and waits for nobody to finish anything.
     pub fn is_settled(&self) -> bool {
-        self.is_awake() && self.nudges.is_empty()
+        self.is_awake() && self.copyist.is_none() && self.nudges.is_empty()
     }
 
     pub fn ward(&self) -> WardId {
         self.ward
+    }
+
+    /// For an auditor: what stands in for the certificates that have been dropped.
+    pub fn closed_books(&self) -> Option<&ClosedBooks> {
+        self.books.closed()
     }
 
     /// For an auditor: the certificates of this ward's own batches in one stretch of the log, in order.
@@ -173,6 +183,13 @@ impl Witness {
             }
             Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
             Message::Open { opening } => self.hear_paper(turn, Paper::Opening(opening)),
+            Message::Close { closing, trip } => self.review_closing(turn, closing, trip),
+            Message::Closed { closing, .. } => self.hear_closing(turn, peer, closing),
+            Message::WantTotals { until, page, .. } => self.give_page(turn, peer, until, page),
+            Message::Totals { until, page, bytes, .. } => self.hear_page(turn, peer, until, page, &bytes),
+            Message::Compare { closed, .. } if closed != self.books.closed_until() => {
+                self.tell_closing(turn, peer)
+            }
             Message::Compare { nonce, is_waking, holding, .. } => {
                 self.answer_compare(turn, peer, nonce, is_waking, &holding)
             }
@@ -199,7 +216,9 @@ impl Witness {
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
             Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
-            Message::Compare { nonce, is_waking, holding, .. } => {
+            Message::Compare { closed, nonce, is_waking, holding, .. }
+                if closed == self.books.closed_until() =>
+            {
                 peer.inspect(|&peer| self.overhear_compare(turn, peer, nonce, is_waking, &holding));
             }
             _ => {}
@@ -218,6 +237,7 @@ impl Witness {
                 let errand = statements::Errand { asker, trip: trip.past(peer), redrafts, is_urgent };
                 self.pass_statement(turn, statement, errand);
             }
+            Message::Close { closing, trip } => self.pass_closing(turn, closing, trip.past(peer)),
             _ => {}
         }
     }
@@ -226,11 +246,20 @@ impl Witness {
         self.tend_tours(turn);
         self.ask_for_the_missed(turn);
         self.tend_catch_up(turn);
+        self.tend_closing(turn);
+        self.tend_copying(turn);
         self.send_nudges(turn);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        earliest([self.tours.due(), self.hearsay.due(), Some(self.catch_up.due()), self.nudges.due()])
+        earliest([
+            self.tours.due(),
+            self.hearsay.due(),
+            Some(self.catch_up.due()),
+            Some(self.closer.due()),
+            self.copyist.as_ref().map(|copyist| copyist.due),
+            self.nudges.due(),
+        ])
     }
 
     fn is_for_this_ward(&self, turn: &Turn, message: &Message) -> bool {
@@ -240,9 +269,13 @@ impl Witness {
             | Message::Seal { ward, .. }
             | Message::AskStatement { ward, .. }
             | Message::Want { ward, .. }
+            | Message::Closed { ward, .. }
+            | Message::WantTotals { ward, .. }
+            | Message::Totals { ward, .. }
             | Message::Compare { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
+            Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
             }
@@ -256,7 +289,8 @@ impl Witness {
     /// Enters a record in the books if it is new and proves something, and says whether it did.
     fn learn(&mut self, turn: &mut Turn, record: Record) -> bool {
         let key = record.key();
-        if self.books.record(&key).is_some() || !record.is_proof(turn.charter, turn.verifier) {
+        let is_known = self.books.record(&key).is_some() || self.books.has_outlived(&record);
+        if is_known || !record.is_proof(turn.charter, turn.verifier) {
             return false;
         }
         let batch = match &record {

@@ -3,7 +3,7 @@
 //!
 //! The handset answers by settling a number of its own, which ends the nudging.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, SEATS, Urgency};
@@ -37,6 +37,11 @@ impl Nudges {
 }
 
 impl Witness {
+    pub(super) fn watch_all(&mut self, turn: &Turn) {
+        let payers: BTreeSet<_> = self.books.accounts().chain(self.locks.payers()).collect();
+        payers.into_iter().for_each(|payer| self.watch(turn, payer));
+    }
+
     /// Starts or stops watching an account, after anything has happened to it.
     pub(super) fn watch(&mut self, turn: &Turn, payer: MemberId) {
         let account = self.books.account(payer);

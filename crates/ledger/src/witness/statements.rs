@@ -47,6 +47,7 @@ impl Witness {
             until: takings.until,
             resume_at,
             spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
+            open_from: self.books.open_from(member),
         }
     }
 
@@ -61,6 +62,7 @@ impl Witness {
             until: drafted.until.max(own.until),
             resume_at,
             spent,
+            open_from: drafted.open_from.min(own.open_from),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Stories between wallets and witnesses.
 
 mod cheats;
+mod closing_the_books;
 mod exchange;
 mod forged_papers;
 mod impostors;

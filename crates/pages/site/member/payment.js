@@ -10,6 +10,7 @@ const WHY = {
   in_line: "It is in line behind an earlier payment of yours.",
   funds: "The handset is asking the witnesses how much you have.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
+  lapsed: "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then.",
   unlocking: "The witnesses are being asked to finish it or release it.",
   receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
 };

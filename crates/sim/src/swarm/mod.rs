@@ -59,6 +59,8 @@ pub struct Coverage {
     pub split: usize,
     /// Those at which they voted in a later round.
     pub unlocked: usize,
+    /// Times that a ward closed its books.
+    pub closings: usize,
 }
 
 impl AddAssign for Coverage {
@@ -66,6 +68,7 @@ impl AddAssign for Coverage {
         self.numbers += other.numbers;
         self.split += other.split;
         self.unlocked += other.unlocked;
+        self.closings += other.closings;
     }
 }
 
@@ -76,6 +79,11 @@ impl Trial {
 
     /// The same storm, and perhaps a steward at work in it.
     pub fn draw_with(seed: u64, has_steward: bool) -> Self {
+        Self::draw_over(seed, has_steward, None)
+    }
+
+    /// With `days`, the trade and the faults go on for so long, and there are more of them.
+    pub fn draw_over(seed: u64, has_steward: bool, days: Option<u32>) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
         dice.set_stream(1);
@@ -90,6 +98,12 @@ impl Trial {
             texts: dice.random_range(2..=12),
             faults: dice.random_range(2..=14),
         };
+        let recipe = days.map_or(recipe, |days| Recipe {
+            minutes: days * 24 * 60,
+            payments: recipe.payments * 3 * days as usize,
+            faults: recipe.faults * days as usize / 2,
+            ..recipe
+        });
         let mut draft = recipe.draw(seed);
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
         let plot = has_steward.then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));

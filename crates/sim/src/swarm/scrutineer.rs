@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk};
-use harrow_charter::{MemberId, QUORUM, RelayId};
-use harrow_ledger::audit::{certificates, chained_votes, open_votes};
-use harrow_ledger::papers::{Certificate, Order};
+use harrow_charter::{MemberId, QUORUM, RelayId, WardId};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
+use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
 use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
@@ -26,6 +26,8 @@ pub struct Scrutineer<'a> {
     holders: BTreeSet<(RelayId, Order)>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
+    /// The digest of each closing that any witness has gone on from.
+    closings: BTreeMap<(WardId, Stamp), [u8; 32]>,
     findings: Vec<String>,
 }
 
@@ -37,6 +39,7 @@ impl<'a> Scrutineer<'a> {
             holders: BTreeSet::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
+            closings: BTreeMap::new(),
             findings: Vec::new(),
         }
     }
@@ -45,6 +48,7 @@ impl<'a> Scrutineer<'a> {
         let count = |is_so: fn(&Votes) -> bool| self.votes.values().filter(|votes| is_so(votes)).count();
         Coverage {
             numbers: self.votes.len(),
+            closings: self.closings.len(),
             split: count(|votes| votes.keys().filter(|(round, _)| *round == 0).count() > 1),
             unlocked: count(|votes| votes.keys().any(|(round, _)| *round > 0)),
         }
@@ -123,7 +127,29 @@ impl<'a> Scrutineer<'a> {
                 }
             }
         }
+        closed_books(written)?.iter().for_each(|closed| self.check_closing(closed));
         Ok(())
+    }
+
+    /// Adds the closed numbers up afresh, from the certificates that were ever written.
+    fn check_closing(&mut self, ClosedBooks { closing, totals }: &ClosedBooks) {
+        if *self.closings.entry((closing.ward, closing.until)).or_insert(closing.digest) != closing.digest {
+            self.findings.push("broken: a ward closes its books in one way for one day".into());
+        }
+        let orders: BTreeSet<_> =
+            self.holders.iter().map(|(_, order)| order).filter(|order| totals.counts(order)).collect();
+        let (mut spent, mut paid) = (BTreeMap::new(), BTreeMap::new());
+        for order in orders {
+            *spent.entry(order.payer).or_default() += order.amount();
+            if let Some((payee, _)) = order.payment() {
+                *paid.entry(payee).or_default() += order.amount();
+            }
+        }
+        if paid != totals.paid
+            || spent != totals.accounts.iter().map(|(&payer, it)| (payer, it.spent)).collect()
+        {
+            self.findings.push("broken: closed books are the sum of the certificates".into());
+        }
     }
 
     /// Whether the vote was not known before.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
 use harrow_charter::{MemberId, QUORUM, SEATS};
-use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::rules::Seq;
 use harrow_scenario::{Action, NodeId, Scenario};
 
@@ -18,7 +18,7 @@ type Numbers = BTreeSet<(MemberId, Seq)>;
 
 #[derive(Default)]
 struct Shelf {
-    /// The numbers whose certificates are on its disk.
+    /// The numbers whose certificates are on its disk, or in its closed books.
     held: Numbers,
     backup: Numbers,
     /// What it must hold before it next votes.
@@ -73,6 +73,11 @@ impl Watcher for Wakes<'_> {
                 let (charter, written) = (&self.scenario.charter, watcher::rows(writes));
                 for certificate in certificates(&written).into_iter().flatten() {
                     shelf.held.extend(certificate.certified().map(|(_, order)| (order.payer, order.seq)));
+                }
+                for closed in closed_books(&written).into_iter().flatten() {
+                    for (&payer, carried) in &closed.totals.accounts {
+                        shelf.held.extend((0..carried.open_from).map(|seq| (payer, seq)));
+                    }
                 }
                 for (_, order) in open_votes(&written).into_iter().flatten() {
                     let ward = charter.member(order.payer).ward;

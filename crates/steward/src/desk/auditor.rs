@@ -1,5 +1,6 @@
 //! Gathering the evidence. The desk compares its own pile of certificates with each witness's in turn, and
 //! fetches and verifies what it lacks. So a certificate crosses the hills once, however many audits count it.
+//! Where a ward has closed its books, the desk copies the totals, and drops the same certificates.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -8,7 +9,9 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, RelayId, SEATS, WardId};
 use harrow_ledger::message::{LOG_END, Position};
-use harrow_ledger::papers::{Certificate, Record, RecordKey, Seat, Stamp, Wire};
+use harrow_ledger::papers::{
+    Certificate, ClosedBooks, Closing, Copying, Record, RecordKey, Seat, Stamp, Wire,
+};
 use harrow_ledger::{Backoff, Turn, position};
 
 use super::Asker;
@@ -17,6 +20,7 @@ use crate::message::{Page, Question, Summary, short};
 use crate::pace::{after_patience, if_idle};
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
+const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
 
 /// The books are compared as of this long ago, by when every witness should have heard of a certificate.
 const SETTLING: Duration = Duration::from_secs(30);
@@ -45,17 +49,20 @@ struct Visit {
     tries: u32,
     later_questions: u32,
     fruitless: u32,
+    /// While this seat has a later closing than the desk.
+    copying: Option<Copying>,
 }
 
 impl Visit {
     fn new(seat: Seat, moment: Position, due: Time) -> Self {
         let stretches = [(moment, LOG_END), (0, moment)].into();
-        Self { seat, stretches, asked: None, due, tries: 0, later_questions: 0, fruitless: 0 }
+        Self { seat, stretches, asked: None, due, tries: 0, later_questions: 0, fruitless: 0, copying: None }
     }
 }
 
 pub struct Auditor {
     pile: BTreeMap<(WardId, RecordKey), Certificate>,
+    closed: BTreeMap<WardId, ClosedBooks>,
     /// The audit is of all that was stamped before this.
     moment: Option<Stamp>,
     visits: BTreeMap<WardId, Visit>,
@@ -65,7 +72,13 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn load(disk: &Disk) -> Result<Self, Damaged> {
-        Ok(Self { pile: PILE.load(disk)?, moment: None, visits: BTreeMap::new(), summaries: BTreeMap::new() })
+        Ok(Self {
+            pile: PILE.load(disk)?,
+            closed: CLOSED.load(disk)?,
+            moment: None,
+            visits: BTreeMap::new(),
+            summaries: BTreeMap::new(),
+        })
     }
 
     /// Does nothing while an audit is under way.
@@ -100,6 +113,13 @@ impl Auditor {
             let is_over = visit.tries >= if has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
                 || visit.later_questions >= LATER_QUESTIONS_MAX
                 || visit.fruitless >= FRUITLESS_MAX;
+            if let Some(copying) = visit.copying.as_ref().filter(|_| !is_over) {
+                let relay = turn.charter.ward(ward).seats[visit.seat];
+                asker.ask(turn, relay, Question::Totals { ward, page: copying.next_page() }, if_idle(turn));
+                (visit.due, visit.tries) = (after_patience(turn, AGAIN.after(visit.tries)), visit.tries + 1);
+                self.visits.insert(ward, visit);
+                continue;
+            }
             match visit.stretches.last().filter(|_| !is_over) {
                 Some(&(from, until)) => {
                     let held: Vec<_> = self.held(ward, (from, until)).take(LIST_MAX + 1).map(short).collect();
@@ -119,7 +139,7 @@ impl Auditor {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
-        let Page { ward, summary, settled, ref certificates } = *page;
+        let Page { ward, summary, settled, ref certificates, ref closing } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
@@ -128,6 +148,16 @@ impl Auditor {
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
         self.summaries.entry((ward, visit.seat)).or_insert(settled.unwrap_or(summary));
+        let closed_until = self.closed.get(&ward).map(|closed| closed.closing.until);
+        if from == 0 && closing.as_ref().map(|closing| closing.until) != closed_until {
+            // Logs that were closed on different days cannot be compared.
+            let is_later = |it: &&Closing| {
+                it.ward == ward && Some(it.until) > closed_until && it.is_proof(turn.charter, turn.verifier)
+            };
+            visit.copying = closing.as_ref().filter(is_later).cloned().map(Copying::new);
+            (visit.stretches, visit.due, visit.tries) = (Vec::new(), turn.now, 0);
+            return;
+        }
         let reached = certificates.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
 
         let held: Vec<_> = self.held(ward, (from, until)).collect();
@@ -150,17 +180,45 @@ impl Auditor {
         (visit.due, visit.tries) = (turn.now, 0);
     }
 
+    pub fn hear_totals(
+        &mut self,
+        turn: &mut Turn,
+        relay: RelayId,
+        ward: WardId,
+        (until, page): (Stamp, u32),
+        bytes: &[u8],
+    ) {
+        let is_visited = |visit: &&mut Visit| turn.charter.ward(ward).seats[visit.seat] == relay;
+        let Some(visit) = self.visits.get_mut(&ward).filter(is_visited) else { return };
+        if !visit.copying.as_mut().is_some_and(|copying| copying.add(until, page, bytes)) {
+            return;
+        }
+        (visit.due, visit.tries) = (turn.now, 0);
+        let copied = visit.copying.take_if(|copying| copying.is_whole());
+        let Some(closed) = copied.and_then(|mut copying| copying.finish()) else { return };
+        for (key, _) in self.pile.extract_if(.., |(of, _), it| *of == ward && closed.cover(it)) {
+            PILE.remove(turn.writes(), &key);
+        }
+        CLOSED.put(turn.writes(), &ward, &closed);
+        self.closed.insert(ward, closed);
+        self.summaries.retain(|(of, _), _| *of != ward);
+        self.visits.insert(ward, Visit::new(0, self.moment(), turn.now));
+    }
+
     /// Keeps a certificate if it is new and proves something, and returns its place in the log.
     fn add(&mut self, turn: &mut Turn, ward: WardId, bytes: &[u8]) -> Option<Position> {
         let certificate =
             Certificate::from_bytes(bytes, turn.charter).ok().filter(|it| it.batch.ward == ward)?;
         let record = Record::Certificate(certificate.clone());
         let key = (ward, record.key());
-        (!self.pile.contains_key(&key) && record.is_proof(turn.charter, turn.verifier)).then(|| {
-            PILE.put(turn.writes(), &key, &certificate);
-            self.pile.insert(key, certificate);
-            position(&key.1)
-        })
+        let is_closed = self.closed.get(&ward).is_some_and(|closed| closed.cover(&certificate));
+        (!is_closed && !self.pile.contains_key(&key) && record.is_proof(turn.charter, turn.verifier)).then(
+            || {
+                PILE.put(turn.writes(), &key, &certificate);
+                self.pile.insert(key, certificate);
+                position(&key.1)
+            },
+        )
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -168,7 +226,7 @@ impl Auditor {
     }
 
     pub fn reckon(&self, charter: &Charter) -> Option<Audit> {
-        let mut audit = reckon(charter, self.moment?, self.pile.values());
+        let mut audit = reckon(charter, self.moment?, &self.closed, self.pile.values());
         audit.is_finished = self.visits.is_empty();
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
             let proven = self.settled(ward, self.moment());

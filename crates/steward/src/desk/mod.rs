@@ -172,6 +172,9 @@ impl Desk {
                         }
                     }
                     Answer::Books(ref page) => self.auditor.hear(turn, relay, serial, page),
+                    Answer::Totals { ward, until, page, ref bytes } => {
+                        self.auditor.hear_totals(turn, relay, ward, (until, page), bytes)
+                    }
                 }
             }
             _ => {}

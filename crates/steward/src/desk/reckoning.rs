@@ -1,4 +1,4 @@
-//! Adding the evidence up. Nothing goes in but certified payments, each with both its sides.
+//! Adding the evidence up. Nothing goes in but certified payments and closed books, each with both its sides.
 
 use alloc::collections::BTreeMap;
 use alloc::format;
@@ -7,7 +7,8 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::{Amount, Charter, MemberId, QUORUM, RelayId, WardId};
-use harrow_ledger::papers::{Certificate, Order, Stamp};
+use harrow_ledger::audit::{bring_forward, carried};
+use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::Seq;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +17,9 @@ pub struct Audit {
     pub as_of: Time,
     /// Until it is, the figures are only of what has come so far.
     pub is_finished: bool,
-    /// Oldest first.
+    /// What the payments come to that the wards have closed their books on.
+    pub brought_forward: BTreeMap<MemberId, i128>,
+    /// The rest, oldest first.
     pub payments: Vec<Entry>,
     pub balances: BTreeMap<MemberId, i128>,
     /// Whatever should never be, in plain words.
@@ -58,17 +61,21 @@ impl Audit {
     }
 }
 
-/// The certificates must have been verified.
+/// The closed books and the certificates must have been verified.
 pub fn reckon<'a>(
     charter: &Charter,
     moment: Stamp,
+    closed: &BTreeMap<WardId, ClosedBooks>,
     certificates: impl Iterator<Item = &'a Certificate>,
 ) -> Audit {
     let name = |member| &charter.member(member).name;
-    let mut findings = Vec::new();
+    let carried = |member| carried(closed.get(&charter.member(member).ward), member);
+    let mut brought_forward = BTreeMap::new();
+    let mut findings: Vec<_> =
+        closed.values().filter_map(|books| bring_forward(books, &mut brought_forward)).collect();
     let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();
     for certificate in certificates {
-        for (_, &order) in certificate.certified() {
+        for (_, &order) in certificate.certified().filter(|(_, it)| it.seq >= carried(it.payer).open_from) {
             let account = accounts.entry(order.payer).or_default();
             if account.entry(order.seq).or_insert((order, certificate.batch.stamp)).0 != order {
                 findings.push(format!(
@@ -87,6 +94,7 @@ pub fn reckon<'a>(
     let mut payments: Vec<_> = accounts.values().flat_map(BTreeMap::values).filter_map(entry).collect();
     payments.sort();
     let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
+    balances.extend(&brought_forward);
     for payment in &payments {
         *balances.entry(payment.payer).or_default() -= i128::from(payment.amount);
         *balances.entry(payment.payee).or_default() += i128::from(payment.amount);
@@ -100,16 +108,28 @@ pub fn reckon<'a>(
             .map(|(order, _)| order.seq + 1)
             .max()
             .unwrap_or(0);
-        if let Some(missing) = (0..end).find(|seq| !account.contains_key(seq)) {
+        if let Some(missing) = (carried(member).open_from..end).find(|seq| !account.contains_key(seq)) {
             findings.push(format!("no witness has shown {}'s number {missing}", name(member)));
         }
         let spent_since: i128 = account.range(end..).map(|(_, (order, _))| order.amount()).sum();
-        let heeded = account.range(..end).filter_map(|(_, (order, _))| order.heeded()).max();
+        let heeded = account
+            .range(..end)
+            .filter_map(|(_, (order, _))| order.heeded())
+            .max()
+            .max(carried(member).heeded);
         if balances.get(&member).unwrap_or(&0) + spent_since
             < -i128::from(charter.binding_limit(member, heeded))
         {
             findings.push(format!("{} stands below their limit", name(member)));
         }
     }
-    Audit { as_of: moment.time(), is_finished: false, payments, balances, findings, witnesses: Vec::new() }
+    Audit {
+        as_of: moment.time(),
+        is_finished: false,
+        brought_forward,
+        payments,
+        balances,
+        findings,
+        witnesses: Vec::new(),
+    }
 }

@@ -1,5 +1,7 @@
 //! A witness's log of records, and the accounts that follow from it.
 
+mod totals;
+
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::ops::Bound;
@@ -7,8 +9,9 @@ use core::ops::Bound;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 
+pub use self::totals::CLOSED;
 use crate::message::Position;
-use crate::papers::{Order, Record, RecordKey, Stamp};
+use crate::papers::{ClosedBooks, Order, Record, RecordKey, Stamp};
 use crate::rules::{Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
@@ -40,6 +43,8 @@ pub struct Takings {
 
 pub struct Books {
     ward: WardId,
+    /// What stands in for the records that have been dropped.
+    closed: Option<ClosedBooks>,
     log: BTreeMap<RecordKey, Record>,
     /// A payment is known by its payer and number, however many certificates hold it.
     settled: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
@@ -50,14 +55,8 @@ pub struct Books {
 
 impl Books {
     pub fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
-        let mut books = Self {
-            ward,
-            log: BTreeMap::new(),
-            settled: BTreeMap::new(),
-            accounts: BTreeMap::new(),
-            takings: BTreeMap::new(),
-            latest_takings: BTreeMap::new(),
-        };
+        let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
+        let mut books = Self::carried_forward(ward, closed.remove(&ward));
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
         for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
             books.apply(key, record, charter);
@@ -101,7 +100,7 @@ impl Books {
 
     fn settle(&mut self, order: Order, payers_ward: WardId, key: RecordKey) {
         self.note_stamp(&order, payers_ward, key.stamp);
-        if self.settled.contains_key(&(order.payer, order.seq)) {
+        if order.seq < self.open_from(order.payer) || self.settled.contains_key(&(order.payer, order.seq)) {
             return;
         }
         self.settled.insert((order.payer, order.seq), (order, key));
@@ -157,7 +156,9 @@ impl Books {
         let account = self.account(member);
         let mut since =
             self.settled.range((member, seq)..(member, account.next.max(seq))).map(|(_, (order, _))| order);
-        let may_resume = seq == 0 || since.clone().next().is_some_and(|order| order.all_receipted);
+        let open_from = self.open_from(member);
+        let may_resume = seq == open_from
+            || seq > open_from && since.clone().next().is_some_and(|order| order.all_receipted);
         may_resume.then(|| account.spent - since.by_ref().map(Order::amount).sum::<i128>())
     }
 
@@ -169,9 +170,13 @@ impl Books {
         self.log.get(key)
     }
 
-    /// The records that settle this payer's numbers from `seq` on.
+    /// The records that settle this payer's numbers from `seq` on. None if the books are closed on that one.
     pub fn settling(&self, payer: MemberId, seq: Seq) -> impl Iterator<Item = RecordKey> {
-        self.settled.range((payer, seq)..=(payer, Seq::MAX)).map(|(_, (_, key))| *key)
+        let is_open = seq >= self.open_from(payer);
+        self.settled
+            .range((payer, seq)..=(payer, Seq::MAX))
+            .take_while(move |_| is_open)
+            .map(|(_, (_, key))| *key)
     }
 
     pub fn latest_takings(&self, member: MemberId) -> impl Iterator<Item = RecordKey> {

@@ -1,0 +1,203 @@
+//! Closing the books. A ward signs the totals of its old records, and can then forget those records.
+//!
+//! The totals name, for each account, the number from which it is still open. An order is counted in them if
+//! its number is lower, and by its certificate if not. So however late a certificate turns up, and whatever
+//! its stamp says, no payment is counted twice or left out.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::{Duration, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Claim, Signature, Verifier};
+use harrow_charter::{Amount, Charter, MemberId, QUORUM, WardId};
+use serde::{Deserialize, Serialize};
+
+use super::{Certificate, Order, Seat, Seats, Stamp, Wire, seat_key, witness_heading};
+use crate::rules::Seq;
+
+/// Records are kept for this many whole days. A witness that was away for less can do the sums itself, and a
+/// younger backup can still learn what became of its pending payments. Under a week, so that a log holds one
+/// market day and not two.
+const KEPT_DAYS: u64 = 5;
+pub(crate) const DAY: Duration = Duration::from_secs(86_400);
+
+/// What the closed numbers of one account come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    /// The first number that is not closed. Its order says that all before it were receipted, so nobody
+    /// is still owed a certificate that has been dropped.
+    pub open_from: Seq,
+    pub spent: i128,
+    /// The latest amendment that was heeded, and its limit.
+    pub heeded: Option<(u32, Amount)>,
+}
+
+/// All that a ward remembers of the records that it has dropped.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub accounts: BTreeMap<MemberId, Carried>,
+    /// The other side of the same payments, by payee.
+    pub paid: BTreeMap<MemberId, i128>,
+    /// The most that the ward's members had proven of their takings from each ward. Like a statement's
+    /// figure, it is a floor, and is never added to.
+    pub proven: BTreeMap<(MemberId, WardId), i128>,
+}
+
+impl Totals {
+    pub fn account(&self, member: MemberId) -> Carried {
+        self.accounts.get(&member).copied().unwrap_or_default()
+    }
+
+    pub fn counts(&self, order: &Order) -> bool {
+        order.seq < self.account(order.payer).open_from
+    }
+
+    /// Whether these totals count every order that `earlier` ones do.
+    pub fn follow(&self, earlier: &Self) -> bool {
+        earlier.accounts.iter().all(|(&member, was)| was.open_from <= self.account(member).open_from)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("totals are plain data")
+    }
+}
+
+/// A ward's word on its totals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    pub ward: WardId,
+    /// A midnight. A witness signs only one closing for it.
+    pub until: Stamp,
+    /// Of the totals, as bytes.
+    pub length: u32,
+    pub digest: [u8; 32],
+    pub signers: Seats,
+    pub signature: Signature,
+}
+
+impl Closing {
+    /// The totals are fetched in pages of this size: four frames for each question.
+    pub const PAGE_BYTES: usize = 600;
+
+    /// The midnight up to which books may be closed on the day of `now`. Zero while the exchange is young.
+    pub fn latest_at(now: Time) -> Stamp {
+        let day = (now.as_secs() / DAY.as_secs()).saturating_sub(KEPT_DAYS);
+        Stamp::at(Time::from_secs(day * DAY.as_secs()))
+    }
+
+    pub fn unsigned(ward: WardId, until: Stamp, totals: &[u8]) -> Self {
+        let (length, digest) = (totals.len() as u32, blake3::hash(totals).into());
+        Self { ward, until, length, digest, signers: Seats::default(), signature: Signature::NONE }
+    }
+
+    fn message(&self, charter: &Charter) -> Vec<u8> {
+        let heading = witness_heading("closing", self.ward, charter);
+        let (ward, until, length) =
+            (self.ward.0.to_be_bytes(), self.until.0.to_be_bytes(), self.length.to_be_bytes());
+        [&heading[..], &ward, &until, &length, &self.digest].concat()
+    }
+
+    /// Adds a signature to a closing that is unsigned or genuine, unless the seat has signed already.
+    pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
+        let signature = secret.sign(&self.message(charter));
+        if let (Some(sum), false) = (self.signature.plus(&signature), self.signers.contains(seat)) {
+            self.signature = sum;
+            self.signers = self.signers.with(seat);
+        }
+    }
+
+    /// Whether the signers so far did sign.
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let signers = self.signers.iter().map(|seat| seat_key(charter, self.ward, seat)).collect();
+        verifier.verify(&[Claim { signers, message: self.message(charter) }], &self.signature)
+    }
+
+    /// Whether five witnesses did sign it.
+    pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        self.signers.count() >= QUORUM && charter.ever(self.ward, &[], |then| self.is_genuine(then, verifier))
+    }
+}
+
+impl Wire for Closing {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.ward.emit(to, charter);
+        self.until.emit(to, charter);
+        to.number(self.length.into(), 12);
+        to.bytes(&self.digest);
+        self.signers.emit(to, charter);
+        self.signature.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, until) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (length, digest) = (from.small(12)?, from.array()?);
+        let (signers, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { ward, until, length, digest, signers, signature })
+    }
+}
+
+/// A closing, with the totals that it vouches for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosedBooks {
+    pub closing: Closing,
+    pub totals: Totals,
+}
+
+impl ClosedBooks {
+    /// `None` unless the bytes are the totals that the closing names.
+    pub fn read(closing: &Closing, bytes: &[u8]) -> Option<Self> {
+        let totals = (blake3::hash(bytes) == closing.digest).then(|| postcard::from_bytes(bytes).ok())??;
+        Some(Self { closing: closing.clone(), totals })
+    }
+
+    pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        blake3::hash(&self.totals.to_bytes()) == self.closing.digest
+            && self.closing.is_proof(charter, verifier)
+    }
+
+    /// Empty beyond the last page.
+    pub fn page(&self, page: u32) -> Vec<u8> {
+        self.totals.to_bytes().chunks(Closing::PAGE_BYTES).nth(page as usize).unwrap_or_default().into()
+    }
+
+    /// Whether a certificate has nothing left to say, not even by its stamp.
+    pub fn cover(&self, certificate: &Certificate) -> bool {
+        certificate.batch.stamp < self.closing.until
+            && certificate.certified().all(|(_, order)| self.totals.counts(order))
+    }
+}
+
+/// The totals of a closing, as far as their pages have come.
+pub struct Copying {
+    pub closing: Closing,
+    bytes: Vec<u8>,
+}
+
+impl Copying {
+    pub fn new(closing: Closing) -> Self {
+        Self { closing, bytes: Vec::new() }
+    }
+
+    pub fn next_page(&self) -> u32 {
+        (self.bytes.len() / Closing::PAGE_BYTES) as u32
+    }
+
+    /// Says whether it was the page that is wanted.
+    pub fn add(&mut self, until: Stamp, page: u32, bytes: &[u8]) -> bool {
+        let length = (self.closing.length as usize - self.bytes.len()).min(Closing::PAGE_BYTES);
+        let is_wanted = (until, page, bytes.len()) == (self.closing.until, self.next_page(), length);
+        self.bytes.extend(bytes.iter().filter(|_| is_wanted));
+        is_wanted
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.bytes.len() == self.closing.length as usize
+    }
+
+    /// `None` if some page was false. The copying then starts again.
+    pub fn finish(&mut self) -> Option<ClosedBooks> {
+        ClosedBooks::read(&self.closing, &core::mem::take(&mut self.bytes))
+    }
+}

@@ -1,0 +1,148 @@
+//! Summing old records up, and going on from the sums.
+
+use alloc::collections::BTreeMap;
+use core::mem;
+
+use harrow_base::disk::{Table, Writes};
+use harrow_charter::{Charter, MemberId, WardId};
+
+use super::{Account, Books, LOG};
+use crate::papers::{Carried, ClosedBooks, Record, RecordKey, Stamp, Totals};
+use crate::rules::Seq;
+
+pub const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x13);
+
+impl Books {
+    /// Books with nothing in the log yet.
+    pub(super) fn carried_forward(ward: WardId, closed: Option<ClosedBooks>) -> Self {
+        let mut books = Self {
+            ward,
+            closed: None,
+            log: BTreeMap::new(),
+            settled: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            takings: BTreeMap::new(),
+            latest_takings: BTreeMap::new(),
+        };
+        let Some(ClosedBooks { closing, totals }) = &closed else { return books };
+        for (&member, &Carried { open_from, spent, heeded }) in &totals.accounts {
+            let account =
+                Account { next: open_from, spent, resume_at: open_from, guest_was_last: false, heeded };
+            books.accounts.insert(member, account);
+        }
+        for (&payee, &paid) in &totals.paid {
+            let takings = books.takings.entry((payee, ward)).or_default();
+            (takings.certified, takings.until) = (paid, closing.until);
+        }
+        for (&source, &proven) in &totals.proven {
+            books.takings.entry(source).or_default().stated = proven;
+        }
+        Self { closed, ..books }
+    }
+
+    pub fn closed(&self) -> Option<&ClosedBooks> {
+        self.closed.as_ref()
+    }
+
+    pub fn closed_until(&self) -> Option<Stamp> {
+        self.closed().map(|closed| closed.closing.until)
+    }
+
+    /// The first of the member's numbers whose certificate has not been dropped.
+    pub fn open_from(&self, member: MemberId) -> Seq {
+        self.closed().map_or(0, |closed| closed.totals.account(member).open_from)
+    }
+
+    /// Whether the record is one that a closing has made needless. Evidence of takings never is: a member
+    /// may show an old piece again, to have it added to a new one.
+    pub fn has_outlived(&self, record: &Record) -> bool {
+        matches!((record, self.closed()), (Record::Certificate(it), Some(closed)) if closed.cover(it))
+    }
+
+    fn stamped_before(&self, until: Stamp) -> impl Iterator<Item = &Record> {
+        self.log.range(..RecordKey { stamp: until, hash: [0; 16] }).map(|(_, record)| record)
+    }
+
+    /// The totals for a closing. Witnesses that hold the same old records get the same, whatever they
+    /// have heard of later trade.
+    pub fn totals_until(&self, until: Stamp, charter: &Charter) -> Totals {
+        let mut totals = self.closed().map(|closed| closed.totals.clone()).unwrap_or_default();
+        let (mut open_from, mut shown) = (BTreeMap::new(), BTreeMap::new());
+        let mut prove = |source, sum: i128| {
+            let proven = totals.proven.entry(source).or_default();
+            *proven = sum.max(*proven);
+        };
+        for record in self.stamped_before(until) {
+            match record {
+                Record::Statement(it) => prove((it.member, it.ward), it.figures.least),
+                Record::Certificate(it) if it.batch.ward != self.ward => {
+                    shown.extend(
+                        it.certified().map(|(_, order)| ((order.payer, order.seq), (it.batch.ward, order))),
+                    );
+                }
+                Record::Certificate(it) => {
+                    for (_, order) in it.certified() {
+                        if order.all_receipted && order.seq < self.account(order.payer).next {
+                            let from = open_from.entry(order.payer).or_default();
+                            *from = order.seq.max(*from);
+                        }
+                    }
+                }
+            }
+        }
+
+        let mut sums = BTreeMap::new();
+        for (ward, order) in shown.into_values() {
+            if let Some((payee, _)) = order.payment().filter(|(to, _)| charter.member(*to).ward == self.ward)
+            {
+                *sums.entry((payee, ward)).or_default() += order.amount();
+            }
+        }
+        sums.into_iter().for_each(|(source, sum)| prove(source, sum));
+
+        for (payer, open_from) in open_from {
+            // `settled` starts where the last closing ended.
+            for (_, (order, _)) in self.settled.range((payer, 0)..(payer, open_from)) {
+                let carried = totals.accounts.entry(payer).or_default();
+                carried.open_from = order.seq + 1;
+                carried.spent += order.amount();
+                carried.heeded = carried.heeded.max(order.heeded());
+                if let Some((payee, _)) = order.payment() {
+                    *totals.paid.entry(payee).or_default() += order.amount();
+                }
+            }
+        }
+        totals
+    }
+
+    /// How many records the books would be rid of.
+    pub fn count_dropped_by(&self, closed: &ClosedBooks) -> usize {
+        self.stamped_before(closed.closing.until).filter(|record| is_dropped(record, closed)).count()
+    }
+
+    /// Goes on from totals that five have signed, and that follow the last. No account moves back.
+    pub fn close(&mut self, closed: ClosedBooks, charter: &Charter, writes: &mut Writes) {
+        CLOSED.put(writes, &self.ward, &closed);
+        let old = mem::replace(self, Self::carried_forward(self.ward, Some(closed)));
+        for (key, record) in old.log {
+            if self.closed().is_some_and(|closed| is_dropped(&record, closed)) {
+                LOG.remove(writes, &(self.ward, key));
+            } else {
+                self.apply(key, record, charter);
+            }
+        }
+        // Some stamps were noted with a vote, and are in no record.
+        for (source, was) in old.takings.into_iter().filter(|((_, ward), _)| *ward == self.ward) {
+            let takings = self.takings.entry(source).or_default();
+            takings.until = takings.until.max(was.until);
+        }
+    }
+}
+
+fn is_dropped(record: &Record, closed: &ClosedBooks) -> bool {
+    match record {
+        Record::Certificate(it) if it.batch.ward == closed.closing.ward => closed.cover(it),
+        Record::Certificate(it) => it.batch.stamp < closed.closing.until,
+        Record::Statement(it) => it.figures.until < closed.closing.until,
+    }
+}

@@ -1,0 +1,110 @@
+//! Agreeing on a closing, at night. One seat drafts it, and each of the next does the same sums and signs if
+//! they come out alike. If they do not, the logs differ, and are compared before another seat tries.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Time};
+use harrow_charter::{QUORUM, Urgency, WardId};
+
+use super::Witness;
+use crate::message::{Message, Trip};
+use crate::papers::{ClosedBooks, Closing, DAY, Reference, Seat, Stamp};
+use crate::turn::Turn;
+
+const SIGNED: Table<WardId, (Stamp, [u8; 32])> = Table::new(0x14);
+
+/// The seats take turns from this time of day on, this far apart, until one succeeds.
+const FIRST_TRY: Duration = Duration::from_secs(3600);
+const SEAT_GAP: Duration = Duration::from_secs(1800);
+/// A closing costs about twenty frames, so it must save an emptied witness more than that.
+const DROPPED_MIN: usize = 24;
+/// A ward that is busy at night is left to its trade.
+const SCARCITY_MAX: f32 = 0.8;
+
+pub struct Closer {
+    due: Time,
+    /// The latest closing that this witness has signed. Two for one midnight, or an earlier after a later,
+    /// could each count something that the other does not.
+    signed: Option<(Stamp, [u8; 32])>,
+}
+
+impl Closer {
+    pub fn load(now: Time, ward: WardId, seat: Seat, disk: &Disk) -> Result<Self, Damaged> {
+        let mut signed: BTreeMap<_, _> = SIGNED.load(disk)?;
+        Ok(Self { due: next_try(now, seat), signed: signed.remove(&ward) })
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+}
+
+fn next_try(now: Time, seat: Seat) -> Time {
+    let midnight = Time::from_secs(now.as_secs() - now.as_secs() % DAY.as_secs());
+    let today = midnight + FIRST_TRY + SEAT_GAP * seat as u32;
+    if now < today { today } else { today + DAY }
+}
+
+impl Witness {
+    pub(super) fn tend_closing(&mut self, turn: &mut Turn) {
+        if turn.now < self.closer.due {
+            return;
+        }
+        self.closer.due = next_try(turn.now, self.seat);
+        if let Some(closed) = self.draft_closing(turn)
+            && self.books.count_dropped_by(&closed) >= DROPPED_MIN
+            && turn.carrier.scarcity() < SCARCITY_MAX
+            && let Some(trip) = self.begin_trip(turn)
+        {
+            self.review_closing(turn, closed.closing, trip);
+        }
+    }
+
+    /// What this witness would sign today, if anything.
+    fn draft_closing(&self, turn: &Turn) -> Option<ClosedBooks> {
+        let until = Closing::latest_at(turn.now);
+        if !self.is_awake() || until <= self.books.closed_until().unwrap_or_default() {
+            return None;
+        }
+        let totals = self.books.totals_until(until, turn.charter);
+        let closing = Closing::unsigned(self.ward, until, &totals.to_bytes());
+        let is_free =
+            self.closer.signed.is_none_or(|signed| signed.0 < until || signed == (until, closing.digest));
+        is_free.then_some(ClosedBooks { closing, totals })
+    }
+
+    pub(super) fn review_closing(&mut self, turn: &mut Turn, mut closing: Closing, trip: Trip) {
+        if closing.signers.count() > 0 && !closing.is_genuine(turn.charter, turn.verifier) {
+            return;
+        }
+        let terms = |closing: &Closing| (closing.until, closing.length, closing.digest);
+        let own = self.draft_closing(turn).map(|own| own.closing).filter(|own| terms(own) == terms(&closing));
+        if let Some(own) = own {
+            closing = if closing.signers.count() == 0 { own } else { closing };
+            self.closer.signed = Some((closing.until, closing.digest));
+            SIGNED.put(turn.writes(), &self.ward, &(closing.until, closing.digest));
+            closing.sign(self.seat, &self.secret, turn.charter);
+        } else if self.is_lying {
+            closing.sign(self.seat, &self.secret, turn.charter);
+        } else {
+            self.catch_up.suspect_gap(turn);
+        }
+        let trip = trip.past(self.seat);
+        if self.trips.is_ahead(turn.now, Reference::of(&closing.digest), trip, closing.signers.count()) {
+            self.pass_closing(turn, closing, trip);
+        }
+    }
+
+    pub(super) fn pass_closing(&mut self, turn: &mut Turn, closing: Closing, trip: Trip) {
+        let stops = QUORUM.saturating_sub(closing.signers.count());
+        if stops == 0 {
+            self.hear_closing(turn, self.seat, Some(closing));
+            self.peers().for_each(|peer| self.tell_closing(turn, peer));
+        } else if stops <= trip.visited.others().count()
+            && let Some(&next) = self.next_stops(turn, trip.visited, stops).first()
+        {
+            turn.send(self.address_of(next), Urgency::Text, &Message::Close { closing, trip });
+        }
+    }
+}

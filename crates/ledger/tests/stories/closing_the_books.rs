@@ -1,0 +1,241 @@
+use harrow_base::disk::Disk;
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::audit::{certificates, closed_books};
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission};
+use harrow_ledger::wallet::Outcome::{Completed, Refused};
+
+use crate::exchange::*;
+
+const WEEK_S: u64 = 7 * 86_400;
+
+/// Thirty payments of 10, each in a batch of its own.
+fn trade(exchange: &mut Exchange, payer: MemberId, payee: MemberId) {
+    for _ in 0..30 {
+        exchange.pay(payer, payee, 10);
+        exchange.wait_s(100);
+    }
+}
+
+fn closed(exchange: &Exchange, relay: Address) -> Option<ClosedBooks> {
+    closed_books(&exchange.disks[&relay]).unwrap().pop()
+}
+
+fn held(exchange: &Exchange, relay: Address) -> usize {
+    certificates(&exchange.disks[&relay]).unwrap().len()
+}
+
+fn show_all(exchange: &mut Exchange, disk: &Disk, from: Address, to: Address) {
+    for certificate in certificates(disk).unwrap() {
+        exchange.say(from, to, Message::Show { record: Record::Certificate(certificate) });
+    }
+    exchange.wait_s(1);
+}
+
+/// The member can spend all but nothing more than this.
+fn assert_can_spend(exchange: &mut Exchange, member: MemberId, sum: u64) {
+    let requests = [sum, 1].map(|sum| exchange.pay(member, DAN, sum));
+    exchange.settle();
+    assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed), Some(Refused)]);
+}
+
+#[test]
+fn a_ward_keeps_only_an_accounts_last_certificate_after_a_week_and_not_before() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(5 * 86_400);
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Close { .. })));
+    exchange.wait_s(2 * 86_400);
+    assert_eq!(exchange.witnesses(ANN).map(|witness| held(&exchange, witness)), [1; 7]);
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Totals { .. })));
+    assert_eq!(exchange.audit().balances[&BEN], 300);
+    assert_can_spend(&mut exchange, BEN, LIMIT + 300);
+}
+
+#[test]
+fn a_certificate_that_turns_up_after_the_closing_is_not_counted_again() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let witnesses = exchange.witnesses(ANN);
+    let old = exchange.disks[&witnesses[0]].clone();
+    exchange.wait_s(WEEK_S);
+    for pair in witnesses.windows(2) {
+        show_all(&mut exchange, &old, pair[0], pair[1]);
+    }
+    assert_eq!(held(&exchange, witnesses[1]), 1);
+    // Ben's blank handset takes the ward's word for his takings.
+    exchange.restart_from(handset(BEN), Disk::new());
+    assert_can_spend(&mut exchange, BEN, LIMIT + 300);
+}
+
+#[test]
+fn a_batch_that_is_kept_for_one_payers_sake_does_not_pay_the_others_payee_twice() {
+    let mut exchange = Exchange::new();
+    let deed = Deed::Pay { payee: BEN, amount: amount(30) };
+    let orders = [ANN, CAT].map(|payer| {
+        Order { payer, seq: 0, deed, mark: None, all_receipted: true }.sign(&secret(payer), &exchange.charter)
+    });
+    let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
+    exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.wait_s(30);
+    for payer in [ANN, CAT] {
+        exchange.restart_from(handset(payer), Disk::new());
+    }
+    exchange.switch_off(handset(CAT));
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let first = exchange.witnesses(ANN)[0];
+    let totals = closed(&exchange, first).unwrap().totals;
+    let kept = certificates(&exchange.disks[&first]).unwrap();
+    assert!(kept.iter().flat_map(|it| it.certified()).any(|(_, order)| totals.counts(order)));
+    exchange.switch_on(handset(CAT));
+    exchange.restart_from(handset(BEN), Disk::new());
+    assert_can_spend(&mut exchange, BEN, LIMIT + 360);
+}
+
+#[test]
+fn a_payment_whose_payee_was_away_for_weeks_is_still_delivered_from_a_blank_handset() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.switch_off(handset(CAT));
+    exchange.pay(ANN, CAT, 77);
+    trade(&mut exchange, ANN, BEN);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(WEEK_S);
+    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals.account(ANN).open_from, 30);
+
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.switch_on(handset(CAT));
+    exchange.settle();
+    assert_eq!(exchange.takings(CAT).len(), 1);
+}
+
+#[test]
+fn an_emptied_witness_starts_from_the_totals_with_two_peers_down_and_a_third_lying() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    exchange.start_lying(witnesses[1]);
+    let said = exchange.said.len();
+    exchange.restart_from(witnesses[0], Disk::new());
+    exchange.wait_s(900);
+    assert!(exchange.is_awake(witnesses[0]));
+    assert_eq!(closed(&exchange, witnesses[0]), closed(&exchange, witnesses[2]));
+    let is_false_page = |(from, _, message): &(_, _, Message)| {
+        *from == witnesses[1] && matches!(message, Message::Totals { .. })
+    };
+    assert!(exchange.said[said..].iter().any(is_false_page));
+    assert_can_spend(&mut exchange, ANN, LIMIT - 300);
+}
+
+#[test]
+fn an_emptied_witness_does_not_vote_until_it_has_the_totals() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let first = exchange.witnesses(ANN)[0];
+    exchange.lose(|_, _, message| matches!(message, Message::Totals { .. }));
+    exchange.restart_from(first, Disk::new());
+    exchange.wait_s(3600);
+    assert!(!exchange.is_awake(first));
+    exchange.settle();
+}
+
+#[test]
+fn a_witness_that_slept_through_two_closings_catches_up() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    trade(&mut exchange, ANN, BEN);
+    exchange.switch_off(witnesses[0]);
+    for _ in 0..2 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+    exchange.switch_on(witnesses[0]);
+    exchange.settle();
+    assert_eq!(
+        (closed(&exchange, witnesses[0]), held(&exchange, witnesses[0])),
+        (closed(&exchange, witnesses[1]), 1)
+    );
+    assert_eq!(closed(&exchange, witnesses[0]).unwrap().totals.paid[&BEN], 890);
+}
+
+#[test]
+fn no_sound_witness_signs_or_believes_a_liars_totals() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.lose(|_, _, message| matches!(message, Message::Close { .. }));
+    exchange.wait_s(WEEK_S);
+    let draft = |(.., message): &(_, _, Message)| match message {
+        Message::Close { closing, trip } => Some((closing.clone(), *trip)),
+        _ => None,
+    };
+    let (true_closing, trip) = exchange.said.iter().rev().find_map(draft).unwrap();
+    exchange.heal();
+
+    let Address::Relay(liar) = exchange.witnesses(ANN)[6] else { unreachable!() };
+    let seat = exchange.charter.witnesses(ANN).iter().position(|&it| it == liar).unwrap();
+    let mut closing = Closing::unsigned(true_closing.ward, Closing::latest_at(exchange.now), b"all to me");
+    closing.sign(seat, &relay_secret(liar), &exchange.charter);
+    let (ward, said) = (closing.ward, exchange.said.len());
+    for peer in &exchange.witnesses(ANN)[..6] {
+        exchange.say(Address::Relay(liar), *peer, Message::Close { closing: closing.clone(), trip });
+        exchange.say(Address::Relay(liar), *peer, Message::Closed { ward, closing: Some(closing.clone()) });
+    }
+    exchange.wait_s(60);
+    assert!(exchange.said[said..].iter().filter_map(draft).all(|(it, _)| it.signers.count() == 1));
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::WantTotals { .. })));
+}
+
+#[test]
+fn takings_from_another_ward_can_be_spent_once_across_a_closing() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    trade(&mut exchange, VENDOR, CAT);
+    exchange.wait_s(WEEK_S);
+    let totals = closed(&exchange, exchange.witnesses(VENDOR)[0]).unwrap().totals;
+    assert_eq!(totals.proven.into_values().collect::<Vec<_>>(), [400]);
+    exchange.pay(BEN, VENDOR, 50);
+    exchange.wait_s(60);
+    assert_can_spend(&mut exchange, VENDOR, 150);
+    let is_short = |(.., message): &(_, _, Message)| matches!(message, Message::Seal { tally, .. } if tally.objections_to(0).count() > 0);
+    assert!(!exchange.said.iter().any(is_short), "the vendor was turned down once first");
+}
+
+#[test]
+fn a_request_in_a_backup_older_than_the_records_is_neither_paid_again_nor_called_unpaid() {
+    let mut exchange = Exchange::new();
+    let old = exchange.pay(ANN, CAT, 500);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+
+    exchange.notices.clear();
+    exchange.restart_from(handset(ANN), backup);
+    let new = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(600);
+    assert_eq!((exchange.outcome(old), exchange.outcome(new)), (None, Some(Completed)));
+    exchange.settle();
+    assert_eq!(exchange.balance(CAT), 1000);
+}
+
+#[test]
+fn a_guest_that_was_last_used_before_the_closing_can_pay() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 5);
+    exchange.wait_s(3600);
+    exchange.switch_off(GUEST);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 5);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.switch_off(GUEST);
+    exchange.settle();
+}
