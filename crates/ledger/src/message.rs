@@ -22,6 +22,9 @@ macro_rules! messages {
         }
 
         impl Message {
+            /// The number of each kind.
+            pub const NUMBERS: &[u64] = &[$($number),*];
+
             pub fn purpose(&self) -> Purpose {
                 match self {
                     $(Self::$name { .. } => Purpose::$purpose,)*

@@ -1,0 +1,196 @@
+//! No field on the air caps an exchange below 65,000 members: each thing that is said is written and read
+//! back with the last member, handset, relay and ward in it, after ten years of trade.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
+
+use harrow_base::Time;
+use harrow_base::bits::Reader;
+use harrow_base::radio::{Band, SpreadingFactor};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Pairings, Signature};
+use harrow_charter::{
+    Address, Amount, Charter, Handset, HandsetId, Link, Member, MemberId, Relay, RelayId, Site, SiteId,
+    Survey, Urgency, Ward, WardId,
+};
+use harrow_ledger::message::{Holding, LOG_END, Message, Nonce, RollCall, Step, Trip, Want};
+use harrow_ledger::papers::{
+    Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
+    Submission, Tally, Wire,
+};
+use harrow_ledger::rules::Lock;
+use harrow_mesh::airtime::Scarcity;
+use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
+use harrow_mesh::{Atlas, Port};
+
+/// Beyond sixteen bits, and each with a handset of their own.
+const MEMBERS: usize = 66_000;
+const WARDS: usize = 165;
+const RELAYS: usize = 7 * WARDS;
+
+const MEMBER: MemberId = MemberId(MEMBERS as u32 - 1);
+const HANDSET: HandsetId = HandsetId(MEMBER.0);
+const RELAY: RelayId = RelayId(RELAYS as u16 - 1);
+const WARD: WardId = WardId(WARDS as u16 - 1);
+const SPOT: SiteId = SiteId((RELAYS + WARDS) as u16 - 1);
+const NOW: Time = Time::from_secs(10 * 366 * 86_400);
+
+fn secret() -> Secret {
+    Secret::from_seed(&[1; 32])
+}
+
+/// A row of villages, each a ward with seven relays. All share one key, since checking 66,000 takes minutes.
+static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+    let key = secret().enrol().key;
+    let ward_of = |member: usize| member / (MEMBERS / WARDS);
+    let site = |index: usize| {
+        let ward = index.checked_sub(RELAYS).unwrap_or(index / 7);
+        let near = (7 * ward.saturating_sub(1)..RELAYS.min(7 * ward + 14)).chain([RELAYS + ward]);
+        let near = near.filter(|&to| index < RELAYS || to >= RELAYS || to / 7 == ward);
+        let links = near.map(|to| Link { to: SiteId::at(to), snr_db: 5.0, loss: 0.0 }).collect();
+        let (name, village) = (format!("site {index}"), format!("village {ward}"));
+        Site {
+            name,
+            village,
+            x_km: ward as f64,
+            y_km: 0.0,
+            is_market: index >= RELAYS && ward % 10 == 4,
+            links,
+        }
+    };
+    let handset = |index| Handset {
+        name: String::new(),
+        home: SiteId::at(RELAYS + ward_of(index)),
+        members: vec![MemberId::at(index)],
+    };
+    let member = |index| Member {
+        name: format!("member {index}"),
+        handset: HandsetId::at(index),
+        credit_limit: Amount::ZERO,
+        ward: WardId::at(ward_of(index)),
+        key,
+    };
+    let ward = |index: usize| Ward {
+        seats: std::array::from_fn(|seat| RelayId::at(7 * index + seat)),
+        members: (0..MEMBERS).filter(|&member| ward_of(member) == index).map(MemberId::at).collect(),
+    };
+    Arc::new(Charter {
+        name: "Sixteen valleys".into(),
+        id: [1; 16],
+        network_key: [1; 32],
+        band: Band {
+            channels: 8,
+            max_frame_bytes: 200,
+            duty_cycle: 0.01,
+            duty_window_s: 3600,
+            fading_db: 3.0,
+        },
+        survey: Survey { sites: (0..RELAYS + WARDS).map(site).collect() },
+        relays: vec![Relay { key }; RELAYS],
+        handsets: (0..MEMBERS).map(handset).collect(),
+        members: (0..MEMBERS).map(member).collect(),
+        wards: (0..WARDS).map(ward).collect(),
+        stewardship: Default::default(),
+    })
+});
+
+fn messages(charter: &Charter) -> Vec<Message> {
+    let (ward, payer, member, seq, until) = (WARD, MEMBER, MEMBER, 1_000_000, Stamp::at(NOW));
+    let deed = Deed::Pay { payee: MemberId(MEMBER.0 - 1), amount: 1250.try_into().unwrap() };
+    let order = Order { payer, seq, deed, mark: None, all_receipted: true }.sign(&secret(), charter);
+    let submission = Submission::gather(&[order], until, charter).unwrap();
+    let mut tally = Tally::default();
+    (2..7).for_each(|seat| tally.sign(&submission.batch, seat, Default::default(), &secret(), charter));
+    let certificate = Certificate { batch: submission.batch.clone(), tally: tally.clone() };
+    assert!(certificate.is_genuine(charter, &Pairings));
+
+    let (batch, seats, tag) = (submission.batch.reference(), Seats::default().with(6), Nonce(u32::MAX));
+    let (trip, total) = (Trip { visited: seats, lap: 1 }, 1 << 70);
+    let figures = Figures { least: total, most: total, until, resume_at: seq, spent: total, open_from: seq };
+    let statement = Statement::unsigned(ward, member, 1, figures);
+    let opening = Opening::sign(payer, seq, 1, &secret(), charter);
+    let lock = Lock { promised: 1, votes: vec![(0, order.order)] };
+    let reports = Reports { payer, seq, locks: [(6, lock)].into(), signature: Signature::NONE };
+    let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
+    let holding = Holding { from: LOG_END, cuts: vec![], until: None, is_list: true, digests: vec![batch] };
+    let call = RollCall {
+        ward,
+        clerk: 1,
+        closes_at_s: 1,
+        is_last: true,
+        taken: vec![member],
+        successor: Some(member),
+    };
+    let step = Step { batch, trip, callers: seats, takers: vec![6], tally: tally.clone() };
+    let asker = Address::Guest { near: SPOT, number: u16::MAX };
+    vec![
+        Message::Roll { call },
+        Message::Offer { order },
+        Message::Departed {},
+        Message::Submit { submission: submission.clone() },
+        Message::Call { submission, clerk: Address::Handset(HANDSET) },
+        Message::Tour { ward, step },
+        Message::Seal { ward, batch, tally },
+        Message::Spoiled { batch },
+        Message::Show { record: Record::Certificate(certificate) },
+        Message::Show { record: Record::Statement(statement.clone()) },
+        Message::Receipt { tag },
+        Message::Open { opening },
+        Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
+        Message::Reported { reports },
+        Message::Nudge { payer, seq },
+        Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
+        Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
+        Message::Want { ward, of: seats, want: Want::Account(payer, seq) },
+        Message::Compare { ward, closed: Some(until), nonce: tag, is_waking: true, holding },
+        Message::Compared { ward, differing: vec![true], open: vec![batch], tag },
+        Message::Close { closing: closing.clone(), trip },
+        Message::Closed { ward, closing: Some(closing) },
+        Message::WantTotals { ward, until, page: 2000 },
+        Message::Totals { ward, until, page: 2000, bytes: vec![255; Closing::PAGE_BYTES] },
+    ]
+}
+
+#[test]
+fn every_message_about_money_can_name_the_last_of_everything() {
+    let mut kinds = BTreeSet::new();
+    for message in messages(&CHARTER) {
+        let bytes = message.to_bytes(&CHARTER);
+        kinds.insert(Reader::new(&bytes).number(2).unwrap());
+        assert_eq!(Message::from_bytes(&bytes, &CHARTER), Ok(message));
+    }
+    assert_eq!(kinds, Message::NUMBERS.iter().copied().collect(), "some kind of message was left out");
+}
+
+#[test]
+fn every_kind_of_speaker_can_send_a_frame_between_the_last_of_every_kind_of_end() {
+    let atlas = Atlas::new(CHARTER.clone());
+    let place = Place { spot: SPOT, sf: SpreadingFactor::Sf10 };
+    let pockets =
+        [Pocket::Handset(HANDSET), Pocket::Guest(u16::MAX)].map(|pocket| End::Pocket(pocket, place));
+    let senders = [pockets[0], pockets[1], End::Relay(RELAY)];
+    let others = [End::Ward(WARD), End::Room(WARD), End::Around(place), End::Nearby];
+    let speakers = [
+        Speaker::Relay { id: RELAY, scarcity: Scarcity::from_level(1) },
+        Speaker::Handset { id: HANDSET, spot: SPOT, hint: Hint::of(Pocket::Handset(HANDSET)) },
+        Speaker::Guest { member: MEMBER, number: u16::MAX, spot: SPOT, hint: Hint::ALL },
+    ];
+    let (near, far) = (RelayId(RELAY.0 - 1), RelayId(RELAY.0 - 2));
+    let hops = [
+        Hop::Relay { near, far: Some(far) },
+        Hop::Any([near, far].into_iter().collect()),
+        Hop::Pocket,
+        Hop::All,
+    ];
+    for (speaker, hop) in speakers.into_iter().flat_map(|speaker| hops.map(|hop| (speaker, hop))) {
+        for (from, to) in senders.into_iter().chain(others).flat_map(|to| senders.map(|from| (from, to))) {
+            let piece =
+                Piece { avoid: vec![RELAY], ..Piece::new(Port::Post, Urgency::Text, from, to, vec![7; 160]) };
+            let body = Body { pieces: vec![(hop, piece)], ..Body::default() };
+            let (bytes, _) = wire::seal(&atlas, NOW, speaker, &body);
+            let opened = wire::open(&atlas, NOW, &bytes).unwrap();
+            assert_eq!((opened.speaker, opened.body), (speaker, body));
+            assert!(bytes.len() <= CHARTER.band.max_frame_bytes);
+        }
+    }
+}
