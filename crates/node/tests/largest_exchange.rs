@@ -68,7 +68,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         handset: HandsetId::at(index),
         credit_limit: Amount::ZERO,
         ward: WardId::at(ward_of(index)),
-        key,
+        key: key.clone(),
     };
     let ward = |index: usize| Ward {
         seats: std::array::from_fn(|seat| RelayId::at(7 * index + seat)),
@@ -86,7 +86,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
             fading_db: 3.0,
         },
         survey: Survey { sites: (0..RELAYS + WARDS).map(site).collect() },
-        relays: vec![Relay { key }; RELAYS],
+        relays: vec![Relay { key: key.clone() }; RELAYS],
         handsets: (0..MEMBERS).map(handset).collect(),
         members: (0..MEMBERS).map(member).collect(),
         wards: (0..WARDS).map(ward).collect(),
@@ -106,7 +106,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
 
     let (batch, seats, tag) = (submission.batch.reference(), Seats::default().with(6), Nonce(u32::MAX));
     let (trip, total) = (Trip { visited: seats, lap: 1 }, 1 << 70);
-    let figures = Figures { least: total, most: total, until, resume_at: seq, spent: total, open_from: seq };
+    let figures =
+        Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
     let statement = Statement::unsigned(ward, member, 1, figures);
     let opening = Opening::sign(payer, seq, 1, &secret(), charter);
     let lock = Lock { promised: 1, votes: vec![(0, order.order)] };
@@ -128,7 +129,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Offer { order },
         Message::Departed {},
         Message::Submit { submission: submission.clone() },
-        Message::Call { submission, clerk: Address::Handset(HANDSET) },
+        Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },
         Message::Seal { ward, batch, tally },
         Message::Spoiled { batch },
@@ -141,7 +142,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Nudge { payer, seq },
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
-        Message::Want { ward, of: seats, want: Want::Account(payer, seq) },
+        Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },
         Message::Compare { ward, closed: Some(until), nonce: tag, is_waking: true, holding },
         Message::Compared { ward, differing: vec![true], open: vec![batch], tag },
         Message::Close { closing: closing.clone(), trip },

@@ -22,6 +22,7 @@ fn scenario(events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
     let events = events.into_iter().map(|(t, verb)| Line { t: t as f64, verb }).collect();
     let mut draft = Draft { events, ..QUIET.draw(1) };
     draft.sort_events();
+    draft.settings.end_s += draft.events.last().map_or(0.0, |line| line.t);
     let mut scenario = Scenario::found(&draft).unwrap();
     scenario.appoint_steward(HandsetId(0), 0);
     scenario
@@ -163,8 +164,7 @@ fn an_audit_brings_forward_what_the_wards_have_closed_their_books_on() {
         handset: None,
     };
     let payments = (0..40).map(|number| (300 * number, pay(number))).chain([(WEEK_S, pay(40))]);
-    let mut scenario = scenario(payments);
-    scenario.end = Time::from_secs(2 * WEEK_S);
+    let scenario = scenario(payments);
     // The first audit leaves the desk with some of the certificates that are later dropped.
     let simulation =
         play(&scenario, &[(3000, Task::Audit), (WEEK_S + 4 * 3600, Task::Audit)], WEEK_S + 6 * 3600);

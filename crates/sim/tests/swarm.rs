@@ -15,3 +15,18 @@ fn the_promises_hold_through_every_storm() {
         .collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
+
+#[test]
+fn the_promises_hold_through_storms_in_which_wards_close_their_books() {
+    let verdicts: Vec<_> =
+        (1..=4u64).into_par_iter().map(|seed| Trial::draw_over(seed, false, Some(9)).play(())).collect();
+    for (seed, verdict) in (1..).zip(&verdicts) {
+        assert!(
+            verdict.failures.is_empty(),
+            "{:?}\n  replay: {} --days 9",
+            verdict.failures,
+            replay_command(seed)
+        );
+    }
+    assert!(verdicts.iter().any(|verdict| verdict.coverage.closings > 0));
+}

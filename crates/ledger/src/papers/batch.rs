@@ -12,7 +12,7 @@ use super::order::Columns;
 use super::{Grounds, Order, SignedOrder, Wire};
 use crate::rules::Round;
 
-/// When a clerk says that it closed a batch. It is a label to sort by, and nothing trusts it.
+/// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp(pub u32);
 

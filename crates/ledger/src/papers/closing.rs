@@ -18,7 +18,7 @@ use super::{Certificate, Order, Seat, Seats, Stamp, Wire, seat_key, witness_head
 use crate::rules::Seq;
 
 /// Records are kept for this many whole days. A witness that was away for less can do the sums itself, and a
-/// younger backup can still learn what became of its pending payments. Under a week, so that a log holds one
+/// backup of the last few days can still learn what became of its pending payments. Under a week, so that a log holds one
 /// market day and not two.
 const KEPT_DAYS: u64 = 5;
 pub(crate) const DAY: Duration = Duration::from_secs(86_400);
@@ -85,6 +85,17 @@ impl Closing {
     pub fn latest_at(now: Time) -> Stamp {
         let day = (now.as_secs() / DAY.as_secs()).saturating_sub(KEPT_DAYS);
         Stamp::at(Time::from_secs(day * DAY.as_secs()))
+    }
+
+    /// Whether a batch is stamped so long ago that no witness votes on it. So a clerk cannot have a young
+    /// order closed by lying about its age.
+    pub fn is_backdated(stamp: Stamp, now: Time) -> bool {
+        now.since(stamp.time()) > DAY
+    }
+
+    /// Whether an order that was signed at `then`, or later, can be in closed books by `now`.
+    pub fn may_reach(then: Time, now: Time) -> bool {
+        then < Self::latest_at(now).time() + DAY * 2
     }
 
     pub fn unsigned(ward: WardId, until: Stamp, totals: &[u8]) -> Self {

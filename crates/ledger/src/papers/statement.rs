@@ -28,8 +28,8 @@ pub struct Figures {
     pub resume_at: Seq,
     /// And what the member had paid before that number.
     pub spent: i128,
-    /// And a number before which every signer has closed the books.
-    pub open_from: Seq,
+    /// The same for the number before which every signer has closed the books. Zeros if they differ.
+    pub closed: (Seq, i128),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +53,8 @@ impl Statement {
     }
 
     pub(super) fn contents(&self) -> Vec<u8> {
-        let Figures { least, most, until, resume_at, spent, open_from } = self.figures;
-        let fields: [&[u8]; 9] = [
+        let Figures { least, most, until, resume_at, spent, closed } = self.figures;
+        let fields: [&[u8]; 10] = [
             &self.ward.0.to_be_bytes(),
             &self.member.0.to_be_bytes(),
             &self.challenge.to_be_bytes(),
@@ -63,7 +63,8 @@ impl Statement {
             &until.0.to_be_bytes(),
             &resume_at.to_be_bytes(),
             &spent.to_be_bytes(),
-            &open_from.to_be_bytes(),
+            &closed.0.to_be_bytes(),
+            &closed.1.to_be_bytes(),
         ];
         fields.concat()
     }
@@ -103,7 +104,7 @@ fn parse_total(from: &mut Reader, order: u32) -> Result<i128, Malformed> {
 
 impl Wire for Statement {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let Figures { least, most, until, resume_at, spent, open_from } = self.figures;
+        let Figures { least, most, until, resume_at, spent, closed } = self.figures;
         self.ward.emit(to, charter);
         self.member.emit(to, charter);
         to.fixed(self.challenge.into(), 32);
@@ -112,7 +113,10 @@ impl Wire for Statement {
         until.emit(to, charter);
         to.number(resume_at.into(), 0);
         emit_total(to, spent, 4);
-        to.number(open_from.into(), 0);
+        to.number(closed.0.into(), 0);
+        if closed.0 > 0 {
+            emit_total(to, closed.1, 4);
+        }
         self.signers.emit(to, charter);
         self.signature.emit(to, charter);
     }
@@ -122,7 +126,9 @@ impl Wire for Statement {
         let (challenge, least) = (from.fixed(32)? as u32, parse_total(from, 8)?);
         let (most, until) = (least + parse_total(from, 0)?, Wire::parse(from, charter)?);
         let (resume_at, spent) = (from.small(0)?, parse_total(from, 4)?);
-        let figures = Figures { least, most, until, resume_at, spent, open_from: from.small(0)? };
+        let open_from = from.small(0)?;
+        let closed = (open_from, if open_from > 0 { parse_total(from, 4)? } else { 0 });
+        let figures = Figures { least, most, until, resume_at, spent, closed };
         let (signers, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         Ok(Self { ward, member, challenge, figures, signers, signature })
     }

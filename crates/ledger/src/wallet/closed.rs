@@ -1,13 +1,13 @@
 //! A device so far behind that the ward has closed the books on the numbers that it would have to walk.
 //!
-//! It goes on from the ward's statement, as a blank one does. Whatever it may have signed at the numbers that it
+//! It goes on from the first open number, which the ward's statement gives. Whatever it may have signed at the numbers that it
 //! skips can no longer be traced. Such a request *lapses*: it is never signed again, and never shown as paid or unpaid.
 
 use alloc::vec::Vec;
 
 use super::payments::Stage;
 use super::purse::Purse;
-use crate::papers::{Closing, Stamp};
+use crate::papers::Closing;
 use crate::turn::Turn;
 
 impl Purse {
@@ -19,14 +19,11 @@ impl Purse {
         }
     }
 
-    /// Spares only what was keyed in since the start, and is either unsigned or too young to be in closed books.
+    /// Spares only what is too young to be in closed books, and will be known by its mark on the rest of the walk.
     pub(super) fn lapse_untraceable(&mut self, turn: &mut Turn) {
-        let closed_until = Closing::latest_at(turn.now);
-        let lapsed: Vec<_> = (self.payments.line().enumerate())
-            .filter(|(ahead, (_, keyed))| {
-                keyed.place < self.first_fresh || *ahead == 0 && Stamp::at(keyed.keyed_at) < closed_until
-            })
-            .map(|(_, (request, _))| request)
+        let lapsed: Vec<_> = (self.payments.line())
+            .filter(|(_, keyed)| !keyed.must_mark || Closing::may_reach(keyed.keyed_at, turn.now))
+            .map(|(request, _)| request)
             .collect();
         lapsed.into_iter().for_each(|request| self.payments.move_to(turn, request, Stage::Lapsed));
     }

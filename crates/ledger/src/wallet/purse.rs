@@ -78,7 +78,7 @@ pub struct Purse {
     fence_at: Option<Time>,
     fence_mark: u32,
     /// The place of the first payment keyed in since the start.
-    pub(super) first_fresh: usize,
+    first_fresh: usize,
     nudged_at: Option<Time>,
 }
 
@@ -313,13 +313,15 @@ impl Purse {
 
     fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {
         let is_answer = self.till.hear_statement(turn, statement) && statement.ward == self.ward;
-        if is_answer && (self.is_blank || self.account.next < statement.figures.open_from) {
+        if is_answer && (self.is_blank || self.account.next < statement.figures.closed.0) {
             if !self.is_blank {
                 self.lapse_untraceable(turn);
                 self.attempt = None;
                 self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
             }
-            let (next, spent) = (statement.figures.resume_at, statement.figures.spent);
+            let figures = statement.figures;
+            let (next, spent) =
+                if self.is_blank { (figures.resume_at, figures.spent) } else { figures.closed };
             self.account = Account { next, spent, last_was_foreign: true, ..Account::default() };
             self.is_blank = false;
             self.save(turn);

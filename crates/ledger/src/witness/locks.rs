@@ -230,8 +230,12 @@ impl Locks {
                     OUTRUN.put(writes, &(self.ward, payee), &(*order, books.paid_to(payee).until));
                 }
             }
-            let mut left =
-                core::iter::successors(Some(open), |open| open.after(books.settled(payer, open.seq)));
+            // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
+            let after = |open: &Open| {
+                let is_closed = open.seq < books.open_from(payer);
+                open.after(if is_closed { open.lock.vote_in(0) } else { books.settled(payer, open.seq) })
+            };
+            let mut left = core::iter::successors(Some(open), after);
             match left.find(|open| !is_settled(&payer, open)) {
                 Some(open) => self.save(payer, open, writes),
                 None => LOCKS.remove(writes, &(self.ward, payer)),

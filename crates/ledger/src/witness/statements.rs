@@ -41,13 +41,14 @@ impl Witness {
 
     fn figures(&self, member: MemberId) -> Figures {
         let (takings, resume_at) = (self.books.paid_to(member), self.books.account(member).resume_at);
+        let carried = self.books.carried(member);
         Figures {
             least: takings.certified,
             most: takings.certified + self.locks.voted_to(member),
             until: takings.until,
             resume_at,
             spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
-            open_from: self.books.open_from(member),
+            closed: (carried.open_from, carried.spent),
         }
     }
 
@@ -62,7 +63,7 @@ impl Witness {
             until: drafted.until.max(own.until),
             resume_at,
             spent,
-            open_from: drafted.open_from.min(own.open_from),
+            closed: if drafted.closed == own.closed { own.closed } else { (0, 0) },
         }
     }
 

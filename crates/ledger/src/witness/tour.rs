@@ -14,7 +14,7 @@ use harrow_charter::{Address, QUORUM, Urgency};
 use super::terms::Footing;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Step, Want};
-use crate::papers::{Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
+use crate::papers::{Closing, Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Objection;
 use crate::turn::{Turn, earliest};
 
@@ -161,7 +161,8 @@ impl Witness {
             return;
         }
         let Some(mut guest) = self.tours.guests.remove(&batch) else { return };
-        let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
+        let submission = (self.hearsay.submission(batch).map(|(submission, _)| submission.clone()))
+            .filter(|submission| !Closing::is_backdated(submission.batch.stamp, turn.now));
         let has_others = guest.step.takers.last().is_some_and(|&last| last != self.seat);
         let can_vote = submission.is_some() && self.is_awake() || self.is_lying;
         if self.hearsay.has_ended(batch, &self.books) && guest.from.is_some() || has_others && !can_vote {

@@ -239,3 +239,38 @@ fn a_guest_that_was_last_used_before_the_closing_can_pay() {
     exchange.switch_off(GUEST);
     exchange.settle();
 }
+
+#[test]
+fn a_young_request_on_an_old_backup_is_paid_once_whatever_restarts_follow() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 500);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    for _ in 0..2 {
+        exchange.notices.clear();
+        exchange.restart_from(handset(ANN), backup.clone());
+        exchange.settle();
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        exchange.pay(ANN, BEN, 1);
+        exchange.settle();
+    }
+    assert_eq!(exchange.balance(CAT), 500);
+}
+
+#[test]
+fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
+    let mut exchange = Exchange::new();
+    let stamp = Stamp::at(exchange.now);
+    exchange.wait_s(2 * 86_400);
+    let deed = Deed::Pay { payee: BEN, amount: amount(30) };
+    let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+    for (stamp, payments) in [(stamp, 0), (Stamp::at(exchange.now), 1)] {
+        let orders = [order.sign(&secret(ANN), &exchange.charter)];
+        let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
+        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(60);
+        assert_eq!(exchange.audit().payments, payments);
+    }
+}

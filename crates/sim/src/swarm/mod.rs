@@ -13,7 +13,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 use harrow_base::{Dice, Duration, Time};
 use harrow_scenario::draft::{Line, Verb};
-use harrow_scenario::draw::{Recipe, STALLHOLDER};
+use harrow_scenario::draw::{CATCH_UP_S, Recipe, STALLHOLDER};
 use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario, promises};
 use rand::{Rng, SeedableRng};
@@ -105,6 +105,9 @@ impl Trial {
             ..recipe
         });
         let mut draft = recipe.draw(seed);
+        if days.is_some() {
+            restore_oldest_backup(&mut draft, &mut dice);
+        }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
         let plot = has_steward.then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
         send_coin_round(&mut draft);
@@ -156,6 +159,25 @@ impl Trial {
 /// The command that plays one seed again.
 pub fn replay_command(seed: u64) -> String {
     format!("cargo run --release -p harrow -- swarm --seeds {seed} --trace all")
+}
+
+/// Once the storm is over, a handset goes back to the middle of one of its first payments, and then pays.
+fn restore_oldest_backup(draft: &mut Draft, dice: &mut Dice) {
+    let member = draft.members[dice.random_range(0..draft.members.len())].clone();
+    let node = || member.handset.clone();
+    let is_own = |line: &&Line| matches!(&line.verb, Verb::Pay { payer, handset: None, .. } if *payer == member.member);
+    let Some(paid) = draft.events.iter().find(is_own).cloned() else { return };
+    // A scenario keeps one copy of each disk, and this one must be the last that is made.
+    let is_copy = |line: &Line| matches!(&line.verb, Verb::Backup { node } | Verb::Restore { node } if *node == member.handset);
+    draft.events.retain(|line| !is_copy(line));
+    let Verb::Pay { payer, payee, amount, .. } = paid.verb else { return };
+    let again = Verb::Pay { id: "much-later".into(), payer, payee, amount, handset: None };
+    let last = [Verb::Off { node: node() }, Verb::Restore { node: node() }, Verb::On { node: node() }, again];
+    let times = (1..).map(|second| draft.settings.end_s + f64::from(second));
+    draft.events.extend(times.zip(last).map(|(t, verb)| Line { t, verb }));
+    draft.events.push(Line { t: paid.t + 0.005, verb: Verb::Backup { node: node() } });
+    draft.sort_events();
+    draft.settings.end_s += CATCH_UP_S;
 }
 
 /// It starts and ends with the stallholder, so that even a member with no credit has it to spend.

@@ -24,6 +24,8 @@ pub struct Scrutineer<'a> {
     votes: BTreeMap<(MemberId, Seq), Votes>,
     /// Who has written a certificate, or a vote in a chain, for which order.
     holders: BTreeSet<(RelayId, Order)>,
+    /// The orders of every certificate that was ever written.
+    certified: BTreeSet<Order>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
     /// The digest of each closing that any witness has gone on from.
@@ -37,6 +39,7 @@ impl<'a> Scrutineer<'a> {
             scenario,
             votes: BTreeMap::new(),
             holders: BTreeSet::new(),
+            certified: BTreeSet::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
             closings: BTreeMap::new(),
@@ -112,6 +115,7 @@ impl<'a> Scrutineer<'a> {
             let Certificate { batch, tally } = &certificate;
             for (place, &order) in certificate.certified() {
                 self.holders.insert((relay, order));
+                self.certified.insert(order);
                 for voter in
                     tally.backers(place).iter().map(|seat| self.scenario.charter.ward(batch.ward).seats[seat])
                 {
@@ -136,10 +140,8 @@ impl<'a> Scrutineer<'a> {
         if *self.closings.entry((closing.ward, closing.until)).or_insert(closing.digest) != closing.digest {
             self.findings.push("broken: a ward closes its books in one way for one day".into());
         }
-        let orders: BTreeSet<_> =
-            self.holders.iter().map(|(_, order)| order).filter(|order| totals.counts(order)).collect();
         let (mut spent, mut paid) = (BTreeMap::new(), BTreeMap::new());
-        for order in orders {
+        for order in self.certified.iter().filter(|order| totals.counts(order)) {
             *spent.entry(order.payer).or_default() += order.amount();
             if let Some((payee, _)) = order.payment() {
                 *paid.entry(payee).or_default() += order.amount();

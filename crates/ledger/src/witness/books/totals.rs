@@ -48,9 +48,13 @@ impl Books {
         self.closed().map(|closed| closed.closing.until)
     }
 
+    pub fn carried(&self, member: MemberId) -> Carried {
+        self.closed().map(|closed| closed.totals.account(member)).unwrap_or_default()
+    }
+
     /// The first of the member's numbers whose certificate has not been dropped.
     pub fn open_from(&self, member: MemberId) -> Seq {
-        self.closed().map_or(0, |closed| closed.totals.account(member).open_from)
+        self.carried(member).open_from
     }
 
     /// Whether the record is one that a closing has made needless. Evidence of takings never is: a member
