@@ -31,8 +31,8 @@ fn nobody_can_wake_an_emptied_witness_without_its_peers_locks() {
         let heard = exchange.said.len();
         exchange.wait_s(1);
         for (from, to, message) in exchange.said.split_off(heard) {
-            if let Message::Compare { ward, nonce, is_waking: true, holding } = message {
-                exchange.say(from, to, Message::Compare { ward, nonce, is_waking: false, holding });
+            if let Message::Compare { ward, closed, nonce, is_waking: true, holding } = message {
+                exchange.say(from, to, Message::Compare { ward, closed, nonce, is_waking: false, holding });
             }
         }
     }
