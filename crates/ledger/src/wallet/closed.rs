@@ -1,7 +1,8 @@
 //! A device so far behind that the ward has closed the books on the numbers that it would have to walk.
 //!
-//! It goes on from the first open number, which the ward's statement gives. Whatever it may have signed at the numbers that it
-//! skips can no longer be traced. Such a request *lapses*: it is never signed again, and never shown as paid or unpaid.
+//! It goes on from a number that the ward's statement gives. Whatever it may have signed at the numbers that it
+//! skips can no longer be traced. Such a request *lapses*: it is never signed again, and never shown as paid or
+//! unpaid.
 
 use alloc::vec::Vec;
 

@@ -320,8 +320,9 @@ impl Purse {
                 self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
             }
             let figures = statement.figures;
-            let (next, spent) =
-                if self.is_blank { (figures.resume_at, figures.spent) } else { figures.closed };
+            // Only a request from before the start can be at one of the open numbers, and need the walk.
+            let may_skip = self.payments.line().all(|(_, keyed)| keyed.place >= self.first_fresh);
+            let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
             self.account = Account { next, spent, last_was_foreign: true, ..Account::default() };
             self.is_blank = false;
             self.save(turn);
