@@ -53,12 +53,20 @@ above is some hours. With 40 stalls the totals are small, too: each further paye
 ## What went wrong on the way
 
 - I first had a handset that is behind the closed books give up on every request from before its start. Long storms
-  (`harrow swarm --days 12`) found it in 4 runs of 160: restore, pay, lose power, and a payment a minute old was pending for ever.
+  (`harrow swarm --days 12`) left a payment pending in 4 runs of 160, and the two that I traced were this: restore, pay, lose power, and a payment a minute old was pending for ever.
   To spare young requests safely, their orders must not be closable under a false stamp. So witnesses now refuse a batch stamped over a day ago.
 - Then it always walked the open numbers, which took a restored stallholder over three hours (seed 15). It now skips them, unless an older request may be among them.
 - A vote in a chain is kept or dropped by what settled the number before it, which a witness that copies the totals never learns. It keeps the vote.
 
-SWARM
+## Checks
+
+Thirteen stories are in `crates/ledger/tests/stories/closing_the_books.rs`. Taking out the rule against counting twice, the rule about
+receipts, or lapsing, each fails one of them. The swarm adds every closing up afresh from the certificates, and its long storms end
+with a handset restored from one of its first payments. `harrow swarm --days 12 --seeds 1..150` passed all 150, with 687 closings.
+
+With `--steward` as well, 27 of 30 passed. In the other three (15, 20 and 28) the audit over the radio had not finished in the time that
+the swarm gives it. I traced one: it was still fetching, a few certificates every two or three minutes. One seed in 40 fails the same check
+with `--days 4`, where nothing is closed. That slowness is not mended.
 
 ## The price, and what is still missing
 
