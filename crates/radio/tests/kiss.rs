@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, channel};
 
 use harrow_base::radio::{Answer, Command, Frame, SpreadingFactor, Tuning};
@@ -11,6 +11,7 @@ use harrow_radio::kiss::{Deframer, FromModem, Modem, Modulation, Port, Signal};
 use harrow_radio::{Event, Plan, Radio};
 use nix::fcntl::OFlag;
 use nix::pty;
+use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const COMMON: Tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
@@ -83,17 +84,23 @@ impl Host {
     }
 }
 
+/// A board that its host has just set up, and its device, which lasts as long as the folder.
+fn plugged_in() -> (TempDir, PathBuf, Board, Host) {
+    let folder = tempfile::tempdir().unwrap();
+    let device = folder.path().join("modem");
+    let mut board = Board::plug_in(&device);
+    let mut host = Host::listening_on(&device);
+    host.set_up(&mut board);
+    (folder, device, board, host)
+}
+
 fn send(tuning: Tuning, bytes: &[u8]) -> Command {
     Command::Send(Frame { tuning, bytes: bytes.into(), purposes: Vec::new() })
 }
 
 #[test]
 fn a_handset_hears_asks_and_sends_over_a_serial_port() {
-    let folder = tempfile::tempdir().unwrap();
-    let device = folder.path().join("modem");
-    let mut board = Board::plug_in(&device);
-    let mut host = Host::listening_on(&device);
-    host.set_up(&mut board);
+    let (_folder, _, mut board, mut host) = plugged_in();
 
     board.say(b"\xc0\x00a\xdb\xdcb\xdb\xdd\xc0\xc0\x06\xf9\xe3\x9c\xc0");
     assert_eq!(
@@ -118,11 +125,7 @@ fn a_handset_hears_asks_and_sends_over_a_serial_port() {
 
 #[test]
 fn a_board_that_restarts_without_a_word_is_found_out_and_set_up_again() {
-    let folder = tempfile::tempdir().unwrap();
-    let device = folder.path().join("modem");
-    let mut board = Board::plug_in(&device);
-    let mut host = Host::listening_on(&device);
-    host.set_up(&mut board);
+    let (_folder, _, mut board, mut host) = plugged_in();
     host.take_signal();
     host.take_signal();
 
@@ -136,11 +139,7 @@ fn a_board_that_restarts_without_a_word_is_found_out_and_set_up_again() {
 
 #[test]
 fn a_modem_that_is_unplugged_in_mid_frame_is_set_up_again_when_it_comes_back() {
-    let folder = tempfile::tempdir().unwrap();
-    let device = folder.path().join("modem");
-    let mut board = Board::plug_in(&device);
-    let mut host = Host::listening_on(&device);
-    host.set_up(&mut board);
+    let (_folder, device, board, mut host) = plugged_in();
     host.take_signal();
     host.take_signal();
     assert!(host.modem.is_answering());

@@ -1,7 +1,7 @@
 // A handset is blank, locked or open, and each has its own views. It reloads to go from one to another,
 // so nothing that one member saw is left in the page for the next.
 
-import { get, post } from "../shared/api.js";
+import { LOCKED, get, post } from "../shared/api.js";
 import { h, sentence } from "../shared/dom.js";
 import { rest, run } from "../shared/shell.js";
 import { blank } from "./blank.js";
@@ -17,7 +17,6 @@ import { ask, code, sale } from "./sale.js";
 import { chat, showUnread, texts, write } from "./texts.js";
 import { till } from "./till.js";
 
-const LOCKED = 423;
 /** Some things change without a notice, such as why a payment is pending. */
 const NEWS_WAIT_S = 2;
 /** In a rush there is always news, and this keeps the redrawing to a few times a second. */

@@ -7,6 +7,9 @@ if (token) {
   history.replaceState(null, "", `${location.pathname}#${view}`);
 }
 
+/** The status of a refusal for want of a PIN. */
+export const LOCKED = 423;
+
 /** `status` is 0 if the node did not answer. */
 export class Refusal extends Error {
   constructor(status, words) {

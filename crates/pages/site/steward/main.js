@@ -1,6 +1,6 @@
 // The steward's desk. It is behind the PIN of its handset's first member, which the member's pages ask for.
 
-import { download, post } from "../shared/api.js";
+import { LOCKED, download, post } from "../shared/api.js";
 import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 import { run } from "../shared/shell.js";
@@ -8,8 +8,6 @@ import { audit } from "./audit.js";
 import { amendmentRow, choice, desk, refreshDesk } from "./desk.js";
 import { admit, member, members, move } from "./members.js";
 import { relays, replace } from "./relays.js";
-
-const LOCKED = 423;
 
 const TABS = [
   { view: "members", label: "Members", icon: "M12 11a4 4 0 1 0 0-8 4 4 0 0 0 0 8M4 21a8 7 0 0 1 16 0" },
