@@ -20,6 +20,11 @@ impl Time {
         Self(secs.saturating_mul(1_000_000))
     }
 
+    /// To the nearest microsecond, and no earlier than [`Self::ZERO`].
+    pub fn from_secs_f64(secs: f64) -> Self {
+        Self((secs * 1e6 + 0.5) as u64)
+    }
+
     pub const fn as_micros(self) -> u64 {
         self.0
     }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use harrow_base::Start;
 use harrow_charter::SiteId;
-use harrow_daemon::{Client, ClientError, Folder, Keys};
+use harrow_daemon::{Client, ClientError, Folder, Keys, hold};
 use harrow_scenario::{Action, NodeId, Scenario};
 use nix::sys::signal::Signal;
 
@@ -159,8 +159,4 @@ impl Live {
             tokio::time::sleep(WATCH_WAIT).await;
         }
     }
-}
-
-fn hold<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

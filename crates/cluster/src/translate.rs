@@ -40,10 +40,6 @@ fn relay(charter: &Charter, name: &str) -> Result<RelayId> {
     found.with_context(|| format!("a handset spoke of {name}, which is no relay"))
 }
 
-fn time(seconds: f64) -> Time {
-    Time::from_micros((seconds * 1e6).round() as u64)
-}
-
 pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
     let notice = match entry.notice {
         forms::Notice::Stored(forms::Text { sender, recipient, body }) => Notice::Stored(Text {
@@ -60,7 +56,7 @@ pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
             amount: taking.amount.try_into()?,
             signers: taking.signers.iter().map(|name| relay(charter, name)).collect::<Result<_>>()?,
             certificate: hex::decode(taking.certificate)?,
-            received_at: time(taking.received_s),
+            received_at: Time::from_secs_f64(taking.received_s),
         }),
         forms::Notice::Shown { id, state } => {
             let outcome = match state {
@@ -72,5 +68,5 @@ pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
             Notice::Shown { request: RequestId(id), outcome }
         }
     };
-    Ok(Dated { number: entry.number, at: time(entry.at_s), notice })
+    Ok(Dated { number: entry.number, at: Time::from_secs_f64(entry.at_s), notice })
 }

@@ -42,7 +42,7 @@ impl Clock {
     }
 
     fn first_reading(&self) -> Time {
-        Time::from_micros((self.start_reading_s * 1e6).round() as u64)
+        Time::from_secs_f64(self.start_reading_s)
     }
 
     fn start(&self) -> Duration {

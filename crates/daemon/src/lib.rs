@@ -19,8 +19,15 @@ mod store;
 pub mod till;
 pub mod words;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 pub use client::{Client, ClientError, Visit};
 pub use clock::{Clock, Lag};
 pub use folder::{Folder, Keys, entropy, read_charter, sync_parent, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};
 pub use store::{Dated, Snapshot, Store, StoreError};
+
+/// Takes a lock, even if a request panicked while it held it.
+pub fn hold<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

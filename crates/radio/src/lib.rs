@@ -12,6 +12,14 @@ use harrow_base::Time;
 use harrow_base::radio::{Answer, Command, Tuning};
 pub use plan::Plan;
 
+/// Thermal noise in 125 kHz with a 6 dB noise figure.
+const NOISE_DBM: f32 = -117.0;
+
+/// The strength that hardware would report for a frame. One below the noise reads as the noise.
+pub fn rssi_dbm(snr_db: f32) -> f32 {
+    NOISE_DBM + snr_db.max(0.0)
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     Heard { bytes: Vec<u8>, tuning: Tuning, snr_db: f32 },

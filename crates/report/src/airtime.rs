@@ -7,11 +7,10 @@ use harrow_scenario::figures::{Airtime, seconds_by_purpose};
 use harrow_scenario::{Figures, Record, Scenario};
 use maud::{Markup, html};
 
-use crate::chart::WIDTH;
+use crate::chart::{LEFT, WIDTH};
 use crate::{heat, heat_legend, hour_of_day, swatch};
 
 const RELAYS_LISTED: usize = 12;
-const LEFT: f64 = 56.0;
 const ROW: f64 = 10.0;
 
 /// Okabe and Ito's colours, which the colour-blind can tell apart.

@@ -6,7 +6,7 @@ pub const BLUE: &str = "#0072b2";
 pub const ORANGE: &str = "#d55e00";
 pub const GREY: &str = "#9aa39b";
 pub const WIDTH: f64 = 960.0;
-const LEFT: f64 = 56.0;
+pub const LEFT: f64 = 56.0;
 const MARGIN: f64 = 24.0;
 
 pub struct Axis {

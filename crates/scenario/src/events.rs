@@ -9,7 +9,7 @@ use harrow_node::{Purchase, Request, Text};
 use crate::draft::{EVENTS, Line, Verb};
 use crate::error::{Placed, ScenarioError, demand};
 use crate::names::Names;
-use crate::scenario::{Directory, Node, NodeId, Part, Scenario, derive, time};
+use crate::scenario::{Directory, Node, NodeId, Part, Scenario, derive};
 
 const TEXT_BYTES_MAX: usize = 1000;
 
@@ -78,7 +78,7 @@ pub(crate) fn resolve(
     };
     let mut last = 0.0;
     for (Line { t, verb }, line) in lines.iter().zip(1..) {
-        let at = time(*t);
+        let at = Time::from_secs_f64(*t);
         demand(*t >= last, "`t` goes back: sort the events by time, from 0").at_line(EVENTS, line)?;
         demand(at <= resolver.scenario.end, "`t` is after the end: raise `end_s`").at_line(EVENTS, line)?;
         let action = resolver.action(verb).at_line(EVENTS, line)?;

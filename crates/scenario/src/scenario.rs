@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use harrow_base::{Duration, RequestId, Time};
+use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::{
     Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
@@ -102,8 +102,8 @@ impl Scenario {
         let mut scenario = Self {
             seed: settings.seed,
             // A day is added so that a slow clock has somewhere to be.
-            clock_at_start: time(DAY_S + settings.start_hour * 3600.0),
-            end: time(settings.end_s),
+            clock_at_start: Time::from_secs_f64(DAY_S + settings.start_hour * 3600.0),
+            end: Time::from_secs_f64(settings.end_s),
             charter,
             nodes,
             events: Vec::new(),
@@ -163,10 +163,6 @@ impl Scenario {
 /// Bytes that depend on the seed, and tell whoever lacks it nothing about any others.
 pub(crate) fn derive(seed: u64, purpose: &str, name: &str) -> [u8; 32] {
     blake3::derive_key("harrow 2027 scenario", format!("{seed} {purpose} {name}").as_bytes())
-}
-
-pub(crate) fn time(seconds: f64) -> Time {
-    Time::ZERO + Duration::from_micros((seconds * 1e6).round() as u64)
 }
 
 pub(crate) fn check_settings(

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use harrow_base::radio::{Answer, Command, Frame};
-use harrow_radio::Plan;
 use harrow_radio::kiss::{Deframer, FromModem, Modulation, ToModem};
+use harrow_radio::{Plan, rssi_dbm};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -13,8 +13,6 @@ use super::{Antenna, Delivery};
 
 const INVALID_PARAM: u8 = 0x02;
 const UNKNOWN_COMMAND: u8 = 0x05;
-/// Thermal noise in 125 kHz with a 6 dB noise figure.
-const NOISE_DBM: f32 = -117.0;
 
 struct Board {
     antenna: Antenna,
@@ -89,8 +87,7 @@ impl Board {
     fn handle_delivery(&mut self, delivery: Delivery, replies: &mut Vec<FromModem>) {
         match delivery {
             Delivery::Heard(frame, snr_db) if self.modulation.tuning(&self.plan) == Some(frame.tuning) => {
-                let (snr_quarter_db, rssi_dbm) =
-                    ((snr_db * 4.0).round() as i8, (NOISE_DBM + snr_db.max(0.0)) as i8);
+                let (snr_quarter_db, rssi_dbm) = ((snr_db * 4.0).round() as i8, rssi_dbm(snr_db) as i8);
                 replies.extend([
                     FromModem::Data(frame.bytes.clone()),
                     FromModem::RxMeta { snr_quarter_db, rssi_dbm },

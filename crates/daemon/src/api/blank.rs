@@ -5,7 +5,7 @@
 //! another has received.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, JsonRejection};
@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use super::locks::{Door, Resident, pin_problem, read_words};
 use super::{Problem, Reply};
 use crate::pins::Pins;
-use crate::{Clock, Folder, Keys, Store, backup, entropy, words};
+use crate::{Clock, Folder, Keys, Store, backup, entropy, hold, words};
 
 /// Ten years at the busiest stall.
 const BACKUP_BYTES_MAX: usize = 512 << 20;
@@ -77,10 +77,6 @@ pub fn routes(
             finished,
         })))
         .merge(harrow_pages::routes("member"))
-}
-
-fn hold(blank: &Mutex<Blank>) -> MutexGuard<'_, Blank> {
-    blank.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Blank {

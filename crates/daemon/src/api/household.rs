@@ -1,7 +1,7 @@
 //! Who shares the handset, and which of them a request may read and spend for.
 
 use std::ops::Deref;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
@@ -12,7 +12,7 @@ use harrow_node::Handset;
 use super::Problem;
 use crate::driver::Handle;
 use crate::pins::Pins;
-use crate::{Clock, Folder};
+use crate::{Clock, Folder, hold};
 
 pub const SESSION_HEADER: &str = "harrow-session";
 
@@ -30,11 +30,11 @@ pub struct Household {
 
 impl Household {
     pub(super) fn charter(&self) -> Arc<Charter> {
-        self.charter.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        hold(&self.charter).clone()
     }
 
     pub(super) fn pins(&self) -> MutexGuard<'_, Pins> {
-        self.pins.lock().unwrap_or_else(PoisonError::into_inner)
+        hold(&self.pins)
     }
 
     pub(super) fn name(&self, member: MemberId) -> String {
@@ -105,7 +105,7 @@ impl FromRequestParts<Arc<Household>> for Caller {
     async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
         if home.charter().steward().is_some() {
             let latest = home.handle.ask(|turn| turn.node.charter().clone()).await?;
-            *home.charter.lock().unwrap_or_else(PoisonError::into_inner) = latest;
+            *hold(&home.charter) = latest;
         }
         let pins = home.pins();
         let holder = |key: &[u8]| pins.holder(key, Clock::unix_now().as_secs()).ok_or_else(locked);

@@ -6,13 +6,11 @@ use harrow_base::Time;
 use harrow_base::radio::{Frame, Heard, SpreadingFactor, Tuning};
 use serde::{Deserialize, Serialize};
 
-use crate::Plan;
+use crate::{Plan, rssi_dbm};
 
 const LORA: &str = "LORA";
 const CODING_RATE: &str = "4/5";
 const CRC_OK: i8 = 1;
-/// Thermal noise in 125 kHz with a 6 dB noise figure.
-const NOISE_DBM: f32 = -117.0;
 
 /// A packet that the concentrator heard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,7 +41,7 @@ impl Rxpk {
             modu: LORA.into(),
             datr: data_rate(heard.tuning.sf),
             codr: CODING_RATE.into(),
-            rssi: (NOISE_DBM + heard.snr_db.max(0.0)) as i16,
+            rssi: rssi_dbm(heard.snr_db) as i16,
             lsnr: (heard.snr_db * 10.0).round() / 10.0,
             size: heard.bytes.len(),
             data: BASE64_STANDARD.encode(heard.bytes),
