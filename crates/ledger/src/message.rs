@@ -8,8 +8,8 @@ use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 
 use crate::papers::{
-    Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement, Submission,
-    Tally, Wire,
+    Certificate, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement,
+    Submission, Tally, Wire,
 };
 use crate::rules::Seq;
 
@@ -75,6 +75,10 @@ messages! {
     7 Show Certificates { record: Record }
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
+    /// A payer to those nearby: does anyone hold the certificate for this number?
+    10 Missed Retries { payer: MemberId, seq: Seq }
+    /// A clerk that has left the market to a payee there, who is to call the certificate out.
+    11 Cry Certificates { certificate: Certificate }
 
     // Unlocking a number.
 

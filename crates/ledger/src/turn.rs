@@ -26,6 +26,10 @@ pub trait Carrier {
     fn price_of(&self, relay: RelayId) -> Option<f32>;
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
+    /// Whether this is a handset in a market, and hears many others.
+    fn is_in_crowd(&self) -> bool {
+        false
+    }
     /// The airtime that this node could spend on payments at once.
     fn reserve(&self) -> Duration;
     /// An address by which any relay can answer a device that this one has just heard from.

@@ -183,6 +183,11 @@ impl Mesh {
         self.core().neighbours.usual_scarcity(now).share()
     }
 
+    /// Whether this is a handset in a market, and hears many others.
+    pub fn is_in_crowd(&self, now: Time) -> bool {
+        matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
+    }
+
     /// The airtime that this node could spend on payments at once.
     pub fn reserve(&self, now: Time) -> Duration {
         self.core().shares.allowance(now, false).of(Urgency::Payment)

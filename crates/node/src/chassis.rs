@@ -45,6 +45,10 @@ impl Carrier for MeshAt<'_> {
         self.0.reserve(self.1)
     }
 
+    fn is_in_crowd(&self) -> bool {
+        self.0.is_in_crowd(self.1)
+    }
+
     fn locate(&self, device: Address) -> Address {
         self.0.locate(self.1, device)
     }

@@ -12,7 +12,7 @@ use super::bustle::Bustle;
 use super::clerk::{Handover, Manner};
 use super::purse::Purse;
 use crate::message::Message;
-use crate::papers::{Batch, Grounds, Opening, Reports, Stamp, Submission};
+use crate::papers::{Batch, Grounds, Opening, Order, Reports, Stamp, Submission};
 use crate::rules::{self, Objection, Round, Thresholds};
 use crate::turn::{Backoff, Turn};
 
@@ -20,6 +20,7 @@ use crate::turn::{Backoff, Turn};
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(16, 256);
+
 const QUEUE_LOOK: Duration = Duration::from_secs(10);
 const RETRY_SPREAD: Duration = Duration::from_secs(8);
 /// Once the ward has been silent for this many tries, it is asked only rarely.
@@ -29,7 +30,7 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// Stands in for the wait while the order is still being handed to a clerk.
-const HANDOVER_WAIT: Duration = Duration::from_secs(420);
+const HANDOVER_WAIT: Duration = Duration::from_secs(1800);
 /// A try that is this many after the first does not rely on other clerks, now and then.
 const WARY_FROM_TRY: u32 = 3;
 const WARY_CHANCE: f64 = 0.05;
@@ -42,7 +43,12 @@ pub struct Attempt {
     /// When the latest try began. `None` once the witnesses have answered it.
     began: Option<Time>,
     left_at: Option<Time>,
+    /// The most that was called for since, which outlasts a move to where all is quiet.
+    patience: Duration,
+
     objections: u32,
+    /// How often the number was said to be settled. Only an order that goes alone is told how.
+    told_settled: u32,
     is_unlocking: bool,
     /// The round that was opened, while the device has yet to sign anything in it.
     opened: Option<Round>,
@@ -50,7 +56,18 @@ pub struct Attempt {
 
 impl Attempt {
     fn new(now: Time, is_unlocking: bool) -> Self {
-        Self { due: now, tries: 0, began: None, left_at: None, objections: 0, is_unlocking, opened: None }
+        Self {
+            due: now,
+            tries: 0,
+            began: None,
+            left_at: None,
+            patience: Duration::ZERO,
+
+            objections: 0,
+            told_settled: 0,
+            is_unlocking,
+            opened: None,
+        }
     }
 
     pub fn unlocking(now: Time) -> Self {
@@ -75,6 +92,11 @@ impl Attempt {
     }
 }
 
+/// A certificate that was called out and missed can be had from its payee, at no cost to the relays.
+pub fn ask_payee(turn: &mut Turn, order: &Order) {
+    turn.send(Address::Nearby, Urgency::Payment, &Message::Missed { payer: order.payer, seq: order.seq });
+}
+
 impl Purse {
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
@@ -83,12 +105,17 @@ impl Purse {
         if turn.now < attempt.due {
             return;
         }
-        if attempt.began.is_some()
-            && attempt.left_at.is_some_and(|left_at| bustle.is_queued(turn, self.ward, left_at))
-        {
-            attempt.due = turn.after_about(QUEUE_LOOK);
-            return;
+        if let Some(left_at) = attempt.left_at.filter(|_| attempt.began.is_some()) {
+            attempt.patience = attempt.patience.max(bustle.patience(turn, self.ward));
+            if turn.now < left_at + attempt.patience && !bustle.is_overtaken(turn, self.ward, left_at) {
+                attempt.due = turn.after_about(QUEUE_LOOK);
+                return;
+            }
         }
+        if attempt.tries > 0 && bustle.is_thronged(turn) {
+            ask_payee(turn, &order);
+        }
+        attempt.patience = Duration::ZERO;
         (attempt.tries, attempt.began, attempt.left_at) = (attempt.tries + 1, Some(turn.now), None);
         let (tries, objections) = (attempt.tries, attempt.objections);
         if attempt.is_unlocking {
@@ -100,8 +127,10 @@ impl Purse {
         }
         let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1;
         let is_wary = tries > WARY_FROM_TRY
+            && !bustle.is_jammed(turn, self.ward)
             && bustle.is_answering(turn.now, self.ward)
             && turn.dice.random_bool(WARY_CHANCE);
+        let is_wary = is_wary || self.attempt.as_ref().is_some_and(|attempt| attempt.told_settled > 1);
         let manner = if is_owed_haste && bustle.headway(turn, self.ward).is_none_or(|_| self.is_walking())
             || is_wary
         {
@@ -123,7 +152,7 @@ impl Purse {
         if let Some(attempt) = &mut self.attempt
             && attempt.began.is_some()
         {
-            attempt.left_at = Some(leaves_at);
+            (attempt.left_at, attempt.patience) = (Some(leaves_at), bustle.patience(turn, self.ward));
             let grid_s = attempt.wait(RETRY_GRID).as_secs();
             let on_grid = Time::from_secs(
                 (leaves_at + ANSWER_WAIT + bustle.round_trip(turn.now, self.ward).min(ANSWER_WAIT) * 3)
@@ -145,6 +174,7 @@ impl Purse {
         }
         attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
+        attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
         let is_repeated = attempt.objections > 1;
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Settled) && is_repeated {

@@ -7,8 +7,8 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
-use super::bustle::{Bustle, Departure};
-use super::room::Room;
+use super::bustle::{Bustle, Departure, MARKET_ORDERS};
+use super::room::{CRUSHES_MAX, Room};
 use crate::message::Message;
 use crate::papers::{Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::{Turn, earliest};
@@ -18,8 +18,14 @@ const RETRY_HEADWAY: Duration = Duration::from_secs(15);
 /// Added to twice the usual round trip, before a batch is taken to be lost.
 const RESEND_MARGIN: Duration = Duration::from_secs(6);
 /// How long a batch is remembered after its last sending.
-const SEAL_WAIT: Duration = Duration::from_secs(1800);
+const SEAL_WAIT: Duration = Duration::from_secs(7200);
+const CRUSH_DEPARTURES_MAX: u32 = 8;
+const LONELY_ORDERS: usize = 3;
 const SENT_MAX: usize = 8;
+const LONG_GONE: Duration = Duration::from_secs(120);
+/// How many departures a thin batch may let pass.
+const KEEPS_MAX: u32 = 3;
+
 /// The pauses between the calls of a certificate. One call misses about one hearer in ten.
 const CALL_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
 
@@ -55,12 +61,22 @@ struct Sent {
     may_resend: bool,
 }
 
+/// Orders that were too few to send, and wait for more.
+struct Kept {
+    orders: Vec<SignedOrder>,
+    departure: Departure,
+}
+
 pub struct Clerk {
     pub ward: WardId,
     room: Room,
     /// The household's orders that are waiting for their time to go to the room.
     booked: Vec<(SignedOrder, Departure, Manner)>,
     is_first_try: bool,
+    is_stallholder: bool,
+    kept: Option<Kept>,
+    /// How many departures in a row it has let pass.
+    keeps: u32,
     sent: Vec<Sent>,
     /// Certificates to call out: when next, and how often they have been.
     calls: Vec<(Certificate, Time, usize)>,
@@ -73,6 +89,9 @@ impl Clerk {
             room: Room::new(ward),
             booked: Vec::new(),
             is_first_try: true,
+            is_stallholder: false,
+            kept: None,
+            keeps: 0,
             sent: Vec::new(),
             calls: Vec::new(),
         }
@@ -81,6 +100,7 @@ impl Clerk {
     pub fn due(&self) -> Option<Time> {
         earliest([
             self.room.due(),
+            self.kept.as_ref().map(|kept| kept.departure.opens_at),
             self.booked.iter().map(|(_, departure, _)| departure.board_at).min(),
             self.sent.iter().map(|sent| sent.due).min(),
             self.calls.iter().map(|call| call.1).min(),
@@ -102,7 +122,7 @@ impl Clerk {
                     .for_each(|(held, ..)| *held = longer);
             }
             Handover::Order { order, manner, is_first_try } => {
-                self.is_first_try = is_first_try;
+                (self.is_first_try, self.is_stallholder) = (is_first_try, manner == Manner::Stallholder);
                 self.withdraw(order.order.payer);
                 match bustle
                     .headway(turn, self.ward)
@@ -121,6 +141,7 @@ impl Clerk {
     /// Takes back an order that has not left this handset yet.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.booked.retain(|(held, ..)| held.order.payer != payer);
+        self.kept.iter_mut().for_each(|kept| kept.orders.retain(|held| held.order.payer != payer));
         self.room.withdraw(payer);
     }
 
@@ -153,18 +174,7 @@ impl Clerk {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        for order in core::mem::take(&mut self.room.left_behind) {
-            let headway = bustle.headway(turn, self.ward).unwrap_or(RETRY_HEADWAY);
-            let mut departure = bustle.next_departure(turn, self.ward, headway);
-            if departure.leaves_at < turn.now + headway / 2 {
-                departure = Departure {
-                    board_at: departure.board_at + headway,
-                    leaves_at: departure.leaves_at + headway,
-                    headway,
-                };
-            }
-            self.booked.push((order, departure, Manner::Sociable));
-        }
+        self.rebook(turn, bustle);
         let (now, headway) = (turn.now, bustle.headway(turn, self.ward).unwrap_or_default());
         // A handset that has just arrived may have learnt since that the timetable is a slower one.
         for (_, departure, _) in
@@ -177,11 +187,16 @@ impl Clerk {
         {
             self.room.enter(turn, order, departure.leaves_at, manner == Manner::Stallholder);
         }
+        if let Some(Kept { orders, departure }) = self.kept.take_if(|kept| kept.departure.opens_at <= now) {
+            for order in orders {
+                self.room.enter(turn, order, departure.leaves_at, self.is_stallholder);
+            }
+        }
         if self.room.closed.is_none() {
             self.room.handle_timeout(turn);
         }
         if let Some(orders) = self.room.closed.take() {
-            self.dispatch_orders(turn, orders, bustle);
+            self.dispatch_or_keep(turn, orders, bustle);
         }
         self.resend(turn, bustle);
         self.calls.retain_mut(|(certificate, due, times)| {
@@ -196,6 +211,53 @@ impl Clerk {
             *times += 1;
             CALL_GAPS.get(*times - 1).map(|&gap| *due = turn.after_about(gap)).is_some()
         });
+    }
+
+    /// Finds a later departure for orders that did not get into a batch.
+    fn rebook(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        if !self.room.left_behind.is_empty() {
+            let headway = bustle.headway(turn, self.ward).unwrap_or(RETRY_HEADWAY);
+            let mut departure = bustle.next_departure(turn, self.ward, headway);
+            if departure.leaves_at < turn.now + headway / 2 {
+                departure = departure.later();
+            }
+            // Those whom a crush has driven out must not all come back together.
+            for _ in 0..turn.dice.random_range(0..=(2 * self.room.crushes).min(CRUSH_DEPARTURES_MAX)) {
+                departure = departure.later();
+            }
+            let orders = core::mem::take(&mut self.room.left_behind);
+            self.booked.extend(orders.into_iter().map(|order| (order, departure, Manner::Sociable)));
+        }
+    }
+
+    /// Most of what a batch costs is the same however few orders it has.
+    fn dispatch_or_keep(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>, bustle: &Bustle) {
+        let count = orders.iter().flat_map(SignedOrder::chain).count();
+        let is_thin = count < bustle.least_orders(turn, self.ward) && !Room::is_full(&orders, turn);
+        // A clerk that nobody came to in a throng was most likely one of many, who drowned each other.
+        if is_thin && orders.len() < LONELY_ORDERS && self.room.crushes < CRUSHES_MAX {
+            self.room.left_behind.extend(orders);
+            self.room.crushes += 1;
+            return self.rebook(turn, bustle);
+        }
+        self.room.crushes = 0;
+        match bustle.headway(turn, self.ward).filter(|_| {
+            is_thin
+                && self.keeps < if count < MARKET_ORDERS { 3 * KEEPS_MAX } else { KEEPS_MAX }
+                && self.kept.is_none()
+        }) {
+            Some(headway) => {
+                let mut departure = bustle.next_departure(turn, self.ward, headway);
+                if departure.opens_at < turn.now {
+                    departure = departure.later();
+                }
+                (self.kept, self.keeps) = (Some(Kept { orders, departure }), self.keeps + 1);
+            }
+            None => {
+                self.keeps = 0;
+                self.dispatch_orders(turn, orders, bustle);
+            }
+        }
     }
 
     fn dispatch_orders(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>, bustle: &Bustle) {
@@ -240,9 +302,19 @@ impl Clerk {
         let now = turn.now;
         self.sent.retain(|sent| sent.due > now || sent.may_resend);
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
+            let left_at = sent.submission.batch.stamp.time();
+            let is_gone = sent.orders.len() >= MARKET_ORDERS
+                && !bustle.is_thronged(turn)
+                && now.since(left_at) > LONG_GONE;
+            if is_gone {
+                (sent.may_resend, sent.due) = (false, now + SEAL_WAIT);
+                continue;
+            } else if bustle.is_held_up(turn, self.ward, left_at) {
+                sent.due = turn.after_about(RESEND_MARGIN * 2);
+                continue;
+            }
             (sent.may_resend, sent.due) = (false, now + SEAL_WAIT);
-            let is_expected = self.is_first_try || bustle.is_answering(now, self.ward);
-            if is_expected && !bustle.is_queued(turn, self.ward, sent.submission.batch.stamp.time()) {
+            if self.is_first_try || bustle.is_answering(now, self.ward) {
                 // If earlier tries have failed too, the nearest seat may be the trouble.
                 let seats = turn.charter.ward(self.ward).seats;
                 let any_seat = Address::Relay(seats[turn.dice.random_range(0..seats.len())]);
@@ -273,7 +345,24 @@ impl Clerk {
         if certificate.batch.orders.len() > 1 || bustle.is_brisk(turn.now) {
             self.calls.push((certificate.clone(), turn.now, 0));
         }
+        let is_late = turn.now.since(certificate.batch.stamp.time()) > LONG_GONE;
+        if certificate.batch.orders.len() >= MARKET_ORDERS
+            && !turn.carrier.is_in_crowd()
+            && (is_late || bustle.was_jammed(turn.now))
+        {
+            // The clerk has gone home meanwhile, and a stallholder will still be there.
+            if let Some((payee, _)) = certificate.certified().find_map(|(_, order)| order.payment()) {
+                let stall = Address::Handset(turn.charter.member(payee).handset);
+                turn.send(stall, Urgency::Payment, &Message::Cry { certificate: certificate.clone() });
+            }
+        }
         Some(certificate)
+    }
+
+    pub fn call_out(&mut self, turn: &Turn, certificate: &Certificate) {
+        if self.calls.len() < SENT_MAX {
+            self.calls.push((certificate.clone(), turn.now, 0));
+        }
     }
 
     fn pass_on(&mut self, turn: &mut Turn, certificate: &Certificate) {

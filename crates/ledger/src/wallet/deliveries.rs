@@ -9,7 +9,7 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Urgency};
 
-use super::bustle::Bustle;
+use super::bustle::{Bustle, MARKET_ORDERS};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -22,6 +22,10 @@ const CLERKS_CALLS: Duration = Duration::from_secs(10);
 const AGAIN: Backoff = Backoff::secs(8, 90);
 /// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
+const THRONG_AGAIN: Backoff = Backoff::secs(20, 600);
+const SEARCH_AGAIN: Backoff = Backoff::secs(1800, 4 * 3600);
+/// The way back to a market that was jammed is a long queue.
+const AFTER_MARKET_AGAIN: Backoff = Backoff::secs(900, 3600);
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
 /// In a market the payee is almost surely in earshot, so only one try in this many troubles the relays.
 const TRIES_PER_SEARCH: u32 = 4;
@@ -40,6 +44,31 @@ struct Delivery {
     receipt: Nonce,
     due: Time,
     tries: u32,
+    /// The tries that troubled the relays.
+    searches: u32,
+}
+
+impl Delivery {
+    /// Where to show the certificate now, and how long to wait for the receipt.
+    fn next_try(&self, turn: &Turn, bustle: &Bustle) -> (Address, Urgency, Duration) {
+        let payee = Address::Handset(turn.charter.member(self.payee).handset);
+        let is_search = self.tries % TRIES_PER_SEARCH == 1;
+        // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
+        let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
+        if bustle.is_thronged(turn) && self.tries < PROMPT_TRIES && (was_called || !is_search) {
+            (Address::Nearby, Urgency::Payment, THRONG_AGAIN.after(self.tries))
+        } else if was_called {
+            (payee, Urgency::Text, SEARCH_AGAIN.after(self.searches))
+        } else if self.tries >= PROMPT_TRIES {
+            (payee, Urgency::Text, SLOW_AGAIN)
+        } else if bustle.is_brisk(turn.now) && !is_search {
+            (Address::Nearby, Urgency::Payment, AGAIN.after(self.tries))
+        } else if bustle.was_jammed(turn.now) {
+            (payee, Urgency::Payment, AFTER_MARKET_AGAIN.after(self.searches))
+        } else {
+            (payee, Urgency::Payment, AGAIN.after(self.tries))
+        }
+    }
 }
 
 pub struct Deliveries {
@@ -86,7 +115,10 @@ impl Deliveries {
         let (order, certificate, request) = row;
         if let Some((payee, _)) = order.payment() {
             let receipt = receipt(&order, secret, payee, turn.charter);
-            self.open.insert(order.seq, Delivery { certificate, payee, request, receipt, due, tries: 0 });
+            self.open.insert(
+                order.seq,
+                Delivery { certificate, payee, request, receipt, due, tries: 0, searches: 0 },
+            );
         }
     }
 
@@ -109,22 +141,13 @@ impl Deliveries {
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
         for delivery in self.open.values_mut().filter(|delivery| delivery.due <= now) {
-            let is_prompt = delivery.tries < PROMPT_TRIES;
-            let to = if is_prompt && bustle.is_brisk(now) && delivery.tries % TRIES_PER_SEARCH != 1 {
-                Address::Nearby
-            } else {
-                Address::Handset(turn.charter.member(delivery.payee).handset)
-            };
-            let (urgency, wait) = if is_prompt {
-                (Urgency::Payment, AGAIN.after(delivery.tries))
-            } else {
-                (Urgency::Text, SLOW_AGAIN)
-            };
+            let (to, urgency, wait) = delivery.next_try(turn, bustle);
             turn.send(
                 to,
                 urgency,
                 &Message::Show { record: Record::Certificate(delivery.certificate.clone()) },
             );
+            delivery.searches += u32::from(to != Address::Nearby);
             (delivery.due, delivery.tries) = (turn.after_about(wait), delivery.tries + 1);
         }
     }

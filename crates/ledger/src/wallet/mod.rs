@@ -116,6 +116,13 @@ impl Wallet {
             Message::Show { record: Record::Certificate(certificate) } => {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
+            Message::Cry { certificate } if self.hear_certificate(turn, from, certificate) => {
+                self.clerks.iter_mut().take(1).for_each(|clerk| clerk.call_out(turn, certificate));
+                mattered = true;
+            }
+            Message::Missed { payer, seq } => {
+                self.purses.iter().for_each(|purse| purse.till.hear_missed(turn, from, *payer, *seq));
+            }
             Message::Departed {} => self.bustle.count(turn.now, 1),
             _ => {}
         }

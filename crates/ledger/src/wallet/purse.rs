@@ -20,11 +20,11 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Heard;
-use super::attempt::Attempt;
+use super::attempt::{Attempt, ask_payee};
 use super::bustle::Bustle;
 use super::clerk::Handover;
 use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
-use super::deliveries::Deliveries;
+use super::deliveries::{Deliveries, receipt};
 use super::evidence::Evidence;
 use super::payments::{Keyed, Payments, Stage};
 use super::till::Till;
@@ -296,7 +296,17 @@ impl Purse {
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         match message {
             Message::Receipt { tag } => {
-                let Some(request) = self.deliveries.hear_receipt(turn, *tag) else { return false };
+                let Some(request) = self.deliveries.hear_receipt(turn, *tag) else {
+                    let is_for = |order: &Order| {
+                        order.payment().is_some_and(|(payee, _)| {
+                            receipt(order, &self.secret, payee, turn.charter) == *tag
+                        })
+                    };
+                    if let Some(order) = self.account.signed.filter(is_for) {
+                        ask_payee(turn, &order);
+                    }
+                    return false;
+                };
                 if let Some(request) = request {
                     self.payments.move_to(turn, request, Stage::Done(Outcome::Completed));
                 }

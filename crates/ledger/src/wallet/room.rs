@@ -33,6 +33,10 @@ const OFFER_SPREAD: Duration = Duration::from_millis(700);
 const OFFER_AGAIN: Duration = Duration::from_millis(1800);
 /// A clerk that has not taken an order after so many offers is given up on.
 const OFFERS_MAX: u32 = 8;
+/// A payer leaves a crush, and comes back later, after hearing so many others offer or after so many offers of its own.
+const RIVALS_MAX: u32 = 24;
+const CRUSH_OFFERS: u32 = 3;
+pub const CRUSHES_MAX: u32 = 12;
 /// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
 const SPARE_BYTES: usize = 8;
 
@@ -56,6 +60,10 @@ pub struct Room {
     pub departures: Vec<(MemberId, Time)>,
     /// Orders that came too late for the batch.
     pub left_behind: Vec<SignedOrder>,
+    /// How many times in a row the room was too crowded to get an order taken.
+    pub crushes: u32,
+    /// The offers that were heard from others while waiting.
+    rivals: u32,
     /// A tray that is ready to go to the ward.
     pub closed: Option<Vec<SignedOrder>>,
 }
@@ -69,6 +77,8 @@ impl Room {
             tray,
             leaves_at: Time::ZERO,
             left_behind: Vec::new(),
+            crushes: 0,
+            rivals: 0,
             is_reluctant: false,
             departures,
             closed: None,
@@ -94,6 +104,7 @@ impl Room {
         self.tray.push(order);
         (self.leaves_at, self.is_reluctant) = (leaves_at, is_reluctant);
         if !self.is_inside() {
+            self.rivals = 0;
             self.wait(turn);
         }
     }
@@ -109,8 +120,18 @@ impl Room {
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         let now = turn.now;
         match self.duty {
+            // Frames that collide sound like silence, and a crush must not turn all who are in it into clerks.
             Duty::Waiting { take_over_at, .. } if take_over_at <= now => {
-                self.take_over(turn, self.leaves_at, false)
+                if self.crushes < CRUSHES_MAX && turn.dice.random_range(0..=self.rivals / 3) > 0 {
+                    self.give_way();
+                } else {
+                    self.take_over(turn, self.leaves_at, false);
+                }
+            }
+            Duty::Waiting { offers: CRUSH_OFFERS.., offer_at: Some(_), .. }
+                if self.rivals > CRUSH_OFFERS && self.crushes < CRUSHES_MAX =>
+            {
+                self.give_way()
             }
             Duty::Waiting { offers: OFFERS_MAX.., offer_at: Some(_), .. } => self.take_over(turn, now, true),
             Duty::Waiting { take_over_at, offer_at: Some(at), offers, .. } if at <= now => {
@@ -139,6 +160,13 @@ impl Room {
         {
             *take_over_at = (*take_over_at).max(turn.now + SILENCE / 2);
         }
+        self.rivals += 1;
+        if matches!(self.duty, Duty::Waiting { .. })
+            && self.rivals > RIVALS_MAX + 2 * self.tray.len() as u32
+            && self.crushes < CRUSHES_MAX
+        {
+            return self.give_way();
+        }
         if !is_for_us || !offer.signature.is_point() {
             return;
         }
@@ -150,7 +178,7 @@ impl Room {
                 self.call_roll(turn, Some(payer));
                 return self.wait(turn);
             }
-            None if self.is_full(turn) => return self.close(turn, Some(payer)),
+            None if Self::is_full(&self.tray, turn) => return self.close(turn, Some(payer)),
             None => self.tray.push(offer),
         }
         if let Duty::Clerk { call_at, closes_at, taken: [latest, _], .. } = &mut self.duty {
@@ -175,7 +203,7 @@ impl Room {
         }
 
         match self.duty {
-            Duty::Waiting { .. } if self.tray.is_empty() => self.duty = Duty::Away,
+            Duty::Waiting { .. } if self.tray.is_empty() => (self.duty, self.crushes) = (Duty::Away, 0),
             Duty::Waiting { .. } if self.tray.iter().any(|held| Some(held.order.payer) == call.successor) => {
                 self.take_over(turn, self.leaves_at, false);
             }
@@ -207,6 +235,11 @@ impl Room {
     fn wait(&mut self, turn: &mut Turn) {
         let take_over_at = self.after_silence(turn);
         self.duty = Duty::Waiting { take_over_at, offer_at: None, offers: 0, rested_at: turn.now };
+    }
+
+    fn give_way(&mut self) {
+        (self.duty, self.left_behind) = (Duty::Away, core::mem::take(&mut self.tray));
+        self.crushes += 1;
     }
 
     fn take_over(&mut self, turn: &mut Turn, closes_at: Time, is_stubborn: bool) {
@@ -248,12 +281,11 @@ impl Room {
         (self.duty, self.closed) = (Duty::Away, Some(core::mem::take(&mut self.tray)));
     }
 
-    fn is_full(&self, turn: &Turn) -> bool {
-        let submission = Submission::unsigned(&self.tray, Stamp::at(turn.now), turn.charter);
+    pub fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
+        let submission = Submission::unsigned(tray, Stamp::at(turn.now), turn.charter);
         let bytes =
             submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
         bytes + SPARE_BYTES > turn.carrier.piece_bytes()
-            || self.tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX
-                >= Batch::ORDERS_MAX
+            || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
     }
 }

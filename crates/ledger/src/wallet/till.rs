@@ -19,7 +19,7 @@ use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::deliveries::receipt;
 use crate::message::{Message, Nonce};
-use crate::papers::{Order, Stamp, Statement, Wire};
+use crate::papers::{Certificate, Order, Record, Stamp, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -195,7 +195,8 @@ impl Till {
             if known.is_none_or(|held| held.taking.certificate != bytes) && !heard.is_genuine(turn) {
                 return false;
             }
-            if known.is_none() {
+            let is_new = known.is_none();
+            if is_new {
                 let seats = turn.charter.witnesses(order.payer);
                 let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
                 let (payer, seq, received_at) = (order.payer, order.seq, turn.now);
@@ -203,10 +204,33 @@ impl Till {
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
                 self.store(turn, certificate.batch.ward, Held { taking, stamp: certificate.batch.stamp });
             }
-            self.owe_receipt(turn, *order, heard.from, bustle);
+            // One payer that lacks its receipt must not set all the payees of its batch sending theirs again.
+            let is_asking = matches!(heard.from, Address::Guest { .. })
+                || heard.from == Address::Handset(turn.charter.member(order.payer).handset);
+            if is_new || is_asking {
+                self.owe_receipt(turn, *order, heard.from, bustle);
+            }
             is_paid = true;
         }
         is_paid
+    }
+
+    /// Shows a payer nearby the certificate of a payment that they made to this member.
+    pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
+        let member = turn.charter.member(payer);
+        let held = self.drawers[member.ward.index()]
+            .held
+            .get(&(payer, seq))
+            .filter(|_| from == Address::Handset(member.handset));
+        if let Some(certificate) =
+            held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok())
+        {
+            turn.send(
+                Address::Nearby,
+                Urgency::Payment,
+                &Message::Show { record: Record::Certificate(certificate) },
+            );
+        }
     }
 
     fn store(&mut self, turn: &mut Turn, ward: WardId, held: Held) {

@@ -17,7 +17,7 @@ const SHORT_CUT_CHANCE: f64 = 0.4;
 
 impl Witness {
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
-        let Some(mut trip) = self.begin_trip(turn) else { return };
+        let Some(mut trip) = self.begin_trip(turn, false) else { return };
         // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
         if self.locks.has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
             let peers = Seats::default().with(self.seat).others().iter();

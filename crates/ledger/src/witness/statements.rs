@@ -30,7 +30,7 @@ impl Witness {
         asker: Address,
         is_urgent: bool,
     ) {
-        let Some(trip) = self.begin_trip(turn) else { return };
+        let Some(trip) = self.begin_trip(turn, false) else { return };
         let mut figures = self.figures(member);
         if self.is_lying {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);

@@ -12,6 +12,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM, Urgency};
 
 use super::terms::Footing;
+use super::trips::DRY_RESERVE;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Step, Want};
 use crate::papers::{Closing, Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
@@ -27,6 +28,9 @@ const ECHO: Duration = Duration::from_secs(10);
 /// A settled order that is younger than this was most likely handed to two clerks, and its payer knows by now.
 const STALE_ORDER: Duration = Duration::from_secs(100);
 const TOURS_MAX: usize = 32;
+/// A dry witness drops a smaller batch. A larger one has cost too much to bring, and waits until there is airtime.
+const WORTH_A_WAIT: usize = 6;
+const DRY_LOOK: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Tours {
@@ -84,7 +88,7 @@ impl Witness {
         }
         let is_all_settled = self.answer_settled(turn, &submission.batch.orders, clerk);
         if (!is_all_settled || self.is_lying)
-            && let Some(trip) = self.begin_trip(turn)
+            && let Some(trip) = self.begin_trip(turn, submission.batch.orders.len() >= WORTH_A_WAIT)
         {
             let step =
                 Step { batch, trip, callers: Seats::default(), takers: Vec::new(), tally: Tally::default() };
@@ -104,7 +108,13 @@ impl Witness {
                 || turn.now.since(key.stamp.time()) > STALE_ORDER
         };
         let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
-        self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(RECORDS_PER_ANSWER));
+        // At a market, payers can have their certificates from the stalls.
+        let most = if orders.len() < WORTH_A_WAIT {
+            RECORDS_PER_ANSWER
+        } else {
+            usize::from(keys.len() == orders.len())
+        };
+        self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(most));
         keys.len() == orders.len()
     }
 
@@ -166,6 +176,14 @@ impl Witness {
         let has_others = guest.step.takers.last().is_some_and(|&last| last != self.seat);
         let can_vote = submission.is_some() && self.is_awake() || self.is_lying;
         if self.hearsay.has_ended(batch, &self.books) && guest.from.is_some() || has_others && !can_vote {
+            return;
+        }
+        let is_new = guest.from.is_none() && !guest.has_asked;
+        if is_new
+            && submission.as_ref().is_some_and(|it| it.batch.orders.len() >= WORTH_A_WAIT)
+            && turn.carrier.reserve() < DRY_RESERVE
+        {
+            self.tours.guests.insert(batch, Guest { due: turn.after_about(DRY_LOOK), ..guest });
             return;
         }
         if self.hold(turn, submission.as_ref(), &mut guest) {

@@ -18,7 +18,7 @@ const REMEMBERED_MAX: usize = 256;
 /// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A witness with less airtime in hand than this is dry. The trips under way then need all that it earns,
-const DRY_RESERVE: Duration = Duration::from_millis(1200);
+pub(super) const DRY_RESERVE: Duration = Duration::from_millis(1200);
 /// so it starts another only if none has started for this long: about what a ward can keep up for good.
 const DRY_GAP: Duration = Duration::from_secs(30);
 /// The size of a frame with a sum of votes in it.
@@ -147,7 +147,7 @@ struct Prices {
 
 impl Witness {
     /// A trip that starts here, unless it would most likely be wasted.
-    pub(super) fn begin_trip(&mut self, turn: &mut Turn) -> Option<Trip> {
+    pub(super) fn begin_trip(&mut self, turn: &mut Turn, may_wait: bool) -> Option<Trip> {
         let is_ready = |&seat: &Seat| {
             if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
         };
@@ -157,7 +157,8 @@ impl Witness {
             }
             self.trips.probed_at = turn.now;
         }
-        if turn.carrier.reserve() < DRY_RESERVE && turn.now.since(self.trips.began_at) < DRY_GAP {
+        if !may_wait && turn.carrier.reserve() < DRY_RESERVE && turn.now.since(self.trips.began_at) < DRY_GAP
+        {
             return None;
         }
         self.trips.began_at = turn.now;

@@ -22,7 +22,8 @@ pub use self::porter::Carried;
 use self::porter::Shifts;
 use self::speak::Owed;
 use crate::Port;
-use crate::hop::{Core, Held, Proofs};
+use crate::airtime::Scarcity;
+use crate::hop::{Core, Held, Proofs, patience};
 use crate::route::Whereabouts;
 use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
@@ -30,6 +31,8 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 const CONTACTS_MAX: usize = 48;
 /// Nearly every ward answers within this.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// A batch is worth staying for while it waits in a relay's queue.
+const JAM_ANSWER_WAIT: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Copy)]
 enum Name {
@@ -113,7 +116,13 @@ impl Handset {
             && parcel.purpose != Purpose::Certificates
             && matches!(to, End::Ward(_) | End::Relay(_));
         if is_asking && self.core.atlas.markets.contains(&self.locator.place().spot) {
-            self.answer_due = now + ANSWER_WAIT;
+            let is_jammed = self.core.neighbours.usual_scarcity(now).level() > Scarcity::BACKLOG_LONG;
+            self.answer_due = now
+                + if is_jammed && parcel.bytes.len() > patience::BATCH_BYTES {
+                    JAM_ANSWER_WAIT
+                } else {
+                    ANSWER_WAIT
+                };
         }
         let due = now + self.first_wait(now, to, parcel.urgency);
         for held in self.core.cut(now, port, self.end(), to, &parcel) {

@@ -67,6 +67,13 @@ impl Handset {
             .map(|&market| atlas.place(market))
     }
 
+    /// The same for longer, since a handset that waits on another channel hears nothing of the crowd.
+    pub fn was_in_crowd(&self, now: Time) -> bool {
+        self.access.crowd_heard.is_some_and(|at| {
+            now.since(at) < CROWD_MEMORY || at < self.answer_due && now.since(self.answer_due) < CROWD_MEMORY
+        }) && self.market().is_some()
+    }
+
     pub(super) fn in_crowd(&self, now: Time) -> bool {
         self.access.crowd_heard.is_some_and(|at| now.since(at) < CROWD_MEMORY) && self.market().is_some()
     }

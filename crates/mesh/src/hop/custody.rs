@@ -56,7 +56,7 @@ impl Held {
             carried: None,
             urgency: piece.urgency,
             since: now,
-            stale: now + patience::life(piece.urgency),
+            stale: now + patience::life_of(&piece),
             ready: now,
             due: now,
             sendings: 0,

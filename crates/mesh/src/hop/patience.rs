@@ -6,6 +6,7 @@ use harrow_charter::Urgency;
 
 use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
+use crate::wire::{End, Piece};
 
 /// What a handset needs to turn to the channel of its ack, with a little to spare.
 pub const RETUNE: Duration = Duration::from_millis(6);
@@ -19,6 +20,8 @@ pub const TAKER_SLOT: Duration = Duration::from_millis(380);
 pub const SAME_WAY_SENDINGS: u8 = 3;
 /// How long an ack that is not prompt goes on riding after its delay.
 pub const LATE_ACK: Duration = Duration::from_secs(100);
+/// A parcel for a ward that is longer than this speaks for many payers.
+pub const BATCH_BYTES: usize = 90;
 /// A handset's frame with one ack in it.
 const POCKET_ACK_BYTES: usize = 13;
 
@@ -62,6 +65,18 @@ pub fn life(urgency: Urgency) -> Duration {
         Urgency::Payment => Duration::from_secs(600),
         Urgency::Text => Duration::from_secs(12 * 3600),
         Urgency::Errand => Duration::from_secs(12 * 3600),
+    }
+}
+
+/// The same, where the piece's ends say more. A batch is worth its wait in a market's queue.
+pub fn life_of(piece: &Piece) -> Duration {
+    match (piece.urgency, piece.to) {
+        (Urgency::Payment, End::Ward(_)) if piece.bytes.len() > BATCH_BYTES => Duration::from_secs(5400),
+        (Urgency::Payment, End::Pocket(..)) => Duration::from_secs(1800),
+        (Urgency::Payment, End::Nearby) => Duration::from_secs(120),
+        // In a room, what is late is wrong.
+        (_, End::Room(_)) => Duration::from_secs(3),
+        (urgency, _) => life(urgency),
     }
 }
 
