@@ -59,8 +59,8 @@ messages! {
     5 Roll Orders { call: RollCall }
     /// A payer to whichever clerk is in the room.
     4 Offer Orders { order: SignedOrder }
-    /// A clerk to those nearby, while trade is slow: a batch has left.
-    6 Departed Orders {}
+    /// A clerk to those nearby: a batch has left.
+    6 Departed Orders { ward: WardId, stamp: Stamp }
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// A witness to those of its peers that may not have heard the batch.

@@ -7,6 +7,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 use rand::Rng;
 
+use super::turnstile::Turnstile;
 use crate::papers::{Batch, Stamp};
 use crate::turn::Turn;
 
@@ -41,7 +42,7 @@ const JAM_PATIENCE: Duration = Duration::from_secs(4500);
 /// A batch is lost once one that left this much later has come back.
 const OVERTAKEN_BY: Duration = Duration::from_secs(100);
 /// The scarcity from which a batch costs too much to leave half empty,
-const BUSY: f32 = 0.85;
+const BUSY: f32 = 0.55;
 /// and how many orders make it worth sending then, and in a jam.
 const BUSY_ORDERS: usize = 24;
 const JAM_ORDERS: usize = 26;
@@ -56,6 +57,7 @@ const RECEIPT_SPREAD_MAX: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 pub struct Bustle {
+    pub turnstile: Turnstile,
     payments: f32,
     counted_at: Time,
     worst: (Time, Duration),
@@ -99,6 +101,7 @@ struct Latest {
 impl Bustle {
     pub fn hear_batch(&mut self, now: Time, batch: &Batch) {
         let (stamp, orders) = (batch.stamp, batch.orders.len());
+        self.turnstile.hear_return(batch.ward, stamp);
         let is_recent = now.since(stamp.time()) < ROUND_TRIP_MAX && stamp.time().since(now) < ROUND_TRIP;
         let is_news = |latest: &Latest| {
             (stamp, orders) != (latest.stamp, latest.orders)
@@ -117,7 +120,16 @@ impl Bustle {
         }
     }
 
-    pub fn count(&mut self, now: Time, payments: usize) {
+    pub fn hear_departure(&mut self, turn: &Turn, ward: WardId, stamp: Stamp) {
+        let now = turn.now;
+        self.turnstile.hear_departure(turn, ward, stamp);
+        // Otherwise nobody would learn that trade has picked up until the ward answered, if it did.
+        if !self.is_brisk(now) {
+            self.count(now, 1);
+        }
+    }
+
+    fn count(&mut self, now: Time, payments: usize) {
         (self.payments, self.counted_at) = (self.payments(now) + payments as f32, now);
     }
 
@@ -176,14 +188,6 @@ impl Bustle {
             _ => Duration::ZERO,
         };
         (self.round_trip(turn.now, ward) * 3).min(PATIENCE_MAX).max(least)
-    }
-
-    /// Whether a batch that left at this time and has not come back is most likely in a relay's queue.
-    pub fn is_held_up(&self, turn: &Turn, ward: WardId, left_at: Time) -> bool {
-        let waited = turn.now.since(left_at);
-        let is_slow = self.is_jammed(turn, ward) || waited < self.round_trip(turn.now, ward) * 3;
-        let has_hope = waited < self.patience(turn, ward) * 3 / 4;
-        is_slow && has_hope && !self.is_overtaken(turn, ward, left_at - OVERTAKEN_BY / 2)
     }
 
     /// Each relay of a market has a queue of its own, so one batch may take as long as the slowest lately.

@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
 use rand::Rng;
 
 use super::bustle::{Bustle, Departure, MARKET_ORDERS};
@@ -21,6 +21,12 @@ const RESEND_MARGIN: Duration = Duration::from_secs(6);
 const SEAL_WAIT: Duration = Duration::from_secs(7200);
 const CRUSH_DEPARTURES_MAX: u32 = 8;
 const LONELY_ORDERS: usize = 3;
+const TURNSTILE_LOOK: Duration = Duration::from_secs(3);
+const TURNSTILE_SPREAD: Duration = Duration::from_millis(1500);
+/// At a market a batch that has been away this long is sent again.
+const JAM_RESEND: Duration = Duration::from_secs(150);
+/// Any other batch is sent twice at most.
+const MARKET_SENDINGS: u32 = 4;
 const SENT_MAX: usize = 8;
 const LONG_GONE: Duration = Duration::from_secs(120);
 /// How many departures a thin batch may let pass.
@@ -58,7 +64,9 @@ struct Sent {
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
     due: Time,
-    may_resend: bool,
+    sendings: u32,
+    /// It will not be sent again, and is kept only in case its seal comes late.
+    is_done: bool,
 }
 
 /// Orders that were too few to send, and wait for more.
@@ -77,6 +85,10 @@ pub struct Clerk {
     kept: Option<Kept>,
     /// How many departures in a row it has let pass.
     keeps: u32,
+    /// When the handset was last in the room.
+    listening_since: Time,
+    /// The stamp of a batch that has just left.
+    pub departed: Option<Stamp>,
     sent: Vec<Sent>,
     /// Certificates to call out: when next, and how often they have been.
     calls: Vec<(Certificate, Time, usize)>,
@@ -92,6 +104,8 @@ impl Clerk {
             is_stallholder: false,
             kept: None,
             keeps: 0,
+            listening_since: Time::ZERO,
+            departed: None,
             sent: Vec::new(),
             calls: Vec::new(),
         }
@@ -192,13 +206,16 @@ impl Clerk {
                 self.room.enter(turn, order, departure.leaves_at, self.is_stallholder);
             }
         }
+        if self.room.is_inside() || self.room.closed.is_some() {
+            self.listening_since = now;
+        }
         if self.room.closed.is_none() {
             self.room.handle_timeout(turn);
         }
         if let Some(orders) = self.room.closed.take() {
             self.dispatch_or_keep(turn, orders, bustle);
         }
-        self.resend(turn, bustle);
+        self.send_due(turn, bustle);
         self.calls.retain_mut(|(certificate, due, times)| {
             if *due > turn.now {
                 return true;
@@ -274,53 +291,53 @@ impl Clerk {
         bustle: &Bustle,
     ) {
         self.room.departures.extend(submission.batch.orders.iter().map(|order| (order.payer, turn.now)));
-        // Otherwise nobody would learn that trade has picked up until the ward answered, if it did.
-        if !bustle.is_brisk(turn.now) {
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Departed {});
-        }
-        turn.send(
-            Address::Ward(self.ward),
-            Urgency::Payment,
-            &Message::Submit { submission: submission.clone() },
-        );
         if self.sent.len() >= SENT_MAX {
             self.sent.remove(0);
         }
-        let due = turn.after_about(bustle.round_trip(turn.now, self.ward) * 2 + RESEND_MARGIN);
-        self.sent.push(Sent {
-            reference: submission.batch.reference(),
-            submission,
-            orders,
-            due,
-            may_resend: true,
-        });
+        let reference = submission.batch.reference();
+        self.sent.push(Sent { reference, submission, orders, due: turn.now, sendings: 0, is_done: false });
+        self.send_due(turn, bustle);
     }
 
-    /// A batch that seems lost is sent once more. When the ward is silent altogether it is left to the
-    /// payers to try again, at their slower pace.
-    fn resend(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let now = turn.now;
-        self.sent.retain(|sent| sent.due > now || sent.may_resend);
+    /// Sends each batch whose turn has come. One that seems lost is sent again, but when the ward is silent
+    /// altogether it is left to the payers to try again, at their slower pace.
+    fn send_due(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        let (now, ward, is_thronged) = (turn.now, self.ward, bustle.is_thronged(turn));
+        self.sent.retain(|sent| sent.due > now || !sent.is_done);
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
-            let left_at = sent.submission.batch.stamp.time();
-            let is_gone = sent.orders.len() >= MARKET_ORDERS
-                && !bustle.is_thronged(turn)
-                && now.since(left_at) > LONG_GONE;
-            if is_gone {
-                (sent.may_resend, sent.due) = (false, now + SEAL_WAIT);
-                continue;
-            } else if bustle.is_held_up(turn, self.ward, left_at) {
-                sent.due = turn.after_about(RESEND_MARGIN * 2);
+            let stamp = sent.submission.batch.stamp;
+            let opens_at = bustle.turnstile.opens_at(turn, ward, stamp, self.listening_since);
+            if is_thronged && (opens_at > now || self.room.is_inside() || self.departed.is_some()) {
+                let opens_at = opens_at.max(now) + TURNSTILE_SPREAD.mul_f32(turn.dice.random_range(0.1..1.0));
+                sent.due = opens_at.min(turn.after_about(TURNSTILE_LOOK));
                 continue;
             }
-            (sent.may_resend, sent.due) = (false, now + SEAL_WAIT);
-            if self.is_first_try || bustle.is_answering(now, self.ward) {
+            let is_slow = is_thronged && bustle.is_jammed(turn, ward) || bustle.was_jammed(now);
+            if sent.sendings == 0 || is_slow || self.is_first_try || bustle.is_answering(now, ward) {
+                let sayings =
+                    if is_thronged { 2 } else { usize::from(!bustle.is_brisk(now) && sent.sendings == 0) };
+                for _ in 0..sayings {
+                    turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ward, stamp });
+                }
+                self.departed = Some(stamp);
                 // If earlier tries have failed too, the nearest seat may be the trouble.
-                let seats = turn.charter.ward(self.ward).seats;
-                let any_seat = Address::Relay(seats[turn.dice.random_range(0..seats.len())]);
-                let to = if self.is_first_try { Address::Ward(self.ward) } else { any_seat };
+                let any_seat =
+                    Address::Relay(turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)]);
+                let to = if sent.sendings == 0 || self.is_first_try || is_slow {
+                    Address::Ward(ward)
+                } else {
+                    any_seat
+                };
                 turn.send(to, Urgency::Payment, &Message::Submit { submission: sent.submission.clone() });
             }
+            sent.sendings += 1;
+            sent.is_done =
+                sent.sendings >= if sent.orders.len() >= MARKET_ORDERS { MARKET_SENDINGS } else { 2 };
+            sent.due = match sent.is_done {
+                true => now + SEAL_WAIT,
+                false if is_slow => turn.after_about(JAM_RESEND * sent.sendings),
+                false => turn.after_about((bustle.round_trip(now, ward) * 2 + RESEND_MARGIN) * sent.sendings),
+            };
         }
     }
 

@@ -64,7 +64,7 @@ impl Delivery {
         } else if bustle.is_brisk(turn.now) && !is_search {
             (Address::Nearby, Urgency::Payment, AGAIN.after(self.tries))
         } else if bustle.was_jammed(turn.now) {
-            (payee, Urgency::Payment, AFTER_MARKET_AGAIN.after(self.searches))
+            (payee, Urgency::Text, AFTER_MARKET_AGAIN.after(self.searches))
         } else {
             (payee, Urgency::Payment, AGAIN.after(self.tries))
         }

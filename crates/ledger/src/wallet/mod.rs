@@ -12,6 +12,7 @@ mod purse;
 mod room;
 mod terms;
 mod till;
+mod turnstile;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -123,7 +124,7 @@ impl Wallet {
             Message::Missed { payer, seq } => {
                 self.purses.iter().for_each(|purse| purse.till.hear_missed(turn, from, *payer, *seq));
             }
-            Message::Departed {} => self.bustle.count(turn.now, 1),
+            Message::Departed { ward, stamp } => self.bustle.hear_departure(turn, *ward, *stamp),
             _ => {}
         }
         if mattered {
@@ -152,6 +153,9 @@ impl Wallet {
                 }
             }
             clerk.handle_timeout(turn, &self.bustle);
+            if let Some(stamp) = clerk.departed.take() {
+                self.bustle.turnstile.hear_departure(turn, ward, stamp);
+            }
             for (payer, leaves_at) in clerk.take_departures() {
                 if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == payer) {
                     purse.follow_departure(turn, leaves_at, &self.bustle);

@@ -112,7 +112,7 @@ impl Witness {
         let most = if orders.len() < WORTH_A_WAIT {
             RECORDS_PER_ANSWER
         } else {
-            usize::from(keys.len() == orders.len())
+            usize::from(2 * keys.len() >= orders.len())
         };
         self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(most));
         keys.len() == orders.len()

@@ -75,11 +75,6 @@ impl Duty {
         }
     }
 
-    /// Whether the last hour is still partly unknown.
-    pub fn is_restarted(&self, now: Time) -> bool {
-        self.restart.is_some_and(|(at, _)| age_us(now, at) < self.window_us)
-    }
-
     pub fn burst(&self) -> Duration {
         Duration::from_micros(self.burst_us)
     }

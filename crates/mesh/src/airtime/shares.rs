@@ -18,7 +18,7 @@ const ERRAND_RESERVE_SHARE: f32 = 0.01;
 /// The backlogs, as shares of the burst, at which a relay says that it has one, a longer one and a long one.
 const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 /// The share of the budget that texts get however many payments there are.
-const TEXT_FLOOR_SHARE: f32 = 0.15;
+const TEXT_FLOOR_SHARE: f32 = 0.08;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 /// Payments leave a waiting text its floor once that has come to a full frame at SF7.
@@ -26,16 +26,11 @@ const TEXT_TURN: Duration = Duration::from_millis(350);
 
 /// What is always left for acks. A relay that cannot ack is sent everything again.
 const ACK_RESERVE: Duration = Duration::from_millis(200);
-/// What new payments leave for those under way, where there is no trade and where it is brisk. So a queue
-/// forms where payments enter, and whatever gets past it finds airtime all the way there and back.
 const ANSWER_RESERVE: Duration = Duration::from_millis(600);
-const BRISK_ANSWER_RESERVE: Duration = Duration::from_millis(2200);
 /// The pace of this last share of the window tells early that a relay is getting busy.
 const LATELY_SHARE: f32 = 0.2;
 
 pub struct Shares {
-    /// Whether this is a relay by which a market's payments enter.
-    pub is_gate: bool,
     duty: Duty,
     text_credit: (Time, Duration),
     trade: (Time, f32),
@@ -45,14 +40,13 @@ pub struct Shares {
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
     pub headroom: Duration,
-    for_answers: Duration,
     by_urgency: [Duration; 3],
 }
 
 impl Allowance {
     /// What a ward has answered has cost far more than what is on its way there, so it has the last of the airtime.
     pub fn for_piece(self, held: &Held) -> Duration {
-        let left = if held.is_fresh_payment() { self.for_answers } else { Duration::ZERO };
+        let left = if held.is_fresh_payment() { ANSWER_RESERVE } else { Duration::ZERO };
         self.of(held.urgency).saturating_sub(left)
     }
 
@@ -63,12 +57,7 @@ impl Allowance {
 
 impl Shares {
     pub fn new(band: &Band, start: Start, now: Time) -> Self {
-        Self {
-            is_gate: false,
-            duty: Duty::new(band, start, now),
-            text_credit: (now, TEXT_CREDIT_MAX),
-            trade: (now, 0.0),
-        }
+        Self { duty: Duty::new(band, start, now), text_credit: (now, TEXT_CREDIT_MAX), trade: (now, 0.0) }
     }
 
     pub fn allowance(&self, now: Time, texts_wait: bool) -> Allowance {
@@ -79,11 +68,6 @@ impl Shares {
         let text = above(self.reserve_share(now)).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {
             headroom,
-            for_answers: if self.is_gate && self.is_trade_brisk(now) && !self.duty.is_restarted(now) {
-                BRISK_ANSWER_RESERVE
-            } else {
-                ANSWER_RESERVE
-            },
             by_urgency: [
                 headroom.saturating_sub(turn + ACK_RESERVE),
                 text,

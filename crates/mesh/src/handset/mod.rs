@@ -32,7 +32,7 @@ const CONTACTS_MAX: usize = 48;
 /// Nearly every ward answers within this.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// A batch is worth staying for while it waits in a relay's queue.
-const JAM_ANSWER_WAIT: Duration = Duration::from_secs(1800);
+const JAM_ANSWER_WAIT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 enum Name {

@@ -12,7 +12,6 @@ mod twins;
 
 use core::ops::Range;
 
-use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Parcel, RelayId, Urgency};
@@ -29,7 +28,6 @@ use crate::route::{PORTERS_MAX, Sender, Whereabouts};
 use crate::wire::{End, Hop, Pocket, Who};
 
 /// Room for guests, beside every handset of the directory.
-const GATE_CHANCE: f32 = 0.7;
 const GUESTS_MAX: usize = 256;
 /// A payment's piece that has failed this often here is stale, and its sender will try again.
 const PAYMENT_SENDINGS_MAX: u8 = 10;
@@ -61,9 +59,6 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(mut core: Core, id: RelayId, secret: Secret, start: Start, now: Time) -> Self {
-        let atlas = &core.atlas;
-        core.shares.is_gate =
-            atlas.markets.iter().any(|&market| atlas.chance(market, id, SpreadingFactor::Sf7) > GATE_CHANCE);
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
