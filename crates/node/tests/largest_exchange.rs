@@ -127,7 +127,9 @@ fn messages(charter: &Charter) -> Vec<Message> {
     vec![
         Message::Roll { call },
         Message::Offer { order },
-        Message::Departed {},
+        Message::Departed { ward, stamp: until },
+        Message::Missed { payer, seq },
+        Message::Cry { certificate: certificate.clone() },
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },
