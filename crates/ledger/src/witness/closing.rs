@@ -55,7 +55,7 @@ impl Witness {
         if let Some(closed) = self.draft_closing(turn)
             && self.books.count_dropped_by(&closed) >= DROPPED_MIN
             && turn.carrier.scarcity() < SCARCITY_MAX
-            && let Some(trip) = self.begin_trip(turn)
+            && let Some(trip) = self.begin_trip(turn, false)
         {
             self.review_closing(turn, closed.closing, trip);
         }
