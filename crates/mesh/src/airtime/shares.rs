@@ -18,7 +18,10 @@ const ERRAND_RESERVE_SHARE: f32 = 0.01;
 /// The backlogs, as shares of the burst, at which a relay says that it has one, a longer one and a long one.
 const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 /// The share of the budget that texts get however many payments there are.
-const TEXT_FLOOR_SHARE: f32 = 0.08;
+const TEXT_FLOOR_SHARE: f32 = 0.15;
+/// The same while a market's full batches are heard. Once those queue for long, shoppers go home with
+/// payments still to make, and each of these costs many times what it would have.
+const MARKET_FLOOR_SHARE: f32 = 0.06;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 /// Payments leave a waiting text its floor once that has come to a full frame at SF7.
@@ -34,6 +37,8 @@ pub struct Shares {
     duty: Duty,
     text_credit: (Time, Duration),
     trade: (Time, f32),
+    /// Until when a market is taken to be on.
+    market_until: Time,
 }
 
 /// The longest frame that each urgency may start now.
@@ -57,7 +62,12 @@ impl Allowance {
 
 impl Shares {
     pub fn new(band: &Band, start: Start, now: Time) -> Self {
-        Self { duty: Duty::new(band, start, now), text_credit: (now, TEXT_CREDIT_MAX), trade: (now, 0.0) }
+        Self {
+            duty: Duty::new(band, start, now),
+            text_credit: (now, TEXT_CREDIT_MAX),
+            trade: (now, 0.0),
+            market_until: Time::ZERO,
+        }
     }
 
     pub fn allowance(&self, now: Time, texts_wait: bool) -> Allowance {
@@ -117,6 +127,14 @@ impl Shares {
         self.trade = (now, self.trade(now) + 1.0);
     }
 
+    pub fn hear_full_batch(&mut self, now: Time) {
+        self.market_until = now + TRADE_MEMORY;
+    }
+
+    pub fn is_market_on(&self, now: Time) -> bool {
+        now < self.market_until
+    }
+
     pub fn is_trade_brisk(&self, now: Time) -> bool {
         self.trade(now) >= BRISK_FRAMES
     }
@@ -142,6 +160,7 @@ impl Shares {
 
     fn text_credit(&self, now: Time) -> Duration {
         let (at, credit) = self.text_credit;
-        (credit + now.since(at).mul_f32(self.duty.even_share() * TEXT_FLOOR_SHARE)).min(TEXT_CREDIT_MAX)
+        let floor = if self.is_market_on(now) { MARKET_FLOOR_SHARE } else { TEXT_FLOOR_SHARE };
+        (credit + now.since(at).mul_f32(self.duty.even_share() * floor)).min(TEXT_CREDIT_MAX)
     }
 }

@@ -21,7 +21,7 @@ pub const SAME_WAY_SENDINGS: u8 = 3;
 /// How long an ack that is not prompt goes on riding after its delay.
 pub const LATE_ACK: Duration = Duration::from_secs(100);
 /// A parcel for a ward that is longer than this speaks for many payers.
-pub const BATCH_BYTES: usize = 90;
+pub const BATCH_BYTES: usize = 120;
 /// A handset's frame with one ack in it.
 const POCKET_ACK_BYTES: usize = 13;
 
@@ -68,10 +68,14 @@ pub fn life(urgency: Urgency) -> Duration {
     }
 }
 
+pub fn is_batch(piece: &Piece) -> bool {
+    piece.urgency == Urgency::Payment && matches!(piece.to, End::Ward(_)) && piece.bytes.len() > BATCH_BYTES
+}
+
 /// The same, where the piece's ends say more. A batch is worth its wait in a market's queue.
 pub fn life_of(piece: &Piece) -> Duration {
     match (piece.urgency, piece.to) {
-        (Urgency::Payment, End::Ward(_)) if piece.bytes.len() > BATCH_BYTES => Duration::from_secs(5400),
+        _ if is_batch(piece) => Duration::from_secs(5400),
         (Urgency::Payment, End::Pocket(..)) => Duration::from_secs(1800),
         (Urgency::Payment, End::Nearby) => Duration::from_secs(120),
         // In a room, what is late is wrong.

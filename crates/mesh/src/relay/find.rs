@@ -21,6 +21,8 @@ const MISSES_TO_STAND_ASIDE: u8 = 4;
 const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
+/// An answer that a busy market misses so often is most likely the twin of one that it has. If not, it asks again.
+const MARKET_ANSWER_TRIES: u8 = 3;
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -91,7 +93,12 @@ impl Relay {
             Urgency::Payment => PAYMENT_PAUSES_MS.get(misses).copied().map(Duration::from_millis),
             _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
         };
-        let Some(pause) = pause else { return false };
+        let is_answer = held.piece.urgency == Urgency::Payment && matches!(held.piece.from, End::Relay(_));
+        let is_given_up = is_answer
+            && held.pocket_misses >= MARKET_ANSWER_TRIES
+            && self.core.atlas.markets.contains(&place.spot)
+            && self.core.shares.is_market_on(now);
+        let Some(pause) = pause.filter(|_| !is_given_up) else { return false };
         held.ready += pause;
         held.due += pause;
         let atlas = &self.core.atlas;

@@ -29,6 +29,9 @@ impl Relay {
         if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment) {
             self.core.shares.hear_trade(now);
         }
+        if frame.body.pieces.iter().any(|(_, piece)| patience::is_batch(piece)) {
+            self.core.shares.hear_full_batch(now);
+        }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
         if self.core.note_porter(now, &frame) {

@@ -228,7 +228,7 @@ impl Sender<'_> {
         let (End::Relay(_), End::Pocket(pocket, place)) = (piece.from, piece.to) else { return None };
         let is_awaited = piece.urgency == Urgency::Payment
             && self.atlas.markets.contains(&place.spot)
-            && pocket_misses.is_multiple_of(2);
+            && pocket_misses % 3 != 2;
         is_awaited.then(|| self.atlas.channels.answer(pocket))
     }
 
