@@ -1,0 +1,113 @@
+//! "Layout".
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+use crate::bits::Bits;
+use crate::directory::{Directory, SEATS};
+
+const ORDERS_MAX: u64 = 64;
+const CHAIN_MAX: usize = 4;
+const SUM_BOUND: u64 = 1 << 53;
+const DIGITS_ORDERS: [u64; 4] = [9, 6, 3, 2];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Certificate {
+    pub ward: u16,
+    pub stamp: u32,
+    pub round: u16,
+    pub orders: Vec<Order>,
+    pub votes: Vec<Vote>,
+    pub signature: [u8; 48],
+}
+
+/// The fields of the canonical form.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Order {
+    pub payer: u32,
+    pub seq: u32,
+    pub kind: u8,
+    pub target: u32,
+    pub sum: u64,
+    pub receipted: bool,
+    pub marking: u8,
+    pub mark: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Vote {
+    pub seat: usize,
+    /// Why, by place.
+    pub objections: BTreeMap<u8, u8>,
+}
+
+impl Certificate {
+    pub fn parse(bytes: &[u8], directory: &Directory) -> Result<Self> {
+        let mut bits = Bits::new(bytes);
+        let ward = bits.number(2, directory.wards.len() as u64)? as u16;
+        let stamp = bits.number(20, 1 << 32)? as u32;
+        let round = bits.number(0, 1 << 16)? as u16;
+        let orders = orders(&mut bits, &directory.wards[usize::from(ward)].members, directory.members.len())?;
+        let votes = votes(&mut bits)?;
+        let mut signature = [0; 48];
+        for byte in &mut signature {
+            *byte = bits.fixed(8)? as u8;
+        }
+        bits.finish()?;
+        Ok(Self { ward, stamp, round, orders, votes, signature })
+    }
+}
+
+fn orders(bits: &mut Bits, payers: &[u32], members: usize) -> Result<Vec<Order>> {
+    let count = bits.number(2, ORDERS_MAX)? + 1;
+    let (gaps, seqs, payees) = (bits.fixed(4)?, bits.fixed(4)?, bits.fixed(4)?);
+    let (mut orders, mut along) = (Vec::new(), 0);
+    for _ in 0..count {
+        along += bits.number(gaps, payers.len() as u64)? as usize;
+        let payer = *payers.get(along).context("a payer is not of the ward")?;
+        let seq = bits.number(seqs, 1 << 32)? as u32;
+        let mut order = Order { payer, seq, receipted: true, ..Order::default() };
+        let is_plain = bits.flag()?;
+        if !is_plain {
+            order.receipted = bits.flag()?;
+            if bits.flag()? {
+                (order.marking, order.mark) = (1 + u8::from(bits.flag()?), bits.fixed(32)? as u32);
+            }
+        }
+        if is_plain || bits.flag()? {
+            order.target = bits.number(payees, members as u64)? as u32;
+            let scale = bits.fixed(2)? as usize;
+            order.sum = bits.number(DIGITS_ORDERS[scale], SUM_BOUND)? * 10u64.pow(scale as u32);
+            ensure!(order.sum < SUM_BOUND, "an amount is too large");
+        } else {
+            order.kind = 1 + bits.fixed(2)? as u8;
+            if order.kind == 4 {
+                (order.target, order.sum) = (bits.number(4, 1 << 32)? as u32, bits.number(12, SUM_BOUND)?);
+            }
+        }
+        orders.push(order);
+    }
+    for chain in orders.chunk_by(|one, next| one.payer == next.payer) {
+        ensure!(chain.len() <= CHAIN_MAX, "a chain is too long");
+        let follows = |pair: &[Order]| pair[0].seq.checked_add(1) == Some(pair[1].seq);
+        ensure!(chain.windows(2).all(follows), "a chain skips a number");
+    }
+    Ok(orders)
+}
+
+fn votes(bits: &mut Bits) -> Result<Vec<Vote>> {
+    let voters = bits.fixed(SEATS as u64)?;
+    let (mut votes, mut objections) = (Vec::new(), BTreeMap::new());
+    for seat in (0..SEATS).filter(|seat| voters >> (SEATS - 1 - seat) & 1 == 1) {
+        if bits.flag()? {
+            objections.clear();
+            for _ in 0..bits.number(0, u64::MAX)? {
+                objections.insert(bits.number(3, ORDERS_MAX)? as u8, bits.fixed(2)? as u8);
+            }
+        }
+        votes.push(Vote { seat, objections: objections.clone() });
+    }
+    Ok(votes)
+}

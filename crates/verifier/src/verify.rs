@@ -1,0 +1,84 @@
+//! "What is signed" and "Verifying".
+
+use anyhow::{Context, Result, ensure};
+use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};
+use bls12_381::{G1Affine, G1Projective, G2Affine, G2Prepared, Gt, multi_miller_loop};
+
+use crate::directory::{Directory, Key};
+use crate::{Certificate, Order};
+
+const TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const QUORUM: usize = 5;
+
+impl Certificate {
+    /// The orders that it certifies, or why it is not genuine.
+    pub fn verify(&self, directory: &Directory) -> Result<Vec<Order>> {
+        ensure!(!self.votes.is_empty(), "nobody voted");
+        let signature = G1Affine::from_compressed(&self.signature).into_option();
+        let signature = signature.context("the signature is no point of G1")?;
+        let ward = directory.wards.get(usize::from(self.ward)).context("there is no such ward")?;
+        let is_signed_by = |(bench, keys): (usize, &[Key; _])| {
+            let hashes = self.vote_messages(&directory.id, bench).map(|message| hash(&message));
+            let hashes: Vec<_> = hashes.collect();
+            let (generator, negated) = (G2Prepared::from(G2Affine::generator()), -signature);
+            let voters = hashes.iter().zip(self.votes.iter().map(|vote| &keys[vote.seat].0));
+            let pairs: Vec<_> = voters.chain([(&negated, &generator)]).collect();
+            multi_miller_loop(&pairs).final_exponentiation() == Gt::identity()
+        };
+        ensure!(ward.benches.iter().enumerate().any(is_signed_by), "no bench signed it");
+        Ok(self.certified())
+    }
+
+    /// The orders that it would certify if it were genuine.
+    pub fn certified(&self) -> Vec<Order> {
+        let (mut certified, mut broken_chain) = (Vec::new(), None);
+        for (place, order) in (0..).zip(&self.orders) {
+            let backers = self.votes.iter().filter(|vote| !vote.objections.contains_key(&place));
+            if backers.count() >= QUORUM && broken_chain != Some(order.payer) {
+                certified.push(*order);
+            } else {
+                broken_chain = Some(order.payer);
+            }
+        }
+        certified
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.ward.to_be_bytes());
+        hasher.update(&self.stamp.to_be_bytes());
+        hasher.update(&self.round.to_be_bytes());
+        for order in &self.orders {
+            hasher.update(&order.canonical());
+        }
+        hasher.finalize().into()
+    }
+
+    fn vote_messages(&self, id: &[u8], bench: usize) -> impl Iterator<Item = Vec<u8>> {
+        let heading = if bench == 0 { "harrow vote\0".into() } else { format!("harrow vote {bench}\0") };
+        let start = [heading.as_bytes(), id, &self.digest()].concat();
+        self.votes.iter().map(move |vote| {
+            let objections = vote.objections.iter().flat_map(|(&place, &why)| [place, why]);
+            start.iter().copied().chain(objections).collect()
+        })
+    }
+}
+
+impl Order {
+    fn canonical(&self) -> Vec<u8> {
+        [
+            &self.payer.to_be_bytes()[..],
+            &self.seq.to_be_bytes(),
+            &[self.kind],
+            &self.target.to_be_bytes(),
+            &self.sum.to_be_bytes(),
+            &[self.receipted.into(), self.marking],
+            &self.mark.to_be_bytes(),
+        ]
+        .concat()
+    }
+}
+
+fn hash(message: &[u8]) -> G1Affine {
+    <G1Projective as HashToCurve<ExpandMsgXmd<sha2::Sha256>>>::hash_to_curve(message, TAG).into()
+}

@@ -1,0 +1,119 @@
+//! The second verifier agrees with the document and with what handsets accept, and takes no forgery.
+
+use std::collections::BTreeSet;
+
+use harrow_node::{Notice, Taking};
+use harrow_scenario::draw::Recipe;
+use harrow_scenario::{Scenario, Seen};
+use harrow_sim::Simulation;
+use harrow_sim::mischief::Mischief;
+use harrow_verifier::{Certificate, Directory, Order, Vote};
+
+const EXAMPLE: &str = "b01194e031fd95ea8b003113ecc4f7ab6fbbcf52a6d2740559793bc37b4a09ad05aac4\
+                       591bc0be83185b65c42d1234f185607dd7f717fdc2847ba7f126d2a058f5f131efc460";
+
+fn example() -> (Vec<u8>, Directory) {
+    let directory = serde_json::from_str(include_str!("../../../docs/protocol-example.json")).unwrap();
+    (hex::decode(EXAMPLE).unwrap(), directory)
+}
+
+/// Ten minutes of trade that is brisk enough for batches and chains, with some of it going wrong.
+fn rush() -> (Vec<Taking>, Directory) {
+    let recipe = Recipe { minutes: 10, payments: 200, texts: 0, faults: 6, ..Recipe::HAMLET };
+    let scenario = Scenario::found(&recipe.draw(1)).unwrap();
+    let history = Simulation::new(&scenario, Mischief::default(), ()).finish().record.history;
+    let takings = history.into_iter().filter_map(|(_, seen)| match seen {
+        Seen::Notice(Notice::Received(taking)) => Some(taking),
+        _ => None,
+    });
+    let exported = serde_json::to_string(&harrow_charter::Directory::of(&scenario.charter)).unwrap();
+    (takings.collect(), serde_json::from_str(&exported).unwrap())
+}
+
+fn chain_start(certificate: &Certificate) -> Option<usize> {
+    certificate.orders.windows(2).position(|pair| pair[0].payer == pair[1].payer)
+}
+
+#[test]
+fn the_documents_example_certifies_what_the_document_says() {
+    let (bytes, directory) = example();
+    let certificate = Certificate::parse(&bytes, &directory).unwrap();
+    assert_eq!(
+        hex::encode(certificate.digest()),
+        "f1dea7dfccf2ab201dcad0ec01c0ce58cc58f8086524fe25b45af4b1b5606cf9"
+    );
+    let paid = Order { seq: 7, target: 4, sum: 1250, receipted: true, ..Order::default() };
+    let released = Order { payer: 3, seq: 41, kind: 2, marking: 2, mark: 0xdead_beef, ..Order::default() };
+    assert_eq!(certificate.verify(&directory).unwrap(), [paid, released]);
+}
+
+#[test]
+fn a_certificate_with_a_bit_flipped_or_its_length_changed_is_rejected() {
+    let (bytes, directory) = example();
+    let genuine = Certificate::parse(&bytes, &directory).unwrap();
+    let flipped = (0..bytes.len() * 8).map(|bit| {
+        let mut forged = bytes.clone();
+        forged[bit / 8] ^= 0x80 >> (bit % 8);
+        forged
+    });
+    let cut_short = (0..bytes.len()).map(|length| bytes[..length].to_vec());
+    for forged in flipped.chain(cut_short).chain([[&bytes[..], &[0]].concat()]) {
+        // Different bytes can stand for the same certificate.
+        if let Ok(read) = Certificate::parse(&forged, &directory) {
+            assert!(read == genuine || read.verify(&directory).is_err(), "{}", hex::encode(forged));
+        }
+    }
+}
+
+#[test]
+fn a_vote_cannot_be_added_dropped_or_rid_of_its_objection() {
+    let (bytes, directory) = example();
+    let forgeries: [fn(&mut Certificate); 5] = [
+        |it| it.votes.push(Vote { seat: 5, objections: [].into() }),
+        |it| _ = it.votes.pop(),
+        |it| it.votes[2].objections.clear(),
+        |it| it.votes[4].seat = 5,
+        // The point at infinity is the sum of no signatures.
+        |it| {
+            (it.votes, it.signature) =
+                (vec![], std::array::from_fn(|place| if place == 0 { 0xc0 } else { 0 }))
+        },
+    ];
+    for forge in forgeries {
+        let mut certificate = Certificate::parse(&bytes, &directory).unwrap();
+        forge(&mut certificate);
+        assert!(certificate.verify(&directory).is_err(), "{certificate:?}");
+    }
+}
+
+#[test]
+fn every_taking_of_a_rush_is_proved_and_no_chain_in_it_can_be_altered() {
+    let (takings, directory) = rush();
+    for Taking { payer, seq, payee, amount, certificate, .. } in &takings {
+        let certified = Certificate::parse(certificate, &directory).unwrap().verify(&directory).unwrap();
+        let claimed = (payer.0, *seq, 0, payee.0, amount.hundredths());
+        assert!(certified.iter().any(|it| (it.payer, it.seq, it.kind, it.target, it.sum) == claimed));
+    }
+
+    let distinct: BTreeSet<_> = takings.iter().map(|taking| &taking.certificate).collect();
+    let certificates = distinct.iter().map(|bytes| Certificate::parse(bytes, &directory).unwrap());
+    let chained: Vec<_> = certificates.filter_map(|it| Some((chain_start(&it)?, it))).collect();
+    assert!(!chained.is_empty(), "the rush made no chain");
+    for (first, genuine) in chained {
+        let forgeries: [fn(&mut Vec<Order>, usize); 4] = [
+            |orders, first| _ = orders.remove(first),
+            |orders, first| orders.swap(first, first + 1),
+            |orders, first| orders[first + 1].sum += 1,
+            |orders, first| orders[first + 1].target ^= 1,
+        ];
+        for forge in forgeries {
+            let mut certificate = genuine.clone();
+            forge(&mut certificate.orders, first);
+            assert!(certificate.verify(&directory).is_err(), "{certificate:?}");
+        }
+
+        let (mut broken, payer) = (genuine.clone(), genuine.orders[first].payer);
+        broken.votes.iter_mut().for_each(|vote| _ = vote.objections.insert(first as u8, 2));
+        assert!(broken.certified().iter().all(|order| order.payer != payer));
+    }
+}
