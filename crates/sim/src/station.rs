@@ -16,6 +16,7 @@ use crate::mischief::Trip;
 use crate::verifier::{Memo, Meter};
 
 const SKEW_MICROS_MAX: i64 = 2_000_000;
+const JUNK: [u8; 1] = [0xff];
 
 pub enum Machine {
     Relay(Box<Relay>),
@@ -149,6 +150,10 @@ impl Station {
     /// Adds to each table a row that no table could have written.
     pub fn damage_disk(&mut self) {
         let tables: BTreeSet<_> = self.disk.keys().filter_map(|key| key.first().copied()).collect();
-        self.disk.extend(tables.into_iter().map(|table| (vec![table], vec![0xff])));
+        self.disk.extend(tables.into_iter().map(|table| (vec![table], JUNK.into())));
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.disk.iter().any(|(key, value)| key.len() == 1 && *value == JUNK)
     }
 }

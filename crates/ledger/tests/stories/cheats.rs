@@ -112,7 +112,7 @@ fn only_the_payees_own_receipt_completes_a_payment() {
 fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
     let mut exchange = Exchange::new();
     exchange.make_trade_brisk();
-    let request = exchange.pay(ANN, VENDOR, 100);
+    let (keyed_at, request) = (exchange.now, exchange.pay(ANN, VENDOR, 100));
     exchange.wait_until_said(|message| matches!(message, Message::Roll { .. }));
     let room = Address::Room(exchange.charter.member(ANN).ward);
     for order in [order(BEN, 0, CAT, 100), order(CAT, 0, BEN, LIMIT + 1)] {
@@ -122,7 +122,7 @@ fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
             Message::Offer { order: order.sign(&secret(CAT), &exchange.charter) },
         );
     }
-    exchange.wait_s(90);
+    exchange.wait_s(50u64.saturating_sub(exchange.now.since(keyed_at).as_secs()));
     assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Spoiled { .. })));
     assert_eq!(exchange.outcome(request), Some(Completed));
     exchange.settle();

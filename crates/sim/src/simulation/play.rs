@@ -91,17 +91,17 @@ impl<W: Watcher> Simulation<'_, W> {
         };
         let station = &mut self.stations[id.index()];
         station.is_paused = false;
-        if station.machine.is_none()
-            && let Err(damaged) = station.boot(
-                self.scenario,
-                id,
-                (&atlas, &self.verifier),
-                (start, self.dice.random()),
-                self.now,
-            )
-            && !self.mischief.pranks.iter().any(|&(_, node, prank)| (node, prank) == (id, Prank::Damage))
-        {
-            self.trouble(id, format!("a node could not read what it wrote: {damaged}"));
+        if station.machine.is_none() {
+            let (is_damaged, start) = (station.is_damaged(), (start, self.dice.random()));
+            match station.boot(self.scenario, id, (&atlas, &self.verifier), start, self.now) {
+                Ok(()) if is_damaged => {
+                    self.trouble(id, "a node did not notice that its disk was damaged".into())
+                }
+                Err(damaged) if !is_damaged => {
+                    self.trouble(id, format!("a node could not read what it wrote: {damaged}"))
+                }
+                _ => {}
+            }
         }
         self.medium.switch_on(self.now, RadioId(id.0));
         self.drive(id);

@@ -22,10 +22,12 @@ type Votes = BTreeMap<(Round, Order), BTreeSet<RelayId>>;
 pub struct Scrutineer<'a> {
     scenario: &'a Scenario,
     votes: BTreeMap<(MemberId, Seq), Votes>,
-    /// Who has written a certificate, or a vote in a chain, for which order.
+    /// Who has written a certificate for which order.
     holders: BTreeSet<(RelayId, Order)>,
     /// The orders of every certificate that was ever written.
     certified: BTreeSet<Order>,
+    /// Who has written a vote in a chain, which is always of the first round.
+    chained: BTreeSet<(RelayId, Order)>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
     /// The digest of each closing that any witness has gone on from.
@@ -40,6 +42,7 @@ impl<'a> Scrutineer<'a> {
             votes: BTreeMap::new(),
             holders: BTreeSet::new(),
             certified: BTreeSet::new(),
+            chained: BTreeSet::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
             closings: BTreeMap::new(),
@@ -109,7 +112,7 @@ impl<'a> Scrutineer<'a> {
             self.count(relay, round, order);
         }
         // A vote in a chain is counted once its condition is met, when it is written again as a lock.
-        self.holders.extend(chained_votes(written)?.into_iter().map(|order| (relay, order)));
+        self.chained.extend(chained_votes(written)?.into_iter().map(|order| (relay, order)));
         // A witness that sees a number settled in the turn in which it votes writes the certificate, and no lock.
         for certificate in certificates(written)? {
             let Certificate { batch, tally } = &certificate;
@@ -119,8 +122,9 @@ impl<'a> Scrutineer<'a> {
                 for voter in
                     tally.backers(place).iter().map(|seat| self.scenario.charter.ward(batch.ward).seats[seat])
                 {
-                    let was_on_disk =
-                        !self.count(voter, batch.round, order) || self.holders.contains(&(voter, order));
+                    let was_on_disk = !self.count(voter, batch.round, order)
+                        || self.holders.contains(&(voter, order))
+                        || (batch.round == 0 && self.chained.contains(&(voter, order)));
                     if !was_on_disk && !self.liars.contains(&voter.into()) {
                         self.findings.push(self.breach(
                             "a vote is on disk before it leaves",
