@@ -127,7 +127,7 @@ fn taking(Taking { payer, seq, payee, amount, signers, .. }: &Taking) -> String 
 }
 
 fn balance(Balance { member, amount, credit_limit }: &Balance) -> String {
-    let amount = amount.map_or("not known on this handset".into(), money::show);
+    let amount = amount.map_or("not yet checked with the witnesses".into(), money::show);
     format!("{member}: {amount} (may go down to {})", money::show(-i128::from(*credit_limit)))
 }
 

@@ -53,7 +53,9 @@ async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
     let (members, sees, charter) = (caller.members.clone(), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
         let seen = members.into_iter().filter(|&own| sees(own));
-        seen.map(|own| forms::Balance::new(&charter, own, turn.node.balance(own))).collect()
+        // After a start the disk may be old or empty, and this form has no room for "not yet checked".
+        let checked = |own| turn.node.balance(own).filter(|_| turn.node.is_balance_checked(own));
+        seen.map(|own| forms::Balance::new(&charter, own, checked(own))).collect()
     };
     Ok(Json(caller.handle.ask(ask).await?))
 }
