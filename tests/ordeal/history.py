@@ -1,0 +1,99 @@
+"""Reads a record into what the clients came to know, and when."""
+
+import json
+import math
+import subprocess
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Request:
+    node: str
+    sent: dict
+    began: float
+    release_asked: bool = False
+    # Each outcome that it was shown with, and when that was first seen.
+    outcomes: dict = field(default_factory=dict)
+
+    def when(self, *outcomes):
+        return min(self.outcomes.get(outcome, math.inf) for outcome in outcomes)
+
+    @property
+    def purchase(self):
+        return purchase(self.sent)
+
+
+def purchase(item):
+    return item["payer"], item["payee"], item["amount"]
+
+
+class History:
+    def __init__(self, lines, verifier):
+        first, *self.rows = map(json.loads, lines)
+        self.setup, self.verifier, last = first["setup"], verifier, {}
+        self.limits, self.homes = self.setup["limits"], self.setup["homes"]
+        self.names = [member["name"] for member in self.setup["directory"]["members"]]
+        self.payments, self.texts, self.takings = {}, {}, {}
+        self.looks, self.losses = defaultdict(list), defaultdict(list)
+        for row in self.rows:
+            if row.get("fault") in ("wipe", "restore"):
+                self.losses[row["node"]].append(row["t"])
+            elif "sent" in row:
+                self.read_request(row)
+            elif row.get("status") == 200:
+                key, row["is_new"] = (row["node"], row["path"]), "answer" in row
+                last[key] = row.setdefault("answer", last.get(key))
+                self.looks[key].append(row)
+                if row["is_new"]:
+                    self.read_list(row)
+        self.verdicts = verifier({taking["certificate"] for taking, _ in self.takings.values()})
+        self.orders = [order for verdict in self.verdicts.values() for order in verdict.get("certified", [])]
+        self.paid = {(self.names[order["payer"]], order["seq"]): (self.names[order["payer"]], self.names[order["target"]], order["sum"])
+                     for order in self.orders if order["kind"] == 0}
+
+    def read_request(self, row):
+        if row["path"].endswith("/release"):
+            if request := self.payments.get(int(row["path"].split("/")[3])):
+                request.release_asked = True
+            return
+        requests = self.payments if row["path"] == "/v1/payments" else self.texts
+        requests.setdefault(row["sent"]["id"], Request(row["node"], row["sent"], row["began"]))
+
+    def read_list(self, row):
+        for item in row["answer"]:
+            if row["path"] == "/v1/payments" and item["state"] != "pending" and item["id"] in self.payments:
+                self.payments[item["id"]].outcomes.setdefault(item["state"], row["t"])
+            elif row["path"] == "/v1/texts" and item["delivered"] and item["id"] in self.texts:
+                self.texts[item["id"]].outcomes.setdefault("delivered", row["t"])
+            elif row["path"] == "/v1/takings":
+                self.takings.setdefault((item["seq"], purchase(item), item["certificate"], *item["signers"]), (item, row["t"]))
+
+    def changes(self, path):
+        return [row for row in self.rows if row.get("is_new") and row["path"] == path]
+
+    def at_the_end(self, path):
+        return [item for (_, asked), looks in self.looks.items() if asked == path for item in looks[-1]["answer"]]
+
+    def lost_disk(self, node, since, until=math.inf):
+        return any(since <= at <= until for at in self.losses[node])
+
+    def received(self):
+        """When each (payer, seq) was first seen in its payee's takings."""
+        first = {}
+        for taking, at in self.takings.values():
+            first.setdefault((taking["payer"], taking["seq"]), at)
+        return first
+
+
+class Verifier:
+    """Asks `harrow-verifier` about certificates, once each."""
+
+    def __init__(self, program, directory):
+        self.command, self.verdicts = [program, directory], {}
+
+    def __call__(self, certificates):
+        new = sorted(certificates - self.verdicts.keys())
+        lines = subprocess.run(self.command, input="".join(f"{line}\n" for line in new), stdout=subprocess.PIPE, text=True, check=True)
+        self.verdicts.update(zip(new, map(json.loads, lines.stdout.splitlines()), strict=True))
+        return {certificate: self.verdicts[certificate] for certificate in certificates}
