@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use harrow_base::Time;
-use harrow_cluster::{Cluster, Layout, process};
+use harrow_cluster::{Cluster, Layout, Skew, process};
 use harrow_daemon::Clock;
 use harrow_scenario::Scenario;
 
@@ -78,8 +78,10 @@ pub fn run(args: Args) -> Result<()> {
         let mut cluster =
             Cluster::start(scenario.clone(), &args.scenario, layout.clone(), machine, &args.out).await?;
         println!("{} processes were up in {:.1?}", cluster.processes(), starting.elapsed());
+        let mut skew = Skew::default();
         let is_settled = tokio::select! {
             played = cluster.play(end) => played?,
+            Err(error) = skew.watch(&scenario, &layout, machine) => return Err(error),
             () = show_progress(layout.clock(), end) => false,
         };
         let hours = layout.clock().now().as_secs_f64() / 3600.0;
@@ -89,6 +91,9 @@ pub fn run(args: Args) -> Result<()> {
             (false, false) => "",
         };
         println!("played {hours:.1} h in {:.1?}{state}", began.elapsed());
+        if !skew.is_harmless() {
+            println!("{skew}");
+        }
         cluster.finish().await
     };
     let diaries = until_interrupted(rehearsal)?;

@@ -14,6 +14,7 @@ mod live;
 mod merge;
 pub mod process;
 pub mod script;
+mod skew;
 mod stage;
 mod translate;
 
@@ -21,3 +22,4 @@ pub use cluster::Cluster;
 pub use layout::Layout;
 pub use live::{Live, Sighting};
 pub use merge::{Health, merge};
+pub use skew::Skew;
