@@ -75,7 +75,9 @@ messages! {
     7 Show Certificates { record: Record }
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
-    /// A payer to those nearby: does anyone hold the certificate for this number?
+    /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
+    21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId }
+    /// A payer to those nearby, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
     /// A clerk that has left the market to a payee there, who is to call the certificate out.
     11 Cry Certificates { certificate: Certificate }

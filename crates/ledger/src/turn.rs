@@ -12,6 +12,11 @@ use crate::message::Message;
 use crate::papers::Wire;
 use crate::wallet::Notice;
 
+/// The scarcity from which relays keep even payments waiting,
+const QUEUEING: f32 = 0.85;
+/// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
+const QUEUE_FACTOR: u32 = 4;
+
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
 #[derive(Debug, Default)]
 pub struct Effects {
@@ -55,6 +60,16 @@ impl Turn<'_> {
 
     pub fn writes(&mut self) -> &mut Writes {
         &mut self.effects.writes
+    }
+
+    pub fn is_queueing(&self) -> bool {
+        self.carrier.scarcity() >= QUEUEING
+    }
+
+    /// How long to wait for what would take `wait` if relays had airtime. To ask again sooner only
+    /// lengthens the queue that the answer is in.
+    pub fn allow_for_queues(&self, wait: Duration) -> Duration {
+        if self.is_queueing() { wait * QUEUE_FACTOR } else { wait }
     }
 
     /// Between one and one and a half times `wait` from now, so that nodes do not act in step.

@@ -129,6 +129,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Offer { order },
         Message::Departed { ward, stamp: until },
         Message::Missed { payer, seq },
+        Message::WantReceipt { payer, seq, payee: payer },
         Message::Cry { certificate: certificate.clone() },
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },

@@ -194,7 +194,8 @@ impl Purse {
         let Some(attempt) = &mut self.attempt else { return };
         // A round in which nothing has been signed can be asked about again.
         let round = *attempt.opened.get_or_insert(self.account.round.saturating_add(1));
-        attempt.due = turn.after_about(attempt.wait(REPORTS_WAIT));
+        attempt.due =
+            turn.after_about(turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT));
         let tries = attempt.tries;
         self.account.round = round;
         self.save(turn);

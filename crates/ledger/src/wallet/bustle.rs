@@ -37,6 +37,10 @@ const PATIENCE_MAX: Duration = Duration::from_secs(1800);
 const JAM_MEMORY: Duration = Duration::from_secs(4 * 3600);
 /// Those who come home from a jam with payments still to make meet this rarely, so that they share batches too.
 const HOME_HEADWAYS: u32 = 10;
+/// A queue cannot be long where there are few to stand in it. With under this many members a jam's waits
+/// are shorter, by up to so many times: `journal/storms.md`.
+const LARGE_EXCHANGE_MEMBERS: usize = 800;
+const SMALL_EXCHANGE_DIVISOR: usize = 5;
 const JAM_OVERTAKEN_BY: Duration = Duration::from_secs(600);
 const JAM_PATIENCE: Duration = Duration::from_secs(4500);
 /// A batch is lost once one that left this much later has come back.
@@ -165,6 +169,10 @@ impl Bustle {
         }
     }
 
+    pub fn is_busy(&self, turn: &Turn) -> bool {
+        turn.carrier.scarcity() >= BUSY
+    }
+
     pub fn was_jammed(&self, now: Time) -> bool {
         self.late_batch_at.is_some_and(|at| now.since(at) < JAM_MEMORY)
     }
@@ -182,8 +190,8 @@ impl Bustle {
     pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
         let is_thronged = self.is_thronged(turn);
         let least = match self.is_jammed(turn, ward) {
-            true if is_thronged => JAM_PATIENCE,
-            _ if self.has_left_jam(turn) => PATIENCE_MAX / 2,
+            true if is_thronged => to_scale(turn, JAM_PATIENCE),
+            _ if self.has_left_jam(turn) => to_scale(turn, PATIENCE_MAX / 2),
             _ if is_thronged || turn.carrier.scarcity() >= JAM => BUSY_PATIENCE,
             _ => Duration::ZERO,
         };
@@ -214,7 +222,7 @@ impl Bustle {
         let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
         let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
         if self.has_left_jam(turn) {
-            return Some(HEADWAY * HOME_HEADWAYS);
+            return Some(to_scale(turn, HEADWAY * HOME_HEADWAYS));
         } else if self.round_trip(turn.now, ward) > HEADWAY / 2 {
             return Some(HEADWAY);
         }
@@ -252,4 +260,10 @@ impl Bustle {
     pub fn receipt_spread(&self, now: Time) -> Duration {
         RECEIPT_SPREAD_PER_PAYMENT.mul_f32(self.payments(now)).min(RECEIPT_SPREAD_MAX)
     }
+}
+
+/// A wait that suits a large exchange's jam, cut down for this one.
+pub fn to_scale(turn: &Turn, wait: Duration) -> Duration {
+    let divisor = LARGE_EXCHANGE_MEMBERS / turn.charter.members.len().max(1);
+    wait / divisor.clamp(1, SMALL_EXCHANGE_DIVISOR) as u32
 }

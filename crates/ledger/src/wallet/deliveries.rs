@@ -9,7 +9,7 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Urgency};
 
-use super::bustle::{Bustle, MARKET_ORDERS};
+use super::bustle::{Bustle, MARKET_ORDERS, to_scale};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -39,6 +39,8 @@ pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charte
 struct Delivery {
     certificate: Certificate,
     payee: MemberId,
+    /// A payee cannot tell where a guest is, unless it is shown the certificate.
+    is_from_guest: bool,
     /// `None` for a payment that was keyed in on another device, or forgotten.
     request: Option<RequestId>,
     receipt: Nonce,
@@ -46,25 +48,33 @@ struct Delivery {
     tries: u32,
     /// The tries that troubled the relays.
     searches: u32,
+    /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
+    has_asked: bool,
 }
 
 impl Delivery {
+    fn show(&self) -> Message {
+        Message::Show { record: Record::Certificate(self.certificate.clone()) }
+    }
+
     /// Where to show the certificate now, and how long to wait for the receipt.
     fn next_try(&self, turn: &Turn, bustle: &Bustle) -> (Address, Urgency, Duration) {
         let payee = Address::Handset(turn.charter.member(self.payee).handset);
         let is_search = self.tries % TRIES_PER_SEARCH == 1;
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
-        if bustle.is_thronged(turn) && self.tries < PROMPT_TRIES && (was_called || !is_search) {
+        // Payers who go on showing certificates take each other for a throng long after the payee has left.
+        let is_over = was_called && self.tries >= TRIES_PER_SEARCH && !bustle.is_busy(turn);
+        if bustle.is_thronged(turn) && !is_over && self.tries < PROMPT_TRIES && (was_called || !is_search) {
             (Address::Nearby, Urgency::Payment, THRONG_AGAIN.after(self.tries))
         } else if was_called {
-            (payee, Urgency::Text, SEARCH_AGAIN.after(self.searches))
+            (payee, Urgency::Text, to_scale(turn, SEARCH_AGAIN.after(self.searches)))
         } else if self.tries >= PROMPT_TRIES {
             (payee, Urgency::Text, SLOW_AGAIN)
         } else if bustle.is_brisk(turn.now) && !is_search {
             (Address::Nearby, Urgency::Payment, AGAIN.after(self.tries))
         } else if bustle.was_jammed(turn.now) {
-            (payee, Urgency::Text, AFTER_MARKET_AGAIN.after(self.searches))
+            (payee, Urgency::Text, to_scale(turn, AFTER_MARKET_AGAIN.after(self.searches)))
         } else {
             (payee, Urgency::Payment, AGAIN.after(self.tries))
         }
@@ -117,7 +127,17 @@ impl Deliveries {
             let receipt = receipt(&order, secret, payee, turn.charter);
             self.open.insert(
                 order.seq,
-                Delivery { certificate, payee, request, receipt, due, tries: 0, searches: 0 },
+                Delivery {
+                    certificate,
+                    payee,
+                    is_from_guest: order.is_from_guest(),
+                    request,
+                    receipt,
+                    due,
+                    tries: 0,
+                    searches: 0,
+                    has_asked: false,
+                },
             );
         }
     }
@@ -138,15 +158,26 @@ impl Deliveries {
         Some(delivery.request)
     }
 
+    pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
+        if let Some(delivery) = self.open.get_mut(&seq).filter(|it| payer == self.payer && it.has_asked)
+            && from == Address::Handset(turn.charter.member(delivery.payee).handset)
+        {
+            delivery.has_asked = false;
+            turn.send(from, Urgency::Payment, &delivery.show());
+        }
+    }
+
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
-        for delivery in self.open.values_mut().filter(|delivery| delivery.due <= now) {
+        for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
             let (to, urgency, wait) = delivery.next_try(turn, bustle);
-            turn.send(
-                to,
-                urgency,
-                &Message::Show { record: Record::Certificate(delivery.certificate.clone()) },
-            );
+            delivery.has_asked = urgency == Urgency::Text && !delivery.is_from_guest;
+            let message = if delivery.has_asked {
+                Message::WantReceipt { payer: self.payer, seq, payee: delivery.payee }
+            } else {
+                delivery.show()
+            };
+            turn.send(to, urgency, &message);
             delivery.searches += u32::from(to != Address::Nearby);
             (delivery.due, delivery.tries) = (turn.after_about(wait), delivery.tries + 1);
         }

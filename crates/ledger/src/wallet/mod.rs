@@ -122,7 +122,17 @@ impl Wallet {
                 mattered = true;
             }
             Message::Missed { payer, seq } => {
-                self.purses.iter().for_each(|purse| purse.till.hear_missed(turn, from, *payer, *seq));
+                for purse in &mut self.purses {
+                    purse.till.hear_missed(turn, from, *payer, *seq);
+                    purse.deliveries.hear_missed(turn, from, *payer, *seq);
+                }
+            }
+            Message::WantReceipt { payer, seq, payee } => {
+                for purse in self.purses.iter_mut().filter(|purse| purse.member == *payee && !purse.is_guest)
+                {
+                    purse.till.hear_want_receipt(turn, *payer, *seq, &self.bustle);
+                    mattered = true;
+                }
             }
             Message::Departed { ward, stamp } => self.bustle.hear_departure(turn, *ward, *stamp),
             _ => {}

@@ -31,6 +31,8 @@ const RECEIPT_GAP: Duration = Duration::from_secs(10);
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
+/// How often a question that no payment waits for is put off because relays are queueing.
+const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
 const TRADING_MEMORY: Duration = Duration::from_secs(1200);
 
@@ -61,6 +63,7 @@ struct Question {
     disturbed: Option<Stamp>,
     due: Time,
     tries: u32,
+    put_offs: u32,
     is_urgent: bool,
 }
 
@@ -89,6 +92,7 @@ impl Drawer {
             disturbed: None,
             due: turn.after_about(wait),
             tries: 0,
+            put_offs: 0,
             is_urgent: false,
         })
     }
@@ -215,6 +219,19 @@ impl Till {
         is_paid
     }
 
+    /// Sends a receipt again, or says that the certificate never came.
+    pub fn hear_want_receipt(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) {
+        let member = turn.charter.member(payer);
+        let (home, held) = (Address::Handset(member.handset), &self.drawers[member.ward.index()].held);
+        let certificate = held
+            .get(&(payer, seq))
+            .and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
+        match certificate.as_ref().and_then(|certificate| certificate.order_of(payer, seq)) {
+            Some((_, order)) => self.owe_receipt(turn, *order, home, bustle),
+            None => turn.send(home, Urgency::Payment, &Message::Missed { payer, seq }),
+        }
+    }
+
     /// Shows a payer nearby the certificate of a payment that they made to this member.
     pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
         let member = turn.charter.member(payer);
@@ -308,6 +325,12 @@ impl Till {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;
             };
+            // An errand would only lie in a queue, beside the same one from last time.
+            if !question.is_urgent && turn.is_queueing() && question.put_offs < PUT_OFFS_MAX {
+                let (due, put_offs) = (turn.after_about(FIRST_ASK * 2), question.put_offs + 1);
+                drawer.question = Some(Question { due, put_offs, ..question });
+                continue;
+            }
             question.held.get_or_insert_with(|| drawer.sum(|_| true));
             let Question { challenge, is_urgent, tries, .. } = question;
             // The nearest seat may be the trouble, so later tries go to one picked by chance.
@@ -320,8 +343,8 @@ impl Till {
                 urgency,
                 &Message::AskStatement { ward, member: self.member, challenge: Nonce(challenge), is_urgent },
             );
-            drawer.question =
-                Some(Question { due: turn.after_about(again.after(tries)), tries: tries + 1, ..question });
+            let wait = again.after(tries).max(turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)));
+            drawer.question = Some(Question { due: turn.after_about(wait), tries: tries + 1, ..question });
         }
     }
 

@@ -27,6 +27,9 @@ const PEERS_NEEDED: usize = QUORUM - 1;
 /// A stretch with more records than this is cut into parts rather than listed.
 const LIST_MAX: usize = 12;
 const RECORDS_PER_COMPARISON: usize = 6;
+const QUESTIONS_KEPT: usize = 6;
+/// So many records go to a waking peer as fast as payments, which may all be waiting for it. More are a whole log.
+const BRISK_RECORDS: usize = 60;
 const OPEN_PAPERS_MAX: usize = 300;
 const ANSWER_WAIT: Backoff = Backoff::secs(30, 240);
 /// Records follow an answer, and the next question should not ask for them again.
@@ -48,7 +51,21 @@ type Stretch = (Position, Option<Position>);
 struct Comparison {
     /// What may still differ, the last first.
     stretches: Vec<Stretch>,
-    question: Option<(Nonce, Holding)>,
+    /// What has been asked about the first of those.
+    questions: Questions,
+    /// Whether the logs have been compared, and only papers are still to come.
+    awaits_papers: bool,
+}
+
+/// The latest askings of one thing. An answer that has stood in a queue is as good as a prompt one.
+#[derive(Default)]
+struct Questions(Vec<(Nonce, Holding)>);
+
+impl Questions {
+    fn add(&mut self, nonce: Nonce, holding: &Holding) {
+        self.0.insert(0, (nonce, holding.clone()));
+        self.0.truncate(QUESTIONS_KEPT);
+    }
 }
 
 pub struct CatchUp {
@@ -65,13 +82,15 @@ pub struct CatchUp {
     due: Time,
     last_began: Time,
     peers_waking_until: [Time; SEATS],
+    /// The records that each peer has been sent since it was last heard to be awake.
+    supplied: [usize; SEATS],
 }
 
 #[derive(Default)]
 struct Waking {
     done: Seats,
-    /// The latest question about the whole log, which any peer may have overheard.
-    aloud: Option<(Nonce, Holding)>,
+    /// Questions about the whole log, which any peer may have overheard.
+    aloud: Questions,
     /// What each peer first listed as open, and still does.
     listed: BTreeMap<Seat, Vec<Reference>>,
     /// Genuine papers behind the peers' locks, and who holds each.
@@ -92,6 +111,7 @@ impl CatchUp {
             fruitless: 0,
             last_began: turn.now,
             peers_waking_until: [Time::ZERO; SEATS],
+            supplied: [0; SEATS],
         }
     }
 
@@ -117,12 +137,16 @@ impl CatchUp {
     /// Brings the next routine comparison forward.
     pub fn suspect_gap(&mut self, turn: &Turn) {
         if self.is_awake() && self.comparisons.is_empty() {
-            self.due = self.due.min(turn.now.max(self.last_began + SUSPICION_GAP));
+            self.due = self.due.min(turn.now.max(self.last_began + turn.allow_for_queues(SUSPICION_GAP)));
         }
     }
 
-    pub fn note_waking(&mut self, now: Time, peer: Seat, is_waking: bool) {
-        self.peers_waking_until[peer] = if is_waking { now + WAKING_MEMORY } else { Time::ZERO };
+    pub fn note_waking(&mut self, turn: &Turn, peer: Seat, is_waking: bool) {
+        if is_waking {
+            self.peers_waking_until[peer] = turn.now + turn.allow_for_queues(WAKING_MEMORY);
+        } else {
+            (self.peers_waking_until[peer], self.supplied[peer]) = (Time::ZERO, 0);
+        }
     }
 
     pub fn is_waking(&self, now: Time, peer: Seat) -> bool {
@@ -176,10 +200,10 @@ impl Witness {
         let nonce = Nonce(turn.dice.random());
         // Most routine comparisons find nothing, and one digest is enough to learn that.
         let holding = holding(&self.books, stretch, nonce, is_first && !is_waking);
-        comparison.question = Some((nonce, holding.clone()));
+        comparison.questions.add(nonce, &holding);
         state.asked = Some(peer);
         if let Some(waking) = state.waking.as_mut().filter(|_| holding.is_whole()) {
-            waking.aloud = Some((nonce, holding.clone()));
+            waking.aloud.add(nonce, &holding);
         }
         state.questions += 1;
         let (urgency, wait) = match state.questions {
@@ -189,7 +213,8 @@ impl Witness {
             _ if is_waking => (Urgency::Text, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT * 2)),
             _ => (Urgency::Errand, ANSWER_WAIT.after(state.silences).max(PATIENT_ANSWER_WAIT)),
         };
-        state.due = turn.after_about(if is_waking { wait } else { wait.max(PATIENT_ANSWER_WAIT) });
+        let least = turn.allow_for_queues(if is_waking { ANSWER_WAIT.first } else { PATIENT_ANSWER_WAIT });
+        state.due = turn.after_about(wait.max(least));
         let closed = self.books.closed_until();
         turn.send(address, urgency, &Message::Compare { ward: self.ward, closed, nonce, is_waking, holding });
     }
@@ -204,7 +229,7 @@ impl Witness {
         is_waking: bool,
         holding: &Holding,
     ) {
-        self.catch_up.note_waking(turn.now, peer, is_waking);
+        self.catch_up.note_waking(turn, peer, is_waking);
         let is_short = self.locks.papers().len() <= RECORDS_PER_ANSWER;
         if is_waking && is_short && holding.is_whole() && !self.differences(nonce, holding).0.contains(&true)
         {
@@ -237,11 +262,11 @@ impl Witness {
         is_waking: bool,
         holding: &Holding,
     ) {
-        self.catch_up.note_waking(turn.now, peer, is_waking);
+        self.catch_up.note_waking(turn, peer, is_waking);
         if is_waking && !self.is_awake() && self.catch_up.silent.contains(peer) {
             // That peer is back, so there is no need to sit out a long wait.
             self.catch_up.silences = 0;
-            self.catch_up.due = self.catch_up.due.min(turn.now + ANSWER_WAIT.first);
+            self.catch_up.due = self.catch_up.due.min(turn.now + turn.allow_for_queues(ANSWER_WAIT.first));
         }
         let (differing, lacking) = self.differences(nonce, holding);
         // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
@@ -251,7 +276,10 @@ impl Witness {
         let tag = self.answer_tag(turn, peer, self.seat, (nonce, is_waking, holding), &differing, &open);
         let to = self.address_of(peer);
         // The answer follows the records, so that the next question is not asked before they have come.
-        let urgency = if is_waking && lacking.is_empty() { Urgency::Payment } else { Urgency::Text };
+        let supplied = &mut self.catch_up.supplied[peer];
+        *supplied = supplied.saturating_add(lacking.len());
+        let is_brisk = lacking.is_empty() || *supplied <= BRISK_RECORDS;
+        let urgency = if is_waking && is_brisk { Urgency::Payment } else { Urgency::Text };
         self.send_records(turn, to, urgency, lacking);
         turn.send(to, urgency, &Message::Compared { ward: self.ward, differing, open, tag });
     }
@@ -288,37 +316,47 @@ impl Witness {
         tag: Nonce,
     ) {
         let state = &self.catch_up;
-        let asked = state.comparisons.get(&peer).and_then(|comparison| comparison.question.clone());
+        let asked = state.comparisons.get(&peer).map(|comparison| &comparison.questions);
         let aloud = state
             .waking
             .as_ref()
             .filter(|waking| !waking.done.contains(peer))
-            .and_then(|waking| waking.aloud.clone());
-        let is_answered = |(nonce, holding): &(Nonce, Holding)| {
+            .filter(|_| state.comparisons.get(&peer).is_none_or(|it| it.stretches.is_empty()))
+            .map(|waking| &waking.aloud);
+        let is_answered = |(nonce, holding): &&(Nonce, Holding)| {
             tag == self.answer_tag(turn, peer, peer, (*nonce, !self.is_awake(), holding), differing, &open)
         };
-        let Some((_, holding)) = asked.into_iter().chain(aloud).find(is_answered) else { return };
-        let lacks_papers = holding.is_whole() && self.want_papers(turn, peer, open);
+        let mut questions = asked.into_iter().chain(aloud).flat_map(|questions| &questions.0);
+        let Some((_, holding)) = questions.find(is_answered).cloned() else { return };
+        if holding.is_whole() {
+            self.want_papers(turn, peer, open);
+        }
+        let lacks_papers = !self.missing_papers(peer).is_empty();
 
         let state = &mut self.catch_up;
         let comparison = state.comparisons.entry(peer).or_default();
-        comparison.question = None;
+        comparison.questions = Questions::default();
         comparison.stretches.truncate(if holding.is_whole() {
             0
         } else {
             comparison.stretches.len().saturating_sub(1)
         });
-        if !lacks_papers {
-            let differing = parts(&holding).zip(differing).filter(|(_, differs)| **differs);
-            comparison.stretches.extend(differing.map(|(part, _)| part));
-        }
+        let parts = parts(&holding).zip(differing).filter(|(_, differs)| **differs);
+        comparison.stretches.extend(parts.map(|(part, _)| part));
+        comparison.awaits_papers = comparison.stretches.is_empty() && lacks_papers;
+        let awaits_papers = comparison.awaits_papers;
         let is_finished = comparison.stretches.is_empty() && !lacks_papers;
         state.silent = state.silent.without(peer);
         if state.asked.is_none_or(|asked| asked == peer) {
             (state.asked, state.silences, state.fruitless) = (None, 0, state.fruitless + 1);
             // Records, or others' answers to the same question, may be on their way.
-            let expects_more = lacks_papers || is_finished || holding.is_list && differing.contains(&true);
-            state.due = turn.now + if expects_more { RECORDS_WAIT } else { Duration::ZERO };
+            let expects_more = is_finished || holding.is_list && differing.contains(&true);
+            state.due = turn.now
+                + match (awaits_papers, expects_more) {
+                    (true, _) if turn.is_queueing() => turn.allow_for_queues(ANSWER_WAIT.first),
+                    (false, false) => Duration::ZERO,
+                    _ => turn.allow_for_queues(RECORDS_WAIT),
+                };
         }
         if state.fruitless > FRUITLESS_MAX {
             (state.silent, state.fruitless) = (state.silent.with(peer), 0);
@@ -329,37 +367,37 @@ impl Witness {
         self.tend_catch_up(turn);
     }
 
-    /// Notes which papers a peer holds locks on, and asks for those not yet seen. Says whether there are any.
-    fn want_papers(&mut self, turn: &mut Turn, peer: Seat, open: Vec<Reference>) -> bool {
-        let address = self.address_of(peer);
-        let Some(waking) = &mut self.catch_up.waking else { return false };
+    /// Notes which papers a peer holds locks on, and asks for those not yet seen.
+    fn want_papers(&mut self, turn: &mut Turn, peer: Seat, open: Vec<Reference>) {
+        let Some(waking) = &mut self.catch_up.waking else { return };
         // A paper that the peer has taken up since its first answer is newer than anything forgotten here.
         let first = waking.listed.entry(peer).or_insert_with(|| open.clone());
         first.retain(|paper| open.contains(paper));
-        let mut wanted = 0;
-        for paper in first.iter().copied().filter(|paper| !self.locks.papers().contains_key(paper)) {
+        for paper in self.missing_papers(peer).into_iter().take(RECORDS_PER_COMPARISON) {
+            let want =
+                Message::Want { ward: self.ward, of: Seats::default().with(peer), want: Want::Paper(paper) };
+            turn.send(self.address_of(peer), Urgency::Payment, &want);
+        }
+    }
+
+    /// Counts a peer among the holders of each paper that it listed and that is at hand, and returns the rest.
+    fn missing_papers(&mut self, peer: Seat) -> Vec<Reference> {
+        let Some(waking) = &mut self.catch_up.waking else { return Vec::new() };
+        let listed = waking.listed.get(&peer).into_iter().flatten().copied();
+        let mut missing = Vec::new();
+        for paper in listed.filter(|paper| !self.locks.papers().contains_key(paper)) {
             if let Some((submission, _)) = self.hearsay.submission(paper) {
                 waking
                     .papers
                     .entry(paper)
                     .or_insert_with(|| (Paper::Submission(submission.clone()), Seats::default()));
             }
-            if let Some((_, holders)) = waking.papers.get_mut(&paper) {
-                *holders = holders.with(peer);
-            } else if wanted < RECORDS_PER_COMPARISON {
-                wanted += 1;
-                turn.send(
-                    address,
-                    Urgency::Text,
-                    &Message::Want {
-                        ward: self.ward,
-                        of: Seats::default().with(peer),
-                        want: Want::Paper(paper),
-                    },
-                );
+            match waking.papers.get_mut(&paper) {
+                Some((_, holders)) => *holders = holders.with(peer),
+                None => missing.push(paper),
             }
         }
-        wanted > 0
+        missing
     }
 
     pub(super) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
@@ -367,6 +405,14 @@ impl Witness {
         let is_genuine = paper.was_genuine(self.ward, turn.charter, turn.verifier);
         if is_genuine && waking.papers.len() < OPEN_PAPERS_MAX * SEATS {
             waking.papers.entry(paper.reference()).or_insert((paper, Seats::default()));
+        }
+        for peer in 0..SEATS {
+            let awaits_papers = self.catch_up.comparisons.get(&peer).is_some_and(|it| it.awaits_papers);
+            if awaits_papers && self.missing_papers(peer).is_empty() {
+                self.catch_up.due = self.catch_up.due.min(turn.now + RECORDS_WAIT);
+                self.catch_up.asked.take_if(|asked| *asked == peer);
+                self.finish_comparison(turn, peer);
+            }
         }
     }
 

@@ -16,11 +16,14 @@ use crate::turn::{Backoff, Turn};
 /// The seats take turns, this far apart, so that one nudge is usually all that is sent.
 const SEAT_GAP: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(300 * SEATS as u64, 6 * 3600);
+/// How often a nudge is put off because relays are queueing.
+const PUT_OFFS_MAX: u32 = 12;
 
 struct Watch {
     seq: Seq,
     due: Time,
     sent: u32,
+    put_offs: u32,
 }
 
 #[derive(Default)]
@@ -55,19 +58,26 @@ impl Witness {
         };
         if self.nudges.0.get(&payer).is_none_or(|watch| watch.seq != seq) {
             let place = 1 + (self.seat + payer.index()) % SEATS;
-            self.nudges.0.insert(payer, Watch { seq, due: turn.now + SEAT_GAP * place as u32, sent: 0 });
+            self.nudges
+                .0
+                .insert(payer, Watch { seq, due: turn.now + SEAT_GAP * place as u32, sent: 0, put_offs: 0 });
         }
     }
 
     pub(super) fn send_nudges(&mut self, turn: &mut Turn) {
-        let now = turn.now;
+        let (now, is_awake) = (turn.now, self.is_awake());
         for (&payer, watch) in self.nudges.0.iter_mut().filter(|(_, watch)| watch.due <= now) {
+            // The number may only seem open, because this witness missed its certificate.
+            self.catch_up.suspect_gap(turn);
+            // Or its batch is in a queue. A nudge is short, but the answer to it is a whole certificate.
+            if !is_awake || turn.is_queueing() && watch.put_offs < PUT_OFFS_MAX {
+                (watch.due, watch.put_offs) = (now + SEAT_GAP * 2, watch.put_offs.saturating_add(1));
+                continue;
+            }
             let handset = Address::Handset(turn.charter.member(payer).handset);
             turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
             watch.due = now + AGAIN.after(watch.sent);
             watch.sent += 1;
-            // The number may only seem open, because this witness missed its certificate.
-            self.catch_up.suspect_gap(turn);
         }
     }
 }

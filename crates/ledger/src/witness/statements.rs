@@ -1,6 +1,7 @@
 //! A statement's tour of the ward. A witness that cannot sign the figures widens them until it can, and
 //! the signing starts again.
 
+use harrow_base::Duration;
 use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Witness;
@@ -10,6 +11,8 @@ use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
 const REDRAFTS_MAX: u32 = 3;
+/// No longer than a handset waits before it asks again.
+const ERRAND_SPELL: Duration = Duration::from_secs(600);
 /// What a lying witness adds to a member's takings.
 const INFLATION: i128 = 1_000_000;
 
@@ -90,7 +93,10 @@ impl Witness {
         errand.trip = errand.trip.past(self.seat);
         let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.signers.count();
-        if self.trips.is_ahead(turn.now, Reference([a, b, c]), errand.trip, signatures) {
+        // Errands that were asked an hour apart can leave their queue together. They count as one lap.
+        let spell = (turn.now.as_secs() / ERRAND_SPELL.as_secs() % u64::from(Trip::LAPS)) as u8;
+        let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
+        if self.trips.is_ahead(turn.now, Reference([a, b, c]), trip, signatures) {
             self.pass_statement(turn, statement, errand);
         }
     }

@@ -27,6 +27,10 @@ const HOLD: Duration = Duration::from_secs(2);
 const ECHO: Duration = Duration::from_secs(10);
 /// A settled order that is younger than this was most likely handed to two clerks, and its payer knows by now.
 const STALE_ORDER: Duration = Duration::from_secs(100);
+/// From this scarcity on, a step or the one that follows it is likelier to be waiting for airtime than lost,
+const DRY_SCARCITY: f32 = 1.05;
+/// and is given this long. Sent again after its slots, it forks the tour: `journal/storms.md`.
+const DRY_FOLLOW: Duration = Duration::from_secs(50);
 const TOURS_MAX: usize = 32;
 /// A dry witness drops a smaller batch. A larger one has cost too much to bring, and waits until there is airtime.
 const WORTH_A_WAIT: usize = 6;
@@ -65,7 +69,7 @@ impl Tours {
     /// A peer is asking for something, so a tour that it was named for is not lost but held.
     pub fn note_want(&mut self, now: Time, peer: Seat) {
         for (_, due) in self.unanswered.values_mut().filter(|(step, _)| step.takers.contains(&peer)) {
-            *due = now + HOLD + SLOT * 2;
+            *due = (*due).max(now + HOLD + SLOT * 2);
         }
     }
 }
@@ -124,7 +128,9 @@ impl Witness {
         step.trip = step.trip.past(from);
         self.hearsay.note_tour(turn, batch, step.tally.votes.keys().copied().collect());
         if !step.tally.votes.contains_key(&from) {
-            self.catch_up.note_waking(turn.now, from, true);
+            self.catch_up.note_waking(turn, from, true);
+        } else if self.catch_up.is_waking(turn.now, from) {
+            self.catch_up.note_waking(turn, from, false);
         }
         let is_passed = |known: &Step| {
             known.trip.lap == step.trip.lap && known.trip.visited.count() < step.trip.visited.count()
@@ -274,7 +280,8 @@ impl Witness {
         turn.send(to, Urgency::Payment, &Message::Tour { ward, step: step.clone() });
         if !step.takers.is_empty() {
             let slots = step.takers.len() as u32 + 1 + u32::from(is_called);
-            self.tours.unanswered.insert(batch, (step, turn.now + SLOT * slots));
+            let wait = if turn.carrier.scarcity() >= DRY_SCARCITY { DRY_FOLLOW } else { SLOT * slots };
+            self.tours.unanswered.insert(batch, (step, turn.now + wait));
         }
     }
 }

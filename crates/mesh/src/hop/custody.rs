@@ -19,6 +19,8 @@ const WAITING_MAX: usize = 8192;
 const ACK_HANDICAP: Duration = Duration::from_secs(900);
 /// A probe is a byte longer, and can wait.
 const ACK_BYTES_MAX: usize = 5;
+/// Too short for a signature: one witness's question to another, or the answer.
+const BRIEF_BYTES_MAX: usize = 48;
 /// A text is sent this often again the same way before another is tried.
 const STICKY_SENDINGS: u8 = 2;
 
@@ -68,11 +70,15 @@ impl Held {
     }
 
     /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
-    /// ward's answers go ahead of what it has yet to be asked.
-    fn rank(&self) -> (Urgency, bool, Time) {
+    /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
+    /// which a witness catches up, since the rest may be in vain until it has.
+    fn rank(&self) -> (Urgency, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
-        (self.urgency, !goes_ahead, self.since)
+        let is_brief = self.urgency == Urgency::Payment
+            && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
+            && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
+        (self.urgency, !is_brief, !goes_ahead, self.since)
     }
 
     /// About what it will take to send.
