@@ -81,7 +81,8 @@ impl Witness {
         trip: Trip,
         reports: Option<Reports>,
     ) {
-        if let Some(&next) = self.next_stops(turn, trip.visited, trip.visited.others().count()).first() {
+        let stops = self.stops_left(turn, trip.visited);
+        if let Some(&next) = self.next_stops(turn, trip.visited, stops).first().filter(|_| stops > 0) {
             let inquiry = Message::Inquiry { opening, asker, trip, reports };
             turn.send(self.address_of(next), Urgency::Payment, &inquiry);
         } else if let Some(reports) = reports {

@@ -105,7 +105,7 @@ impl Witness {
         let Errand { asker, trip, redrafts, is_urgent } = errand;
         let urgency = if is_urgent { Urgency::Payment } else { Urgency::Errand };
         let stops = QUORUM.saturating_sub(statement.signers.count());
-        let may_finish = redrafts <= REDRAFTS_MAX && stops <= trip.visited.others().count();
+        let may_finish = redrafts <= REDRAFTS_MAX && stops <= self.stops_left(turn, trip.visited);
         if statement.has_quorum() {
             turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });
         } else if let Some(&next) = self.next_stops(turn, trip.visited, stops).first().filter(|_| may_finish)

@@ -263,10 +263,15 @@ impl Witness {
         let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
         let wanted = (0..submission.batch.orders.len())
             .map(|place| QUORUM.saturating_sub(step.tally.backers(place).count()));
-        let stops = wanted.filter(|wanted| (1..=step.trip.visited.others().count()).contains(wanted)).max();
+        let left = self.stops_left(turn, step.trip.visited);
+        let stops = wanted.filter(|wanted| (1..=left).contains(wanted)).max();
         let ranked = stops.map(|stops| self.next_stops(turn, step.trip.visited, stops)).unwrap_or_default();
         let Some(&next) = ranked.first() else {
-            turn.send(clerk, Urgency::Payment, &Message::Seal { ward, batch, tally: step.tally.clone() });
+            // A tour that merely ran out of witnesses tells the clerk nothing.
+            let votes = &step.tally.votes;
+            if votes.len() >= QUORUM || votes.values().any(|objections| !objections.is_empty()) {
+                turn.send(clerk, Urgency::Payment, &Message::Seal { ward, batch, tally: step.tally.clone() });
+            }
             return self.hear_seal(turn, None, batch, step.tally);
         };
         self.hearsay.note_tour(turn, batch, Seats::default());

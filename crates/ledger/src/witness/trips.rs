@@ -17,6 +17,8 @@ use crate::turn::Turn;
 const REMEMBERED_MAX: usize = 256;
 /// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
 const PROBE_GAP: Duration = Duration::from_secs(90);
+/// A seat that is catching up, where relays are queueing, needs its little airtime for that.
+const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
 /// A witness with less airtime in hand than this is dry. The trips under way then need all that it earns,
 pub(super) const DRY_RESERVE: Duration = Duration::from_millis(1200);
 /// so it starts another only if none has started for this long: about what a ward can keep up for good.
@@ -152,7 +154,8 @@ impl Witness {
             if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
         };
         if (0..SEATS).filter(is_ready).count() < QUORUM {
-            if turn.now.since(self.trips.probed_at) < PROBE_GAP {
+            let gap = if turn.is_queueing() && !self.is_awake() { WAKING_PROBE_GAP } else { PROBE_GAP };
+            if turn.now.since(self.trips.probed_at) < gap {
                 return None;
             }
             self.trips.probed_at = turn.now;
@@ -182,6 +185,13 @@ impl Witness {
             // At full strength, prices sent tours a long way round to whichever seat was idlest.
             Some(price) => libm::sqrtf(price),
         }
+    }
+
+    /// How many more seats could sign. Where relays are queueing, a trip is not sent on the chance that a
+    /// seat has woken, since it takes the airtime that the seat needs to wake.
+    pub(super) fn stops_left(&self, turn: &Turn, visited: Seats) -> usize {
+        let may_sign = |&seat: &Seat| !turn.is_queueing() || !self.catch_up.is_waking(turn.now, seat);
+        visited.others().iter().filter(may_sign).count()
     }
 
     /// Where a trip may go next, best first, if it has `stops` more to make. A little chance keeps one bad peer from
