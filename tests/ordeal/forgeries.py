@@ -89,10 +89,10 @@ FORGERIES = {
 
 
 def missed(lines, verifier, promises, broken):
-    """The promises whose checks find no more in a forged history than in the true one."""
+    """The promises whose checks find nothing in a forged history that they did not in the true one."""
     def is_caught(promise):
         history = History(lines, verifier)
         FORGERIES[promise](history)
-        return len(list(promise(history))) > len(broken[promise.__name__])
+        return set(promise(history)) - set(broken[promise.__name__])
 
     return [promise.__name__ for promise in promises if not is_caught(promise)]
