@@ -1,0 +1,24 @@
+# Getting five votes
+
+**The problem.** A batch of 30 payments can have about 5 s of relay airtime in all. Of that, the tour of its ward took 2.3 s, and 38% of
+those frames were retries. A fan-out was ruled out on paper and never built: five votes of 55 bytes, each over three hops, are
+2 s before any loss, and all of it falls on the relays round the market.
+
+| | commit | relay airtime of one tour | |
+|---|---|---|---|
+| Seat to seat, with acks; on a miss, another seat | `91a09ba` | unbounded | A lost ack left two live branches, and each forked again. 15 of 100 storms settled |
+| Only the branch that is ahead goes on; each tour is planned from the survey | `2a396b1` | 2.3 s | 30 of 30 storms settled |
+| Each step said aloud to three ranked takers, with no acks | `675ae61` | 1.65 s | Kept. The next step is the ack, and a lost frame costs 0.4 s |
+
+**The way there and back** had the same trouble, and the same cure: a payment's frame names several relays, and the best that hears it
+carries on (`Hop::Any`). Retries are still about a quarter of those frames.
+
+**Wrong guesses**
+- That one call of the batch would be overheard by all seven seats. It takes 2.4 calls, and about two `Want`s a batch besides.
+- That a retry should go another way. More often than not only the ack was lost, so the piece travelled twice.
+- That a relay which stood down as a taker could mark the piece as seen. It was then deaf to it as the next hop, and seals were lost.
+- That a seal could be addressed to the clerk by name. It went by way of the clerk's home village, until the witness put the place in it.
+- That the clerk could hear its seal on the common channel. Half were lost there, so it waits on a trunk channel.
+
+**What is left.** A full batch costs about 6.4 s in all: the batch going out 18%, the seal coming back 17%, calls 10%, steps 10%,
+evidence of credits 21%, witnesses comparing notes 8%. With no loss and no evidence it would be near 3 s.
