@@ -30,7 +30,7 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// Stands in for the wait while the order is still being handed to a clerk.
-const HANDOVER_WAIT: Duration = Duration::from_secs(1800);
+const HANDOVER_WAIT: Duration = Duration::from_secs(3000);
 /// A try that is this many after the first does not rely on other clerks, now and then.
 const WARY_FROM_TRY: u32 = 3;
 const WARY_CHANCE: f64 = 0.05;
@@ -128,6 +128,7 @@ impl Purse {
         let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1;
         let is_wary = tries > WARY_FROM_TRY
             && !bustle.is_jammed(turn, self.ward)
+            && !bustle.has_left_jam(turn)
             && bustle.is_answering(turn.now, self.ward)
             && turn.dice.random_bool(WARY_CHANCE);
         let is_wary = is_wary || self.attempt.as_ref().is_some_and(|attempt| attempt.told_settled > 1);

@@ -34,15 +34,15 @@ const ANSWERING_MEMORY: Duration = Duration::from_secs(300);
 /// How long a batch is taken to be in a queue: where relays are busy, and where they are jammed.
 const BUSY_PATIENCE: Duration = Duration::from_secs(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(1800);
-const JAM_MEMORY: Duration = Duration::from_secs(4 * 3600);
+const JAM_MEMORY: Duration = Duration::from_secs(12 * 3600);
 /// Those who come home from a jam with payments still to make meet this rarely, so that they share batches too.
-const HOME_HEADWAYS: u32 = 10;
+const HOME_HEADWAYS: u32 = 16;
 /// A queue cannot be long where there are few to stand in it. With under this many members a jam's waits
 /// are shorter, by up to so many times: `journal/storms.md`.
 const LARGE_EXCHANGE_MEMBERS: usize = 800;
-const SMALL_EXCHANGE_DIVISOR: usize = 5;
+const SMALL_EXCHANGE_DIVISOR: usize = 10;
 const JAM_OVERTAKEN_BY: Duration = Duration::from_secs(600);
-const JAM_PATIENCE: Duration = Duration::from_secs(4500);
+const JAM_PATIENCE: Duration = Duration::from_secs(9000);
 /// A batch is lost once one that left this much later has come back.
 const OVERTAKEN_BY: Duration = Duration::from_secs(100);
 /// The scarcity from which a batch costs too much to leave half empty,
@@ -178,7 +178,10 @@ impl Bustle {
     }
 
     pub fn has_left_jam(&self, turn: &Turn) -> bool {
-        self.was_jammed(turn.now) && !turn.carrier.is_in_crowd() && !self.is_thronged(turn)
+        self.was_jammed(turn.now)
+            && !turn.carrier.is_in_crowd()
+            && !self.is_thronged(turn)
+            && turn.carrier.scarcity() >= BUSY
     }
 
     pub fn is_jammed(&self, turn: &Turn, ward: WardId) -> bool {
@@ -191,7 +194,7 @@ impl Bustle {
         let is_thronged = self.is_thronged(turn);
         let least = match self.is_jammed(turn, ward) {
             true if is_thronged => to_scale(turn, JAM_PATIENCE),
-            _ if self.has_left_jam(turn) => to_scale(turn, PATIENCE_MAX / 2),
+            _ if self.has_left_jam(turn) => to_scale(turn, JAM_PATIENCE / 2),
             _ if is_thronged || turn.carrier.scarcity() >= JAM => BUSY_PATIENCE,
             _ => Duration::ZERO,
         };

@@ -307,15 +307,20 @@ impl Clerk {
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
             let stamp = sent.submission.batch.stamp;
             let opens_at = bustle.turnstile.opens_at(turn, ward, stamp, self.listening_since);
-            if is_thronged && (opens_at > now || self.room.is_inside() || self.departed.is_some()) {
+            if (is_thronged || bustle.has_left_jam(turn))
+                && (opens_at > now || self.room.is_inside() || self.departed.is_some())
+            {
                 let opens_at = opens_at.max(now) + TURNSTILE_SPREAD.mul_f32(turn.dice.random_range(0.1..1.0));
                 sent.due = opens_at.min(turn.after_about(TURNSTILE_LOOK));
                 continue;
             }
             let is_slow = is_thronged && bustle.is_jammed(turn, ward) || bustle.was_jammed(now);
             if sent.sendings == 0 || is_slow || self.is_first_try || bustle.is_answering(now, ward) {
-                let sayings =
-                    if is_thronged { 2 } else { usize::from(!bustle.is_brisk(now) && sent.sendings == 0) };
+                let sayings = if is_thronged || bustle.has_left_jam(turn) {
+                    2
+                } else {
+                    usize::from(!bustle.is_brisk(now) && sent.sendings == 0)
+                };
                 for _ in 0..sayings {
                     turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ward, stamp });
                 }
@@ -335,7 +340,9 @@ impl Clerk {
                 sent.sendings >= if sent.orders.len() >= MARKET_ORDERS { MARKET_SENDINGS } else { 2 };
             sent.due = match sent.is_done {
                 true => now + SEAL_WAIT,
-                false if is_slow => turn.after_about(JAM_RESEND * sent.sendings),
+                false if is_slow => {
+                    turn.after_about(JAM_RESEND * sent.sendings * if is_thronged { 1 } else { 4 })
+                }
                 false => turn.after_about((bustle.round_trip(now, ward) * 2 + RESEND_MARGIN) * sent.sendings),
             };
         }

@@ -23,9 +23,9 @@ const AGAIN: Backoff = Backoff::secs(8, 90);
 /// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
 const THRONG_AGAIN: Backoff = Backoff::secs(20, 600);
-const SEARCH_AGAIN: Backoff = Backoff::secs(1800, 4 * 3600);
+const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 3 * 3600);
 /// The way back to a market that was jammed is a long queue.
-const AFTER_MARKET_AGAIN: Backoff = Backoff::secs(900, 3600);
+const AFTER_MARKET_AGAIN: Backoff = Backoff::secs(1800, 2 * 3600);
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
 /// In a market the payee is almost surely in earshot, so only one try in this many troubles the relays.
 const TRIES_PER_SEARCH: u32 = 4;

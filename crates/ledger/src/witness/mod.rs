@@ -7,6 +7,7 @@ mod closing;
 mod copying;
 mod hearsay;
 mod inquiry;
+mod lobby;
 pub(crate) mod locks;
 mod nudges;
 mod statements;
@@ -25,6 +26,7 @@ use self::catch_up::CatchUp;
 use self::closing::Closer;
 use self::copying::Copyist;
 use self::hearsay::Hearsay;
+use self::lobby::Lobby;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::tour::Tours;
@@ -46,6 +48,7 @@ pub struct Witness {
     locks: Locks,
     hearsay: Hearsay,
     tours: Tours,
+    lobby: Lobby,
     trips: Trips,
     catch_up: CatchUp,
     closer: Closer,
@@ -76,6 +79,7 @@ impl Witness {
             locks,
             hearsay: Hearsay::default(),
             tours: Tours::default(),
+            lobby: Lobby::default(),
             trips: Trips::new(turn.charter, ward),
             catch_up: CatchUp::new(turn, start),
             closer: Closer::load(turn.now, ward, seat, disk)?,
@@ -254,6 +258,7 @@ impl Witness {
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
             self.tours.due(),
+            self.lobby.due(),
             self.hearsay.due(),
             Some(self.catch_up.due()),
             Some(self.closer.due()),

@@ -12,7 +12,6 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM, Urgency};
 
 use super::terms::Footing;
-use super::trips::DRY_RESERVE;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Step, Want};
 use crate::papers::{Closing, Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
@@ -34,7 +33,6 @@ const DRY_FOLLOW: Duration = Duration::from_secs(50);
 const TOURS_MAX: usize = 32;
 /// A dry witness drops a smaller batch. A larger one has cost too much to bring, and waits until there is airtime.
 const WORTH_A_WAIT: usize = 6;
-const DRY_LOOK: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Tours {
@@ -90,10 +88,19 @@ impl Witness {
                 &Message::Seal { ward: self.ward, batch, tally: certificate.tally.clone() },
             );
         }
-        let is_all_settled = self.answer_settled(turn, &submission.batch.orders, clerk);
-        if (!is_all_settled || self.is_lying)
-            && let Some(trip) = self.begin_trip(turn, submission.batch.orders.len() >= WORTH_A_WAIT)
-        {
+        if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying {
+            return;
+        }
+        if submission.batch.orders.len() >= WORTH_A_WAIT {
+            self.lobby.admit(turn.now, batch);
+            self.tend_lobby(turn);
+        } else if self.lobby.lets_small_pass(turn.now) {
+            self.set_out(turn, batch, false);
+        }
+    }
+
+    pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference, has_waited: bool) {
+        if let Some(trip) = self.begin_trip(turn, has_waited) {
             let step =
                 Step { batch, trip, callers: Seats::default(), takers: Vec::new(), tally: Tally::default() };
             self.tours.guests.insert(batch, Guest { from: None, step, due: turn.now, has_asked: false });
@@ -156,6 +163,7 @@ impl Witness {
     }
 
     pub(super) fn tend_tours(&mut self, turn: &mut Turn) {
+        self.tend_lobby(turn);
         self.resume_tours(turn);
         // Nobody followed, or nobody was heard to. The mesh is left to make sure.
         let now = turn.now;
@@ -182,14 +190,6 @@ impl Witness {
         let has_others = guest.step.takers.last().is_some_and(|&last| last != self.seat);
         let can_vote = submission.is_some() && self.is_awake() || self.is_lying;
         if self.hearsay.has_ended(batch, &self.books) && guest.from.is_some() || has_others && !can_vote {
-            return;
-        }
-        let is_new = guest.from.is_none() && !guest.has_asked;
-        if is_new
-            && submission.as_ref().is_some_and(|it| it.batch.orders.len() >= WORTH_A_WAIT)
-            && turn.carrier.reserve() < DRY_RESERVE
-        {
-            self.tours.guests.insert(batch, Guest { due: turn.after_about(DRY_LOOK), ..guest });
             return;
         }
         if self.hold(turn, submission.as_ref(), &mut guest) {

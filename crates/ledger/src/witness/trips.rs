@@ -20,7 +20,7 @@ const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.
 const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
 /// A witness with less airtime in hand than this is dry. The trips under way then need all that it earns,
-pub(super) const DRY_RESERVE: Duration = Duration::from_millis(1200);
+const DRY_RESERVE: Duration = Duration::from_millis(1200);
 /// so it starts another only if none has started for this long: about what a ward can keep up for good.
 const DRY_GAP: Duration = Duration::from_secs(30);
 /// The size of a frame with a sum of votes in it.

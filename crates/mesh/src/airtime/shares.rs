@@ -21,7 +21,9 @@ const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// The same while a market's full batches are heard. Once those queue for long, shoppers go home with
 /// payments still to make, and each of these costs many times what it would have.
-const MARKET_FLOOR_SHARE: f32 = 0.06;
+const MARKET_FLOOR_SHARE: f32 = 0.05;
+const MARKET_RESERVE_SHARE: f32 = 0.95;
+const GATHERING_ARRIVALS: f32 = 25.0;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
 /// Payments leave a waiting text its floor once that has come to a full frame at SF7.
@@ -39,6 +41,8 @@ pub struct Shares {
     trade: (Time, f32),
     /// Until when a market is taken to be on.
     market_until: Time,
+    /// How many handsets have been heard to arrive at a market lately.
+    arrivals: (Time, f32),
 }
 
 /// The longest frame that each urgency may start now.
@@ -67,6 +71,7 @@ impl Shares {
             text_credit: (now, TEXT_CREDIT_MAX),
             trade: (now, 0.0),
             market_until: Time::ZERO,
+            arrivals: (now, 0.0),
         }
     }
 
@@ -107,7 +112,10 @@ impl Shares {
     pub fn scarcity(&self, now: Time, backlog: Duration) -> Scarcity {
         let burst = self.duty.burst();
         let (left, reserve) = (self.duty.headroom(now).div_duration_f32(burst), self.reserve_share(now));
-        let gone = [0.75, 0.45, 0.2].into_iter().filter(|share| left < reserve * share).count() as u8;
+        let gone = [0.75, 0.45, 0.2]
+            .into_iter()
+            .filter(|share| left < reserve.min(RESERVE_SHARES.1) * share)
+            .count() as u8;
         let backlogs =
             BACKLOG_SHARES.into_iter().filter(|&share| backlog > burst.mul_f32(share)).count() as u8;
         let pace = self
@@ -127,6 +135,15 @@ impl Shares {
         self.trade = (now, self.trade(now) + 1.0);
     }
 
+    /// A crowd gathers for an hour before it trades, and what is spent in that hour is missing in the next.
+    pub fn hear_arrival(&mut self, now: Time) {
+        let (at, arrivals) = self.arrivals;
+        self.arrivals = (now, arrivals * libm::expf(-now.since(at).div_duration_f32(TRADE_MEMORY)) + 1.0);
+        if self.arrivals.1 >= GATHERING_ARRIVALS {
+            self.hear_full_batch(now);
+        }
+    }
+
     pub fn hear_full_batch(&mut self, now: Time) {
         self.market_until = now + TRADE_MEMORY;
     }
@@ -144,6 +161,9 @@ impl Shares {
     }
 
     fn reserve_share(&self, now: Time) -> f32 {
+        if self.is_market_on(now) {
+            return MARKET_RESERVE_SHARE;
+        }
         let (least, most) = RESERVE_SHARES;
         least + (most - least) * (self.trade(now) / BRISK_FRAMES).min(1.0)
     }

@@ -34,6 +34,9 @@ impl Relay {
             (_, _, Urgency::Text) => now - TEXT_AGE,
             (_, _, Urgency::Errand) => return,
         };
+        if matches!(piece.to, End::Around(_)) && self.core.atlas.markets.contains(&place.spot) {
+            self.core.shares.hear_arrival(now);
+        }
         self.learn(now, pocket, place, as_of);
         if let End::Around(left) = piece.to
             && left.spot != place.spot
