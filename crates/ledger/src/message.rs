@@ -79,10 +79,6 @@ messages! {
     21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId }
     /// A payer to those nearby, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
-    /// A clerk to a ward, in place of a full batch again: what became of it?
-    22 AskSeal Retries { ward: WardId, batch: Reference }
-    /// The answer, if there is no seal and it is not waiting its turn.
-    23 Unheard Retries { batch: Reference }
     /// A clerk that has left the market to a payee there, who is to call the certificate out.
     11 Cry Certificates { certificate: Certificate }
 

@@ -130,8 +130,6 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Departed { ward, stamp: until },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
-        Message::AskSeal { ward, batch },
-        Message::Unheard { batch },
         Message::Cry { certificate: certificate.clone() },
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },

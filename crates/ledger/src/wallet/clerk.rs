@@ -27,7 +27,6 @@ const TURNSTILE_SPREAD: Duration = Duration::from_millis(1500);
 const JAM_RESEND: Duration = Duration::from_secs(150);
 /// Any other batch is sent twice at most.
 const MARKET_SENDINGS: u32 = 4;
-const QUESTIONS_MAX: u32 = 6;
 const SENT_MAX: usize = 8;
 const LONG_GONE: Duration = Duration::from_secs(120);
 /// How many departures a thin batch may let pass.
@@ -68,9 +67,6 @@ struct Sent {
     sendings: u32,
     /// It will not be sent again, and is kept only in case its seal comes late.
     is_done: bool,
-    /// A full batch is asked after, and sent again only once the ward says that it has not come.
-    questions: u32,
-    is_unheard: bool,
 }
 
 /// Orders that were too few to send, and wait for more.
@@ -179,11 +175,6 @@ impl Clerk {
             Message::Offer { order } => self.room.hear_offer(turn, *order),
             Message::Roll { call } => self.room.hear_roll_call(turn, call),
             Message::Seal { batch, tally, .. } => return self.hear_seal(turn, *batch, tally, bustle),
-            Message::Unheard { batch } => {
-                for sent in self.sent.iter_mut().filter(|sent| sent.reference == *batch && !sent.is_done) {
-                    (sent.is_unheard, sent.due) = (true, turn.now);
-                }
-            }
             Message::Spoiled { batch } => self.weed(turn, *batch, bustle),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
             Message::Show { record: Record::Certificate(certificate) }
@@ -304,16 +295,7 @@ impl Clerk {
             self.sent.remove(0);
         }
         let reference = submission.batch.reference();
-        self.sent.push(Sent {
-            reference,
-            submission,
-            orders,
-            due: turn.now,
-            sendings: 0,
-            is_done: false,
-            questions: 0,
-            is_unheard: false,
-        });
+        self.sent.push(Sent { reference, submission, orders, due: turn.now, sendings: 0, is_done: false });
         self.send_due(turn, bustle);
     }
 
@@ -324,22 +306,6 @@ impl Clerk {
         self.sent.retain(|sent| sent.due > now || !sent.is_done);
         for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
             let stamp = sent.submission.batch.stamp;
-            if sent.sendings > 0 && sent.orders.len() >= MARKET_ORDERS && !sent.is_unheard {
-                turn.send(
-                    Address::Ward(ward),
-                    Urgency::Payment,
-                    &Message::AskSeal { ward, batch: sent.reference },
-                );
-                let first = if bustle.is_jammed(turn, ward) || bustle.was_jammed(now) {
-                    JAM_RESEND
-                } else {
-                    RESEND_MARGIN * 3
-                };
-                sent.due = turn.after_about(first * (2 << sent.questions));
-                sent.questions += 1;
-                sent.is_done = sent.questions >= QUESTIONS_MAX;
-                continue;
-            }
             let opens_at = bustle.turnstile.opens_at(turn, ward, stamp, self.listening_since);
             if (is_thronged || bustle.has_left_jam(turn))
                 && (opens_at > now || self.room.is_inside() || self.departed.is_some())
@@ -369,7 +335,7 @@ impl Clerk {
                 };
                 turn.send(to, Urgency::Payment, &Message::Submit { submission: sent.submission.clone() });
             }
-            (sent.sendings, sent.is_unheard) = (sent.sendings + 1, false);
+            sent.sendings += 1;
             sent.is_done =
                 sent.sendings >= if sent.orders.len() >= MARKET_ORDERS { MARKET_SENDINGS } else { 2 };
             sent.due = match sent.is_done {

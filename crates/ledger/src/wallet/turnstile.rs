@@ -19,7 +19,7 @@ const GAP_SHORT: Duration = Duration::from_secs(26);
 const GAP_DRY: Duration = Duration::from_secs(50);
 const SCARCITIES: [f32; 3] = [1.25, 1.35, 1.45];
 /// A ward whose last batch has not come back has a dry relay on the way to it, and is left alone this long.
-const WARD_WAIT: Duration = Duration::from_secs(150);
+const WARD_WAIT: Duration = Duration::from_secs(90);
 /// A batch waits a second more for each this many seconds that it is younger than the last, so the oldest goes first.
 const YOUTH_PER_WAIT: u32 = 25;
 const YOUTH_WAIT_MAX: Duration = Duration::from_secs(12);

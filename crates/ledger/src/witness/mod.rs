@@ -152,7 +152,6 @@ impl Witness {
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
             Message::Submit { submission } => self.begin_tour(turn, submission, from),
-            Message::AskSeal { batch, .. } => self.answer_for_batch(turn, batch, from),
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
@@ -274,7 +273,6 @@ impl Witness {
             Message::Tour { ward, .. }
             | Message::Seal { ward, .. }
             | Message::AskStatement { ward, .. }
-            | Message::AskSeal { ward, .. }
             | Message::Want { ward, .. }
             | Message::Closed { ward, .. }
             | Message::WantTotals { ward, .. }

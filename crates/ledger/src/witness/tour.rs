@@ -99,14 +99,6 @@ impl Witness {
         }
     }
 
-    /// A batch that is known here but has no seal has most likely lost its tour, and sets out again.
-    pub(super) fn answer_for_batch(&mut self, turn: &mut Turn, batch: Reference, clerk: Address) {
-        match self.hearsay.submission(batch) {
-            Some((submission, _)) => self.begin_tour(turn, submission.clone(), clerk),
-            None => turn.send(clerk, Urgency::Payment, &Message::Unheard { batch }),
-        }
-    }
-
     pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference, has_waited: bool) {
         if let Some(trip) = self.begin_trip(turn, has_waited) {
             let step =
