@@ -1,0 +1,35 @@
+# Past the limit
+
+**The problem.** `market-day` asks for 1.3 to 1.45 payments a second for three hours, and 1,700 more in the rush. With full batches and no
+texts at all, the five relays that hear the market carry about 1.35. So the day is spent at the limit, and what matters is what happens there.
+
+**How we knew.** Every run was good for 25 minutes and then made almost no payments again that day. Tracing each frame showed a chain:
+
+1. A relay spends its burst and runs dry. Its acks and its steps of a tour come late, so they are sent again. A batch now costs double.
+2. Payers time out and order again. The ward answers each with a certificate of 170 bytes, over four hops.
+3. Shoppers go home unpaid: 1% within 7 minutes of a payment, 10% within 23, 25% within 46. A payment finished from home costs
+   some twenty times what it would have in a batch, which keeps the relays dry.
+
+**Wrong guesses.** That a longer headway would hold out longer: at 160 and 240 s the collapse came *sooner*, because more shoppers had left.
+That the relays round the market were the whole trouble: with them spared by porters, the next ring gave way five minutes later.
+
+## Where the queue stands
+
+Each row adds to those above it. The figure is the share of payments keyed in from 09:20 to 09:40 that had reached their payee when
+the run was stopped, at about 10:30 without texts and from 11:05 with them. One run each.
+
+| design | commit | no texts | with texts | what gave way |
+|---|---|---|---|---|
+| Nobody queues; all retry | `abd1552` | under 50% (not counted) | | Everything, from 08:30 |
+| **In the relays.** Those at the market keep 2.2 s back for answers, batches live for 90 minutes, payers are patient | `f2f4c76` | 48% | 49%, and 20% two hours on | Each relay had a queue of its own. One that was also a witness never reached the threshold, and held its batches for good |
+| **On the clerks' handsets.** Each says when it leaves, and the rest keep a distance that grows with scarcity | `e677f7d` | 75% | 62%, and 1% two hours on | Texts had spent the hour before opening. Batches from home went to dry wards, whose 32 places for tours filled |
+| Texts give way when a crowd is heard to gather; **a ward's lobby** holds full batches until five seats have airtime | @LOBBY@ | | 87%, and 14% two hours on | 25 to 40% of what was sent was batches sent again, most of them only late |
+| A clerk asks after its batch in 5 bytes, and a payer for a receipt in 3 | @ASK@ | | @ASKED@ | |
+
+The first turnstile let through a batch every 10 s when it meant one in 50: clerks that left together counted once, and one fresh from the room
+had heard nobody. It now keeps a virtual clock, and a clerk listens before it goes.
+
+Two smaller loops had to go as well. One payer that lacked its receipt showed the certificate, and all thirty payees sent theirs again: 14,000 receipts
+for 3,000 payments, and the common channel at 100%. And witnesses nudged the payers of every number that stood in the queue.
+
+@END@
