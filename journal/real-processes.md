@@ -80,7 +80,8 @@ The first run of a thousand real nodes failed because another rehearsal took a p
 `hamlet-calm` as five commands on five loopback addresses (`f6ba2c8`, speed 20). One was killed for about 120 s and then two
 for about 200 s, and each was given its command again. The merged record was clean, with nothing unpaid. Waits were long (p50 48,
 p99 2,099), and as long in `sim` with the same outages (44 to 49, and 1,328 to 2,230): the valley is slow to recover when most
-nodes restart together. SIGKILL keeps unsynced writes, so this does not test syncing. `tests/store.rs` does, on a model of a disk.
+nodes restart together. SIGKILL keeps unsynced writes, so this does not test syncing. `tests/store.rs` does, on a model of a disk,
+and so do [the power cuts](power-cuts.md).
 
 ## A full disk
 
