@@ -146,3 +146,28 @@ fn payments_keyed_in_while_the_first_waits_for_its_batch_go_with_it() {
     let takings = exchange.takings(BEN);
     assert_eq!(takings[0].certificate, takings[1].certificate);
 }
+
+#[test]
+fn a_receipt_that_is_long_overdue_is_asked_for_without_the_certificate() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, message| matches!(message, Message::Receipt { .. }));
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), None);
+
+    exchange.lose(|_, _, message| matches!(message, Message::Show { .. }));
+    exchange.wait_s(1000);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_who_is_asked_for_a_receipt_and_never_had_the_certificate_is_shown_it() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(BEN));
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(1000);
+    assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Missed { .. })));
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}

@@ -78,3 +78,21 @@ fn witnesses_that_overhear_nothing_are_fed_what_they_lack() {
     assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed); 3]);
     exchange.settle();
 }
+
+#[test]
+fn answers_that_stood_in_a_queue_while_it_asked_again_still_wake_a_witness() {
+    let mut exchange = Exchange::new();
+    let first = exchange.witnesses(ANN)[0];
+    exchange.lose(|_, _, message| matches!(message, Message::Compared { .. }));
+    exchange.switch_on(first);
+    exchange.wait_s(5);
+    let is_answer = |(.., message): &&(_, _, Message)| matches!(message, Message::Compared { .. });
+    let queued: Vec<_> = exchange.said.iter().filter(is_answer).cloned().collect();
+    exchange.wait_s(100);
+    assert!(!exchange.is_awake(first));
+
+    exchange.lose(|_, _, message| matches!(message, Message::Compare { .. }));
+    queued.into_iter().for_each(|(from, to, answer)| exchange.say(from, to, answer));
+    exchange.wait_s(1);
+    assert!(exchange.is_awake(first));
+}
