@@ -2,11 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use harrow_base::Time;
+use harrow_charter::keys::{Card, Secret};
+use harrow_charter::stewardship::Change;
+use harrow_charter::{Charter, HandsetId, MemberId};
 use harrow_node::{Notice, Taking};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::{Scenario, Seen};
 use harrow_sim::Simulation;
-use harrow_sim::mischief::Mischief;
+use harrow_sim::mischief::{Mischief, Prank};
+use harrow_steward::desk::Task;
 use harrow_verifier::{Certificate, Directory, Order, Vote};
 
 const EXAMPLE: &str = "b01194e031fd95ea8b003113ecc4f7ab6fbbcf52a6d2740559793bc37b4a09ad05aac4\
@@ -26,8 +31,11 @@ fn rush() -> (Vec<Taking>, Directory) {
         Seen::Notice(Notice::Received(taking)) => Some(taking),
         _ => None,
     });
-    let exported = serde_json::to_string(&harrow_charter::Directory::of(&scenario.charter)).unwrap();
-    (takings.collect(), serde_json::from_str(&exported).unwrap())
+    (takings.collect(), exported(&scenario.charter))
+}
+
+fn exported(charter: &Charter) -> Directory {
+    serde_json::from_str(&serde_json::to_string(&harrow_charter::Directory::of(charter)).unwrap()).unwrap()
 }
 
 fn chain_start(certificate: &Certificate) -> Option<usize> {
@@ -116,4 +124,28 @@ fn every_taking_of_a_rush_is_proved_and_no_chain_in_it_can_be_altered() {
         broken.votes.iter_mut().for_each(|vote| _ = vote.objections.insert(first as u8, 2));
         assert!(broken.certified().iter().all(|order| order.payer != payer));
     }
+}
+
+#[test]
+fn after_a_relay_is_replaced_a_later_directory_proves_both_old_and_new_takings() {
+    let mut scenario = Scenario::found(&Recipe { texts: 0, ..Recipe::HAMLET }.draw(1)).unwrap();
+    scenario.appoint_steward(HandsetId(0), 0);
+    let (stall, relay) = (scenario.handset_of(MemberId(0)), scenario.charter.witnesses(MemberId(0))[6]);
+    let replace = Task::Amend(Change::Replace { relay, card: Card::of(&Secret::from_seed(&[1; 32])) });
+    let pranks = [(Time::from_secs(1800), stall, Prank::Task(0))].into();
+    let mut simulation =
+        Simulation::new(&scenario, Mischief { pranks, tasks: [replace].into(), ..Mischief::default() }, ());
+    while simulation.now() < Time::from_secs(2 * 3600) {
+        simulation.advance();
+    }
+
+    let stall = simulation.handset(stall).unwrap();
+    let proved_by = |directory: Directory| {
+        let is_proved = |taking: &Taking| {
+            Certificate::parse(&taking.certificate, &directory).unwrap().verify(&directory).is_ok()
+        };
+        stall.takings().into_iter().filter(is_proved).count()
+    };
+    assert_eq!(proved_by(exported(stall.charter())), stall.takings().len());
+    assert!((1..stall.takings().len()).contains(&proved_by(exported(&scenario.charter))));
 }
