@@ -8,7 +8,7 @@ use harrow_charter::{Address, SEATS, Urgency};
 use rand::Rng;
 
 use super::Heard;
-use super::bustle::Bustle;
+use super::bustle::{Bustle, to_scale};
 use super::clerk::{Handover, Manner};
 use super::purse::Purse;
 use crate::message::Message;
@@ -21,6 +21,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(16, 256);
 
+const QUESTIONS_MAX: u32 = 2;
+const QUESTION_WAIT: Duration = Duration::from_secs(600);
 const QUEUE_LOOK: Duration = Duration::from_secs(10);
 const RETRY_SPREAD: Duration = Duration::from_secs(8);
 /// Once the ward has been silent for this many tries, it is asked only rarely.
@@ -49,6 +51,8 @@ pub struct Attempt {
     objections: u32,
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
+    /// How often the ward has been asked since the last try whether it is.
+    questions: u32,
     is_unlocking: bool,
     /// The round that was opened, while the device has yet to sign anything in it.
     opened: Option<Round>,
@@ -65,6 +69,7 @@ impl Attempt {
 
             objections: 0,
             told_settled: 0,
+            questions: 0,
             is_unlocking,
             opened: None,
         }
@@ -112,6 +117,24 @@ impl Purse {
                 return;
             }
         }
+        // Away from the market, an order that seems lost has most likely been certified behind the payer's back.
+        let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
+        if is_doubtful
+            && !attempt.is_unlocking
+            && bustle.was_jammed(turn.now)
+            && !turn.carrier.is_in_crowd()
+            && attempt.questions < QUESTIONS_MAX + attempt.told_settled
+        {
+            turn.send(
+                Address::Ward(self.ward),
+                Urgency::Payment,
+                &Message::Missed { payer: order.payer, seq: order.seq },
+            );
+            attempt.questions += 1;
+            attempt.due = turn.after_about(to_scale(turn, QUESTION_WAIT) * attempt.questions);
+            return;
+        }
+        attempt.questions = 0;
         if attempt.tries > 0 && bustle.is_thronged(turn) {
             ask_payee(turn, &order);
         }

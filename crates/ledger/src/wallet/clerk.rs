@@ -336,8 +336,12 @@ impl Clerk {
                 turn.send(to, Urgency::Payment, &Message::Submit { submission: sent.submission.clone() });
             }
             sent.sendings += 1;
-            sent.is_done =
-                sent.sendings >= if sent.orders.len() >= MARKET_ORDERS { MARKET_SENDINGS } else { 2 };
+            sent.is_done = sent.sendings
+                >= match sent.orders.len() >= MARKET_ORDERS {
+                    _ if bustle.was_jammed(now) && !turn.carrier.is_in_crowd() => 1,
+                    true => MARKET_SENDINGS,
+                    false => 2,
+                };
             sent.due = match sent.is_done {
                 true => now + SEAL_WAIT,
                 false if is_slow => {

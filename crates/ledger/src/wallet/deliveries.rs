@@ -65,13 +65,19 @@ impl Delivery {
         let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
         // Payers who go on showing certificates take each other for a throng long after the payee has left.
         let is_over = was_called && self.tries >= TRIES_PER_SEARCH && !bustle.is_busy(turn);
-        if bustle.is_thronged(turn) && !is_over && self.tries < PROMPT_TRIES && (was_called || !is_search) {
+        let is_at_home = bustle.was_jammed(turn.now) && !turn.carrier.is_in_crowd();
+        if bustle.is_thronged(turn)
+            && !is_at_home
+            && !is_over
+            && self.tries < PROMPT_TRIES
+            && (was_called || !is_search)
+        {
             (Address::Nearby, Urgency::Payment, THRONG_AGAIN.after(self.tries))
         } else if was_called {
             (payee, Urgency::Text, to_scale(turn, SEARCH_AGAIN.after(self.searches)))
         } else if self.tries >= PROMPT_TRIES {
             (payee, Urgency::Text, SLOW_AGAIN)
-        } else if bustle.is_brisk(turn.now) && !is_search {
+        } else if bustle.is_brisk(turn.now) && !is_at_home && !is_search {
             (Address::Nearby, Urgency::Payment, AGAIN.after(self.tries))
         } else if bustle.was_jammed(turn.now) {
             (payee, Urgency::Text, to_scale(turn, AFTER_MARKET_AGAIN.after(self.searches)))

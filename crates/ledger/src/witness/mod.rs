@@ -152,6 +152,12 @@ impl Witness {
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
             Message::Submit { submission } => self.begin_tour(turn, submission, from),
+            Message::Missed { payer, seq } => self.send_records(
+                turn,
+                from,
+                Urgency::Payment,
+                self.books.settling(payer, seq).take(usize::from(seq < self.books.account(payer).next)),
+            ),
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
@@ -280,6 +286,7 @@ impl Witness {
             | Message::Compare { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
+            Message::Missed { payer, .. } => turn.charter.member(*payer).ward,
             Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward

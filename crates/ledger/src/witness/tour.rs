@@ -30,6 +30,8 @@ const STALE_ORDER: Duration = Duration::from_secs(100);
 const DRY_SCARCITY: f32 = 1.05;
 /// and is given this long. Sent again after its slots, it forks the tour: `journal/storms.md`.
 const DRY_FOLLOW: Duration = Duration::from_secs(50);
+/// A batch that is settled but for one order in so many is an old one, and not worth a tour.
+const STRAGGLERS_ONE_IN: usize = 8;
 const TOURS_MAX: usize = 32;
 /// A dry witness drops a smaller batch. A larger one has cost too much to bring, and waits until there is airtime.
 const WORTH_A_WAIT: usize = 6;
@@ -108,7 +110,7 @@ impl Witness {
         }
     }
 
-    /// Whoever asks about a settled number is told how it was settled. Says whether that was all of them.
+    /// Whoever asks about a settled number is told how it was settled. Says whether that was all but a few.
     fn answer_settled(&self, turn: &mut Turn, orders: &[Order], clerk: Address) -> bool {
         let settled = orders.iter().filter(|order| order.seq < self.books.account(order.payer).next);
         let keys: Vec<_> =
@@ -126,7 +128,7 @@ impl Witness {
             usize::from(2 * keys.len() >= orders.len())
         };
         self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(most));
-        keys.len() == orders.len()
+        orders.len() - keys.len() <= orders.len() / STRAGGLERS_ONE_IN
     }
 
     /// `is_addressed` where the step was sent to this seat alone, and not said aloud.
