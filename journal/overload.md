@@ -23,13 +23,11 @@ the run was stopped, at about 10:30 without texts and from 11:05 with them. One 
 | Nobody queues; all retry | `abd1552` | under 50% (not counted) | | Everything, from 08:30 |
 | **In the relays.** Those at the market keep 2.2 s back for answers, batches live for 90 minutes, payers are patient | `f2f4c76` | 48% | 49%, and 20% two hours on | Each relay had a queue of its own. One that was also a witness never reached the threshold, and held its batches for good |
 | **On the clerks' handsets.** Each says when it leaves, and the rest keep a distance that grows with scarcity | `e677f7d` | 75% | 62%, and 1% two hours on | Texts had spent the hour before opening. Batches from home went to dry wards, whose 32 places for tours filled |
-| Texts give way when a crowd is heard to gather; **a ward's lobby** holds full batches until five seats have airtime | @LOBBY@ | | 87%, and 14% two hours on | 25 to 40% of what was sent was batches sent again, most of them only late |
-| A clerk asks after its batch in 5 bytes, and a payer for a receipt in 3 | @ASK@ | | @ASKED@ | |
+| Texts give way when a crowd is heard to gather; **a ward's lobby** holds full batches until five seats have airtime | `6be0fec` | | 87%, and 14% two hours on | 25 to 40% of what was sent was batches sent again, most of them only late |
+| A clerk asks after its batch in 5 bytes before sending it again (taken out) | `ad47f6d` | | 80%, and 18% two hours on | Half the questions overtook their batch, which was then sent again anyway |
 
 The first turnstile let through a batch every 10 s when it meant one in 50: clerks that left together counted once, and one fresh from the room
 had heard nobody. It now keeps a virtual clock, and a clerk listens before it goes.
 
 Two smaller loops had to go as well. One payer that lacked its receipt showed the certificate, and all thirty payees sent theirs again: 14,000 receipts
 for 3,000 payments, and the common channel at 100%. And witnesses nudged the payers of every number that stood in the queue.
-
-@END@
