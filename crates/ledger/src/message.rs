@@ -77,7 +77,7 @@ messages! {
     8 Receipt Acks { tag: Nonce }
     /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
     21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId }
-    /// A payer to those nearby, or a payee to the payer: does anyone hold the certificate for this number?
+    /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
     /// A clerk that has left the market to a payee there, who is to call the certificate out.
     11 Cry Certificates { certificate: Certificate }

@@ -21,6 +21,7 @@ const ANSWER_WAIT: Duration = Duration::from_secs(20);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(16, 256);
 
+/// How often a payer who has gone home asks its ward before it orders again, and how long it first waits.
 const QUESTIONS_MAX: u32 = 2;
 const QUESTION_WAIT: Duration = Duration::from_secs(600);
 const QUEUE_LOOK: Duration = Duration::from_secs(10);
@@ -121,8 +122,7 @@ impl Purse {
         let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
         if is_doubtful
             && !attempt.is_unlocking
-            && bustle.was_jammed(turn.now)
-            && !turn.carrier.is_in_crowd()
+            && bustle.is_home_from_jam(turn)
             && attempt.questions < QUESTIONS_MAX + attempt.told_settled
         {
             turn.send(

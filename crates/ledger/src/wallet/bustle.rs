@@ -32,8 +32,15 @@ const ROUND_TRIP: Duration = Duration::from_secs(6);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(5400);
 const ANSWERING_MEMORY: Duration = Duration::from_secs(300);
 /// How long a batch is taken to be in a queue: where relays are busy, and where they are jammed.
+/// `journal/overload.md` has the trials behind these.
 const BUSY_PATIENCE: Duration = Duration::from_secs(300);
+const JAM_PATIENCE: Duration = Duration::from_secs(9000);
+/// The most that slow answers alone can make it.
 const PATIENCE_MAX: Duration = Duration::from_secs(1800);
+/// A batch is lost once one that left this much later has come back, and the same in a jam.
+const OVERTAKEN_BY: Duration = Duration::from_secs(100);
+const JAM_OVERTAKEN_BY: Duration = Duration::from_secs(600);
+/// How long the valley may take to clear what a jam has left.
 const JAM_MEMORY: Duration = Duration::from_secs(12 * 3600);
 /// Those who come home from a jam with payments still to make meet this rarely, so that they share batches too.
 const HOME_HEADWAYS: u32 = 16;
@@ -41,10 +48,6 @@ const HOME_HEADWAYS: u32 = 16;
 /// are shorter, by up to so many times: `journal/storms.md`.
 const LARGE_EXCHANGE_MEMBERS: usize = 800;
 const SMALL_EXCHANGE_DIVISOR: usize = 10;
-const JAM_OVERTAKEN_BY: Duration = Duration::from_secs(600);
-const JAM_PATIENCE: Duration = Duration::from_secs(9000);
-/// A batch is lost once one that left this much later has come back.
-const OVERTAKEN_BY: Duration = Duration::from_secs(100);
 /// The scarcity from which a batch costs too much to leave half empty,
 const BUSY: f32 = 0.55;
 /// and how many orders make it worth sending then, and in a jam.
@@ -64,6 +67,7 @@ pub struct Bustle {
     pub turnstile: Turnstile,
     payments: f32,
     counted_at: Time,
+    /// The slowest round trip lately, and when that was last worked out.
     worst: (Time, Duration),
     full_batch_at: Option<Time>,
     /// When a batch was last heard that had stood in a long queue.
@@ -177,11 +181,14 @@ impl Bustle {
         self.late_batch_at.is_some_and(|at| now.since(at) < JAM_MEMORY)
     }
 
+    /// Whether the handset was in a jammed market earlier today, and is not there now.
+    pub fn is_home_from_jam(&self, turn: &Turn) -> bool {
+        self.was_jammed(turn.now) && !turn.carrier.is_in_crowd()
+    }
+
+    /// The same, while the relays at home are still busy.
     pub fn has_left_jam(&self, turn: &Turn) -> bool {
-        self.was_jammed(turn.now)
-            && !turn.carrier.is_in_crowd()
-            && !self.is_thronged(turn)
-            && turn.carrier.scarcity() >= BUSY
+        self.is_home_from_jam(turn) && !self.is_thronged(turn) && turn.carrier.scarcity() >= BUSY
     }
 
     pub fn is_jammed(&self, turn: &Turn, ward: WardId) -> bool {

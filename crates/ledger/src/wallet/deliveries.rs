@@ -65,7 +65,7 @@ impl Delivery {
         let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
         // Payers who go on showing certificates take each other for a throng long after the payee has left.
         let is_over = was_called && self.tries >= TRIES_PER_SEARCH && !bustle.is_busy(turn);
-        let is_at_home = bustle.was_jammed(turn.now) && !turn.carrier.is_in_crowd();
+        let is_at_home = bustle.is_home_from_jam(turn);
         if bustle.is_thronged(turn)
             && !is_at_home
             && !is_over

@@ -22,7 +22,9 @@ const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// The same while a market's full batches are heard. Once those queue for long, shoppers go home with
 /// payments still to make, and each of these costs many times what it would have.
 const MARKET_FLOOR_SHARE: f32 = 0.05;
+/// The share of the burst that texts then leave, so that the market opens with all of it.
 const MARKET_RESERVE_SHARE: f32 = 0.95;
+/// A market is gathering once so many handsets have been heard to arrive lately.
 const GATHERING_ARRIVALS: f32 = 25.0;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
 const TEXT_CREDIT_MAX: Duration = Duration::from_millis(1900);
