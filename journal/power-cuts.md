@@ -44,3 +44,21 @@ its clock with the air's all through a run, and says if they disagreed (`d646d3f
 the next at best, and the limit is 50 ms for each machine. For the later runs the clocks were steered once a second, as NTP would.
 
 A second round, at `d646d3f`, was given up unchecked after two cuts, to make way for the mended ward.
+
+## The same cuts again (`c7594d0`)
+
+The clocks stayed within 0.25 ms. Storm was not run again. As a control, calm also ran with the relays' `fdatasync` made to do nothing.
+
+| | paid | p50 / p99 | `sim`'s, same outages | databases damaged | `check_run.py` |
+|---|---|---|---|---|---|
+| calm | 125 of 125 | 712 / 3,899 | 1,371 / 10,165 | 0 | **clean** |
+| half rush | 245 of 245 affordable | 2,048 / 10,037 | 1,582 / 4,879 | 0 | **one promise broken**: 55 of 80 balances not shown |
+| control | 93 of 125 | 1,043 / never | | every relay's, at every cut | broken: the audit lacks payments that payees hold |
+
+In calm and half rush nothing promised was lost: every text arrived and was acknowledged, and the last audit is exactly what payees hold.
+The control shows that the cuts do drop unsynced writes, and that the check notices.
+
+Half rush still fails. A restarted handset lists no balance until its witnesses have borne it out, and 7,700 s after the last cut
+55 members had none. The 25 that were listed were right. The ward was still busy with its backlog, whose last payment arrived at 13,721 s.
+
+**Still open:** two cuts of two minutes to a whole ward cost payments up to an hour and a half in a calm hamlet, and three hours in a busy one.
