@@ -171,7 +171,7 @@ impl Purse {
         }
 
         self.deliveries.handle_timeout(turn, bustle);
-        self.till.handle_timeout(turn, &self.secret);
+        self.till.handle_timeout(turn, &self.secret, bustle);
     }
 
     pub fn due(&self) -> Option<Time> {

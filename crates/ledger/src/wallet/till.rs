@@ -309,14 +309,16 @@ impl Till {
         true
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
+    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, bustle: &Bustle) {
+        // The thousands that a jam leaves owing cost less if they may share frames.
+        let receipt_urgency = if bustle.is_home_from_jam(turn) { Urgency::Text } else { Urgency::Payment };
         let now = turn.now;
         for ((order, to), sending) in
             self.receipts.iter_mut().filter(|(_, (at, is_sent))| !is_sent && *at <= now)
         {
             turn.send(
                 *to,
-                Urgency::Payment,
+                receipt_urgency,
                 &Message::Receipt { tag: receipt(order, secret, order.payer, turn.charter) },
             );
             *sending = (now, true);
