@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
 use harrow_charter::{MemberId, QUORUM, SEATS};
-use harrow_ledger::audit::{certificates, closed_books, open_votes};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
+use harrow_ledger::papers::Order;
 use harrow_ledger::rules::Seq;
 use harrow_scenario::{Action, NodeId, Scenario};
 
@@ -21,6 +22,8 @@ struct Shelf {
     /// The numbers whose certificates are on its disk, or in its closed books.
     held: Numbers,
     backup: Numbers,
+    /// The votes that it has cast ahead in a chain. Each is saved again, and is no new vote, when the number before it settles.
+    chained: BTreeSet<Order>,
     /// What it must hold before it next votes.
     due: Numbers,
     /// It has lied or forgotten, so what it holds is not counted on.
@@ -68,7 +71,10 @@ impl Watcher for Wakes<'_> {
         match happening {
             Happening::Played(Action::Backup(_)) => shelf.backup = shelf.held.clone(),
             Happening::Played(Action::Restore(_)) => shelf.held = shelf.backup.clone(),
-            Happening::Played(Action::Wipe(_)) | Happening::Pranked(Prank::Damage) => shelf.held.clear(),
+            Happening::Played(Action::Wipe(_)) | Happening::Pranked(Prank::Damage) => {
+                shelf.held.clear();
+                shelf.chained.clear();
+            }
             Happening::Saved(writes) => {
                 let (charter, written) = (&self.scenario.charter, watcher::rows(writes));
                 for certificate in certificates(&written).into_iter().flatten() {
@@ -79,7 +85,18 @@ impl Watcher for Wakes<'_> {
                         shelf.held.extend((0..carried.open_from).map(|seq| (payer, seq)));
                     }
                 }
-                for (_, order) in open_votes(&written).into_iter().flatten() {
+                let ahead: Vec<_> = chained_votes(&written).into_iter().flatten().collect();
+                let is_promoted = |&(round, order): &(_, Order)| round == 0 && shelf.chained.contains(&order);
+                let open = open_votes(&written)
+                    .into_iter()
+                    .flatten()
+                    .filter(|vote| !is_promoted(vote))
+                    .map(|(_, order)| order);
+                let cast: Vec<_> = open
+                    .chain(ahead.iter().copied().filter(|order| !shelf.chained.contains(order)))
+                    .collect();
+                shelf.chained.extend(ahead);
+                for order in cast {
                     let ward = charter.member(order.payer).ward;
                     if shelf.due.difference(&shelf.held).any(|&(payer, _)| charter.member(payer).ward == ward)
                     {
