@@ -22,6 +22,8 @@ const CLERKS_CALLS: Duration = Duration::from_secs(10);
 const AGAIN: Backoff = Backoff::secs(8, 90);
 /// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
+/// A certificate that is younger than this is not one that was left behind at the market.
+const FRESH: Duration = Duration::from_secs(1200);
 const THRONG_AGAIN: Backoff = Backoff::secs(20, 600);
 const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 3 * 3600);
 /// The way back to a market that was jammed is a long queue.
@@ -50,6 +52,8 @@ struct Delivery {
     searches: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
+    /// Certified after the payer went home, so that the payee may well not have heard it called.
+    is_from_home: bool,
 }
 
 impl Delivery {
@@ -73,6 +77,9 @@ impl Delivery {
             && (was_called || !is_search)
         {
             (Address::Nearby, Urgency::Payment, THRONG_AGAIN.after(self.tries))
+        } else if self.is_from_home && self.searches == 1 {
+            // The question may lie behind hours of texts, and a payment should not.
+            (payee, Urgency::Payment, to_scale(turn, SEARCH_AGAIN.after(self.searches)))
         } else if was_called {
             (payee, Urgency::Text, to_scale(turn, SEARCH_AGAIN.after(self.searches)))
         } else if self.tries >= PROMPT_TRIES {
@@ -116,9 +123,12 @@ impl Deliveries {
         } else {
             turn.now
         };
+        let is_from_home =
+            bustle.is_home_from_jam(turn) && turn.now.since(certificate.batch.stamp.time()) < FRESH;
         let row = (order, certificate, request);
         DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
         self.open(turn, secret, row, due);
+        self.open.entry(order.seq).and_modify(|delivery| delivery.is_from_home = is_from_home);
     }
 
     fn open(
@@ -143,6 +153,7 @@ impl Deliveries {
                     tries: 0,
                     searches: 0,
                     has_asked: false,
+                    is_from_home: false,
                 },
             );
         }

@@ -34,7 +34,9 @@ impl Relay {
             (_, _, Urgency::Text) => now - TEXT_AGE,
             (_, _, Urgency::Errand) => return,
         };
-        if matches!(piece.to, End::Around(_)) && self.core.atlas.markets.contains(&place.spot) {
+        // Word of a move can lie in a queue until the night, and is no sign of a market then.
+        let is_news = matches!(piece.to, End::Around(_)) && now.since(as_of) < TEXT_AGE;
+        if is_news && self.core.atlas.markets.contains(&place.spot) {
             self.core.shares.hear_arrival(now);
         }
         self.learn(now, pocket, place, as_of);

@@ -29,7 +29,8 @@ impl Relay {
         if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment) {
             self.core.shares.hear_trade(now);
         }
-        if frame.body.pieces.iter().any(|(_, piece)| patience::is_batch(piece)) {
+        let is_from_market = |piece: &Piece| matches!(piece.from, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
+        if frame.body.pieces.iter().any(|(_, piece)| patience::is_batch(piece) && is_from_market(piece)) {
             self.core.shares.hear_full_batch(now);
         }
         self.note_speaker(now, heard, &frame);
