@@ -50,6 +50,8 @@ const LARGE_EXCHANGE_MEMBERS: usize = 800;
 const SMALL_EXCHANGE_DIVISOR: usize = 10;
 /// The scarcity from which a batch costs too much to leave half empty,
 const BUSY: f32 = 0.55;
+/// if there are so many payments in memory that it will soon fill,
+const HEAVY_PAYMENTS: f32 = 70.0;
 /// and how many orders make it worth sending then, and in a jam.
 const BUSY_ORDERS: usize = 24;
 const JAM_ORDERS: usize = 26;
@@ -168,7 +170,7 @@ impl Bustle {
         match turn.carrier.scarcity() {
             _ if !self.is_thronged(turn) => 0,
             _ if self.is_jammed(turn, ward) => JAM_ORDERS,
-            scarcity if scarcity >= BUSY => BUSY_ORDERS,
+            scarcity if scarcity >= BUSY && self.payments(turn.now) >= HEAVY_PAYMENTS => BUSY_ORDERS,
             _ => 0,
         }
     }
