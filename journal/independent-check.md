@@ -1,3 +1,84 @@
 # The independent check
 
-Its first round is under way. [docs/promises.md](../docs/promises.md) says how to run it.
+By a reviewer who wrote none of the system. [docs/promises.md](../docs/promises.md) lists the promises and says how to run this.
+
+**No run broke a rule of safety for money or texts. But a ward under moderate load and faults can stay jammed for more
+than six hours after the last fault, and then the check fails.** Its load, faults and deadline were not eased for that.
+
+## The ordeal
+
+`tests/ordeal` drives 54 or 58 real processes at 50 times life: 40 members, two of whom also pay from a second device. Each run has
+60 drawn faults (kill, pause, wipe, restore), one ward losing power all at once, and a cut through a ward every 25 minutes.
+One relay of each ward may forget. Half of the payments fall in a rush. Six hours after the last fault, all must be over.
+
+| run | options | wards |
+|---|---|---|
+| A | `--seed 1`: 400 payments and 300 texts in 90 minutes | 1 |
+| B | `--seed 2` | 1 |
+| C | `--seed 3 --relays 24 --payments 120 --texts 150` | 2 |
+| D | `--seed 4 --relays 24 --payments 200 --texts 150 --minutes 180` | 2 |
+
+C and D were added once A and B had jammed, to see more payments through and across wards. *Unfinished* counts payments
+still pending and certificates that never reached their payee. Wherever there are some, the final balances disagree as well.
+
+| commit | run | answers | certificates (with a chain) | payments certified | safety broken | stale balances | unfinished | texts not acked |
+|---|---|---|---|---|---|---|---|---|
+| 685bb2f | A | 269,027 | 41 (18) | 126 | 0 | **23** | **139** | **10** |
+| 685bb2f | B | 270,906 | 28 (9) | 76 | 0 | **6** | **252** | **31** |
+| 08d4cec | C | 260,255 | 44 (13) | 81 | 0 | **31** | 0 | 0 |
+| 08d4cec | D | 325,578 | 60 (20) | 99 | 0 | **7** | **85** | **4** |
+| eb78479 | C | 151,522 | 50 (14) | 85 | 0 | 0 | 0 | 0 |
+| **7c279b7** | A | 187,975 | 67 (36) | 213 | 0 | 0 | 0 | 0 |
+| **7c279b7** | B | 271,947 | 62 (31) | 194 | 0 | 0 | **91** | **29** |
+| **7c279b7** | C | 120,031 | 44 (14) | 84 | 0 | 0 | 0 | 0 |
+| **7c279b7** | D | 229,779 | 83 (28) | 166 | 0 | 0 | 0 | 0 |
+
+The first four rows are round one, and the last four round two, after the last fix. Each was run once. **B still fails.**
+A, C and D settled 3.7, 1.8 and 3.3 hours after their last faults. At 7c279b7 the model check, the swarm and the stories pass too.
+
+Every certificate passed `harrow-verifier`, which was written from `docs/protocol.md` before any of the ledger was read, on
+`bls12_381`. It needed nothing that the document does not say.
+
+**The checker can fail.** After each run its 18 checks are given a forged record each, and all noticed in every run above but the last B, where 16 did.
+A build with three planted bugs (a quorum of four, a taking not saved, a text acked and not stored) broke four of the checks.
+
+## What it found
+
+1. **A wiped or restored handset listed a wrong balance**, often 0, in `/v1/balances` and `harrow balance`, with no warning.
+   It now answers `null` until the witnesses have borne the balance out (8ad4379).
+2. **Jams that outlast six hours.** They replay in the simulator, and B's did at 08d4cec with its faults taken out. With them, at 4905315,
+   three of seven witnesses woke in the six hours after their ward lost power: tours that could not get five votes took
+   the airtime that catching up needed. The swarm has 4 to 14 payments a seed, and so cannot see this.
+   Forbidding a waking seat to begin a trip was better in four scenarios of seven and worse in B's, and was not kept.
+3. **An `id` is known only to the disk that took it**, so a request repeated after a restore is a new payment. The API's page now says so.
+4. Three nodes died without a word in the first A and B. They were the three that were frozen when the shell that had started
+   the runs ended. Later runs were detached from it, and none died. The cause was not proved.
+
+From reading, and not mended: a guest's `/v1/account` calls its balance checked though it may know of no takings. A *lapsed* request stays
+pending for ever, and sparing younger ones rests on clocks that are right to a day. Nothing else was seen in one reading of the closing of the books.
+
+## The simulator
+
+Nodes get only bytes, a tuning and an SNR from the medium. What they share is read-only, but for a cache of signature checks
+that is keyed by the whole question. No leak of events, places or faults was found. It is kinder than a valley in that the
+survey is the medium's own table, computing and syncing take no time, and clocks do not drift. [Its page](../docs/simulator.md) says so.
+
+## Changes to fault tests
+
+| change | as strict as before? |
+|---|---|
+| `release_after` rewritten (675ae61) | Stricter: it now asserts how many voted |
+| The false-signature story waits for a roll call and 90 s (af80c53) | **No**: it had been 50 s from keying in. That deadline is back, and is met |
+| Damage comes as power returns (f95bd00) | Yes for the relay, but no audit meets a damaged disk now. Nothing asserted that the damage was noticed, and now the simulator does |
+| A certificate on disk stands for a lock (a8637f8) | A little less, and soundly: a witness that holds it can never vote at that number again |
+| A chained vote counts as on disk (23b0b77) | **No**: it excused an unsaved vote in any round. Now only in the first. Rival chained votes still count only once they become locks |
+| The curb's probe may arrive after the pardon (951bf41) | Less, and soundly: it is then lawful. A probe certified under the curb and delivered 1.5 hours late would pass |
+| The wiped-witness story switches the fifth witness off (838749c) | **No.** Without that line it fails: after a key is moved, a wiped witness can wake without a lock that three peers hold. The fault envelope allows it. Not mended |
+
+The three tightenings are e721e69, and have had no second reader.
+
+## Not checked
+
+A full market day. Real power cuts: SIGKILL keeps unsynced writes. Lying relays, hostile clerks, the steward, PINs and closings
+on real processes. Two forgetful relays in one ward. That a relay does not vote while it catches up, which a client cannot see.
+A deed that heeds a limit, under the second verifier. The pages in a browser, after the change to `/v1/balances`.
