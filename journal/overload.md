@@ -31,3 +31,35 @@ had heard nobody. It now keeps a virtual clock, and a clerk listens before it go
 
 Two smaller loops had to go as well. One payer that lacked its receipt showed the certificate, and all thirty payees sent theirs again: 14,000 receipts
 for 3,000 payments, and the common channel at 100%. And witnesses nudged the payers of every number that stood in the queue.
+
+## The whole day
+
+| | commit | payments not made, of about 24,400 | texts not delivered |
+|---|---|---|---|
+| `first-working` | `91a09ba` | 23,823 | 33,771 |
+| Turnstile and lobby | a working copy just before `6be0fec` | 5,483 | 21,655 |
+| A payer at home asks its ward before ordering again. Before, 325 of 397 seals in one hour named orders that were settled already | `6aa29ad` | 3,211 | 14,062 |
+
+`market-day-storm` at `6aa29ad` left 10,010 payments and 22,019 texts. So **the day is not carried**. At `6aa29ad` 98% of its orders are certified by 18:00. What
+is left is telling payees who have gone home, and that waits behind six hours of texts on relays that never catch up.
+
+**What the gains cost at lighter loads.** Keeping thin batches back whenever relays were busy made a quarter of the day slow for nothing:
+
+| share of the day | p50, p99 at `0b7d056` | kept only in heavy trade, `d9ef784` | texts while trading, p50 |
+|---|---|---|---|
+| 10% | 111 s, 643 s | 41 s, 470 s | 14 s, then 25 s |
+| 25% | 178 s, 649 s | 54 s, 384 s | 30 s, then 61 s |
+| 50% | 144 s, 1,169 s | 71 s, 722 s | 231 s, then 469 s |
+
+All six runs delivered everything. Payments come first, so the second was kept. Why the slowest 1% take minutes even at 10% has not been traced.
+
+## What to try next
+
+The ring needs about a third more capacity, and then none of the home traffic arises. Its airtime goes on:
+
+- **The seal's last hop, 25%,** half of it repeats to a clerk that has the seal or has stopped listening. If payees kept the batch, one unacked call would do.
+- **Batches going out, 22%,** of which 40% are repeats because the ring does not hear the next relay go on.
+- **The central ward's tours, about 15%.** Three of its seats are on the ring, which the planner could avoid.
+- **Evidence of credits,** 18% in the first hour: [credits.md](credits.md).
+
+And a payer cannot sign its next order while one is queued, so a long queue sends shoppers home with payments that never entered it.
