@@ -51,7 +51,11 @@ def pay_twice(history):
 
 
 def swell_a_balance(history):
-    history.changes("/v1/balances")[-1]["answer"][0]["amount"] = 10**9
+    history.looks[history.homes["m0"], "/v1/balances"][0]["answer"][0]["amount"] = 10**9
+
+
+def take_back_an_ack(history):
+    next(text for text in history.at_the_end("/v1/texts") if text["delivered"])["delivered"] = False
 
 
 def swap_two_texts(history):
@@ -82,7 +86,7 @@ FORGERIES = {
     money.in_the_end_handsets_and_audit_agree_with_the_certificates: cook_the_audit,
     keeping.delivered_means_that_the_recipient_has_stored_it: lambda history: drop(history, "/v1/inbox", lambda text: "7:" in text["body"]),
     keeping.texts_arrive_as_written_once_and_in_order: swap_two_texts,
-    keeping.in_the_end_every_text_is_delivered: lambda history: history.at_the_end("/v1/texts")[0].update(delivered=False),
+    keeping.in_the_end_every_text_is_delivered: take_back_an_ack,
     keeping.what_was_confirmed_stays_on_the_disk: forget_an_inbox,
     keeping.no_node_dies_or_turns_down_a_sound_request: lambda history: history.rows.append({"fault": "died"}),
 }
