@@ -22,8 +22,9 @@ struct Shelf {
     /// The numbers whose certificates are on its disk, or in its closed books.
     held: Numbers,
     backup: Numbers,
-    /// The votes that it has cast ahead in a chain. Each is saved again, and is no new vote, when the number before it settles.
+    /// The votes on its disk that it cast ahead in a chain. Each is saved again, and is no new vote, when the number before it settles.
     chained: BTreeSet<Order>,
+    chained_in_backup: BTreeSet<Order>,
     /// What it must hold before it next votes.
     due: Numbers,
     /// It has lied or forgotten, so what it holds is not counted on.
@@ -69,13 +70,19 @@ impl Watcher for Wakes<'_> {
             shelf.due = due;
         }
         match happening {
-            Happening::Played(Action::Backup(_)) => shelf.backup = shelf.held.clone(),
-            Happening::Played(Action::Restore(_)) => shelf.held = shelf.backup.clone(),
+            Happening::Played(Action::Backup(_)) => {
+                (shelf.backup, shelf.chained_in_backup) = (shelf.held.clone(), shelf.chained.clone())
+            }
+            Happening::Played(Action::Restore(_)) => {
+                (shelf.held, shelf.chained) = (shelf.backup.clone(), shelf.chained_in_backup.clone())
+            }
             Happening::Played(Action::Wipe(_)) | Happening::Pranked(Prank::Damage) => {
                 shelf.held.clear();
                 shelf.chained.clear();
             }
             Happening::Saved(writes) => {
+                let settled_before =
+                    if shelf.chained.is_empty() { Numbers::new() } else { shelf.held.clone() };
                 let (charter, written) = (&self.scenario.charter, watcher::rows(writes));
                 for certificate in certificates(&written).into_iter().flatten() {
                     shelf.held.extend(certificate.certified().map(|(_, order)| (order.payer, order.seq)));
@@ -95,6 +102,16 @@ impl Watcher for Wakes<'_> {
                 let cast: Vec<_> = open
                     .chain(ahead.iter().copied().filter(|order| !shelf.chained.contains(order)))
                     .collect();
+                // A chained vote that is not saved again with its lock, or once the number before it settles, has lapsed.
+                let locked: Vec<_> =
+                    open_votes(&written).into_iter().flatten().map(|(_, order)| order).collect();
+                shelf.chained.retain(|order| {
+                    let is_due = locked.iter().any(|it| it.payer == order.payer)
+                        || shelf.held.contains(&(order.payer, order.seq - 1))
+                            && !settled_before.contains(&(order.payer, order.seq - 1));
+                    let is_settled = shelf.held.contains(&(order.payer, order.seq));
+                    locked.contains(order) || ahead.contains(order) || !is_due && !is_settled
+                });
                 shelf.chained.extend(ahead);
                 for order in cast {
                     let ward = charter.member(order.payer).ward;
