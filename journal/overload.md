@@ -39,8 +39,10 @@ for 3,000 payments, and the common channel at 100%. And witnesses nudged the pay
 | `first-working` | `91a09ba` | 23,823 | 33,771 |
 | Turnstile and lobby | a working copy just before `6be0fec` | 5,483 | 21,655 |
 | A payer at home asks its ward before ordering again. Before, 325 of 397 seals in one hour named orders that were settled already | `6aa29ad` | 3,211 | 14,062 |
+| Receipts share frames with texts, and what was certified at home is shown at a payment's urgency | `0b7d056` | 4,072 | 14,297 |
 
-`market-day-storm` at `6aa29ad` left 10,010 payments and 22,019 texts. So **the day is not carried**. At `6aa29ad` 98% of its orders are certified by 18:00. What
+The last row is **worse**, on one run each, and its parts have not been run apart: they are the first thing to try taking out. Two other valleys
+left 3,971 and 4,855 payments at that commit. At `6aa29ad`, `market-day-storm` left 10,010 and one channel 20,201. So **the day is not carried**. At `6aa29ad` 98% of its orders are certified by 18:00. What
 is left is telling payees who have gone home, and that waits behind six hours of texts on relays that never catch up.
 
 **What the gains cost at lighter loads.** Keeping thin batches back whenever relays were busy made a quarter of the day slow for nothing:
