@@ -105,12 +105,16 @@ impl Watcher for Wakes<'_> {
                 // A chained vote that is not saved again with its lock, or once the number before it settles, has lapsed.
                 let locked: Vec<_> =
                     open_votes(&written).into_iter().flatten().map(|(_, order)| order).collect();
+                let is_touched = |order: &&Order| {
+                    let before = (order.payer, order.seq - 1);
+                    locked.iter().any(|it| it.payer == order.payer)
+                        || shelf.held.contains(&before) && !settled_before.contains(&before)
+                        || shelf.held.contains(&(order.payer, order.seq))
+                };
+                let touched: BTreeSet<_> =
+                    shelf.chained.iter().filter(is_touched).map(|order| order.payer).collect();
                 shelf.chained.retain(|order| {
-                    let is_due = locked.iter().any(|it| it.payer == order.payer)
-                        || shelf.held.contains(&(order.payer, order.seq - 1))
-                            && !settled_before.contains(&(order.payer, order.seq - 1));
-                    let is_settled = shelf.held.contains(&(order.payer, order.seq));
-                    locked.contains(order) || ahead.contains(order) || !is_due && !is_settled
+                    !touched.contains(&order.payer) || locked.contains(order) || ahead.contains(order)
                 });
                 shelf.chained.extend(ahead);
                 for order in cast {
