@@ -40,8 +40,9 @@ for 3,000 payments, and the common channel at 100%. And witnesses nudged the pay
 | Turnstile and lobby | a working copy just before `6be0fec` | 5,483 | 21,655 |
 | A payer at home asks its ward before ordering again. Before, 325 of 397 seals in one hour named orders that were settled already | `6aa29ad` | 3,211 | 14,062 |
 | Receipts share frames with texts, and what was certified at home is shown at a payment's urgency | `0b7d056` | 4,072 | 14,297 |
+| Thin batches are kept only in heavy trade | `d9ef784` | 3,523 | 13,637 |
 
-The last row is **worse**, on one run each, and its parts have not been run apart: they are the first thing to try taking out. Two other valleys
+`0b7d056` is **worse**, on one run each, and its parts have not been run apart: they are the first thing to try taking out. Two other valleys
 left 3,971 and 4,855 payments at that commit. At `6aa29ad`, `market-day-storm` left 10,010 and one channel 20,201. So **the day is not carried**. At `6aa29ad` 98% of its orders are certified by 18:00. What
 is left is telling payees who have gone home, and that waits behind six hours of texts on relays that never catch up.
 
