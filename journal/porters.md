@@ -30,6 +30,5 @@ must stand by. And naming a far relay, which needs no porter, had already taken 
 
 ## Choice
 
-Since 1d065fd handsets stand only when a relay that hears brisk trade asks for them. A few payments close together are enough
-for that, so some still stand on an ordinary day. Payments never use them. They are still there for texts during a market, when payments fill the relays that a porter could skip. That case has not been
-measured, because the whole market day did not yet complete. If it too shows no gain, they should go.
+**They are gone.** From 1d065fd they stood only while trade was brisk, and no run showed a gain there either. They took some 500 lines
+and a part of every frame's format. ff6c086 is the last commit that holds them.

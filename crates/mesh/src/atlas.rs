@@ -3,10 +3,10 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use harrow_base::radio::{SpreadingFactor, Tuning};
+use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 
-use crate::channels::{COMMON, Channels};
+use crate::channels::Channels;
 use crate::route::cost;
 use crate::wire::{self, NetworkKey, Place};
 
@@ -40,7 +40,6 @@ pub struct Atlas {
     hops_into: Vec<Vec<Way>>,
     /// For each site, the spots of its market, or itself alone.
     groups: Vec<Vec<SiteId>>,
-    residents: Vec<u32>,
     /// For each spot, the relay that it hears best.
     keepers: Vec<Option<RelayId>>,
     listening: Vec<SpreadingFactor>,
@@ -57,16 +56,11 @@ impl Atlas {
         let groups: Vec<Vec<SiteId>> = sites()
             .map(|site| markets.iter().find(|spots| spots.contains(&site)).cloned().unwrap_or([site].into()))
             .collect();
-        let mut residents = alloc::vec![0; groups.len()];
-        for handset in &charter.handsets {
-            residents[handset.home.index()] += 1;
-        }
         let links = sites().map(|site| merged_links(&charter, &groups, site)).collect();
         let mut atlas = Self {
             links,
             hops_into: Vec::new(),
             groups,
-            residents,
             keepers: Vec::new(),
             listening: Vec::new(),
             markets: markets.iter().map(|spots| spots[0]).collect(),
@@ -103,10 +97,6 @@ impl Atlas {
         &links[..links.partition_point(|link| self.relay_at(link.to).is_some())]
     }
 
-    pub(crate) fn spot_links(&self, from: SiteId) -> &[Link] {
-        &self.links(from)[self.relay_links(from).len()..]
-    }
-
     /// How much stronger or weaker a frame was than the survey says, for the spots of a market that fit best.
     pub(crate) fn off_db(&self, from: SiteId, to: SiteId, snr_db: f32) -> f32 {
         let pairs = self.groups[from.index()]
@@ -121,23 +111,6 @@ impl Atlas {
     pub(crate) fn nearest_market(&self, spot: SiteId) -> Option<Place> {
         let km = |market| self.charter.survey.km(spot, market);
         self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b))).map(|market| self.place(market))
-    }
-
-    pub(crate) fn residents(&self, spot: SiteId) -> u32 {
-        self.residents[spot.index()]
-    }
-
-    /// How the porter at a spot listens: with everyone else, unless a market's chatter would drown it.
-    /// A market has no porter, since it would be sending, and so deaf, for too much of the time.
-    pub(crate) fn porter_tuning(&self, spot: SiteId) -> Option<Tuning> {
-        const CHATTER_DB: f32 = -14.0;
-        const IN_THE_MARKET_DB: f32 = 8.0;
-        let chatter = self.markets.iter().filter_map(|&market| self.link(market, spot));
-        let chatter_db = chatter.map(|link| link.snr_db).fold(UNHEARD_DB, f32::max);
-        let channel = if chatter_db > CHATTER_DB { self.channels.porters() } else { COMMON };
-        let sf = SpreadingFactor::Sf7;
-        (chatter_db < IN_THE_MARKET_DB && self.listening[spot.index()] == sf)
-            .then_some(Tuning { channel, sf })
     }
 
     pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {

@@ -77,11 +77,6 @@ impl Channels {
         nth(&self.trunks, tag)
     }
 
-    /// Where the porters near a market listen.
-    pub fn porters(&self) -> u8 {
-        self.trunks.start
-    }
-
     /// Where a handset acks the frame with this tag, which keeps acks off the common channel.
     pub fn ack(&self, tag: u16) -> u8 {
         nth(&self.uplinks, tag)

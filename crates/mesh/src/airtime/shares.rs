@@ -154,10 +154,6 @@ impl Shares {
         now < self.market_until
     }
 
-    pub fn is_trade_brisk(&self, now: Time) -> bool {
-        self.trade(now) >= BRISK_FRAMES
-    }
-
     fn trade(&self, now: Time) -> f32 {
         self.trade.1 * libm::expf(-now.since(self.trade.0).div_duration_f32(TRADE_MEMORY))
     }

@@ -3,15 +3,11 @@
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 
-use harrow_charter::{SiteId, Urgency};
-
-use super::porter::COMPANY_WAIT;
-
+use super::Handset;
 use super::speak::Owed;
-use super::{Carried, Handset};
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
-use crate::wire::{self, Badge, End, Header, Hint, Hop, Opened, Piece, Pocket, Porter, Speaker, Who};
+use crate::wire::{self, End, Header, Hint, Hop, Opened, Speaker, Who};
 
 /// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
 const ACK_MARGIN_DB: f32 = 6.0;
@@ -21,7 +17,6 @@ const SECOND_ACK: Duration = Duration::from_millis(60);
 const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
 const ANSWER_LINGER: Duration = Duration::from_secs(2);
 const OWED_MAX: usize = 16;
-const CARRIED_MAX: usize = 64;
 /// How old a sender's place is taken to be when its piece has come through the relays.
 const RELAYED_AGE: Duration = Duration::from_secs(60);
 
@@ -46,12 +41,7 @@ impl Handset {
             return false;
         }
         let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
-        let is_rival = frame.body.porter == Some(Porter::Open)
-            && frame.speaker.site() == self.locator.place().spot
-            && frame.body.pieces.is_empty();
-        let has_lost = is_rival && self.shifts.lose(now);
-        let is_news =
-            self.core.note_porter(now, &frame) | self.take_pieces(now, heard, frame) | has_lost | is_news;
+        let is_news = self.take_pieces(now, heard, frame) | is_news;
         if is_news {
             self.core.wake_at(now);
         }
@@ -81,9 +71,6 @@ impl Handset {
         }
         if let Speaker::Relay { id, scarcity } = speaker {
             self.core.neighbours.heard(now, id, scarcity);
-            if frame.body.wants_porters {
-                self.shifts.hear_want(now);
-            }
             if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
                 self.core.neighbours.measure_weather(link, heard.snr_db);
             }
@@ -107,8 +94,7 @@ impl Handset {
                 }
                 let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
                 // A relay puts this handset's acks only into frames that it expects it to hear.
-                let is_expected =
-                    heard.tuning == self.porter_tuning(now).unwrap_or(self.locator.place().tuning());
+                let is_expected = heard.tuning == self.locator.place().tuning();
                 is_acked | (is_expected && self.core.custody.passed_over(relay, began))
             }
             (_, End::Pocket(pocket, place)) if is_acked => self.contacts.learn(pocket, place, now) | true,
@@ -116,46 +102,16 @@ impl Handset {
         }
     }
 
-    fn is_porter_for(&self, spot: SiteId, badge: Badge) -> bool {
-        let is_named = matches!(self.pocket(), Pocket::Handset(id) if Badge::of(id) == badge);
-        is_named
-            && spot == self.locator.place().spot
-            && self.shifts.is_serving()
-            && self.core.custody.waiting.len() < CARRIED_MAX
-    }
-
-    fn take_to_carry(&mut self, now: Time, piece: Piece, carried: Carried) {
-        let waits = piece.urgency != Urgency::Payment && carried.below.is_none();
-        let due = if waits {
-            now + COMPANY_WAIT.mul_f32(self.core.neighbours.usual_scarcity(now).share())
-        } else {
-            now
-        };
-        let held = Held { carried: Some(carried), due, ..Held::new(now, piece) };
-        // A piece may come by again from a relay further on.
-        let name = held.piece.name(held.gist).rotate_left(1)
-            ^ carried.below.map_or(0, |relay| u64::from(relay.0) + 1);
-        if !self.core.seen.insert(now, name, patience::memory(held.urgency)) {
-            return;
-        }
-        if held.piece.to.pocket() == Some(self.pocket()) {
-            self.core.arrive(now, held.piece)
-        } else {
-            self.core.hold(now, held)
-        }
-    }
-
     /// Whether an ack is now owed.
     fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
         let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
-        let is_relayed = is_relay || frame.body.porter.is_some();
-        let (mut turn, mut own_turn, mut is_refused) = (0, None, false);
+        let (mut turn, mut own_turn) = (0, None);
         for (hop, piece) in frame.body.pieces {
             match (hop, piece.to) {
                 (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
                     own_turn.get_or_insert(turn);
                     if let End::Pocket(sender, place) = piece.from {
-                        self.contacts.learn(sender, place, if is_relayed { now - RELAYED_AGE } else { now });
+                        self.contacts.learn(sender, place, if is_relay { now - RELAYED_AGE } else { now });
                     }
                     if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
                         // Long enough for a second answer, or a repeat of this one, to find it still there.
@@ -167,24 +123,13 @@ impl Handset {
                     }
                 }
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
-                (Hop::Porter { spot, badge, below }, _) if self.is_porter_for(spot, badge) => {
-                    let is_own = piece.from.pocket().map(Who::Pocket) == Some(frame.speaker.who());
-                    let sender = piece.from.pocket().filter(|_| is_own || !is_relayed);
-                    is_refused |=
-                        sender.is_some_and(|sender| !self.shifts.admit(sender, piece.bytes.len() + 8));
-                    if !is_refused {
-                        own_turn.get_or_insert(turn);
-                        let below = self.core.atlas.relay_at(frame.speaker.site()).or(below);
-                        self.take_to_carry(now, piece, Carried { below, is_first: is_relay || is_own });
-                    }
-                }
-                (Hop::Pocket | Hop::Porter { .. }, _) => turn += 1,
+                (Hop::Pocket, _) => turn += 1,
                 (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
                 _ => {}
             }
         }
-        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX && !is_refused) else { return false };
+        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return false };
         let (receipt, channel) = (frame.receipt, self.core.atlas.channels.ack(frame.receipt.0));
         let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
         let mut owed =

@@ -4,7 +4,6 @@
 mod access;
 mod hear;
 mod locator;
-mod porter;
 mod speak;
 mod way;
 
@@ -18,8 +17,6 @@ use rand::Rng;
 
 use self::access::Access;
 use self::locator::Locator;
-pub use self::porter::Carried;
-use self::porter::Shifts;
 use self::speak::Owed;
 use crate::Port;
 use crate::airtime::Scarcity;
@@ -44,7 +41,9 @@ pub struct Handset {
     pub core: Core,
     name: Name,
     locator: Locator,
-    shifts: Shifts,
+    /// Whether its owner lets it send for others.
+    #[expect(dead_code)]
+    forwards: bool,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -72,22 +71,22 @@ impl Handset {
             // Relays may be keeping pieces for it, and it may have been moved while it was off.
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
-        Self::new(core, Name::Household(id), secret, locator, Shifts::new(forwards, start, now))
+        Self::new(core, Name::Household(id), secret, locator, forwards)
     }
 
     pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
         let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
         locator.lose_way(now);
         let name = Name::Guest(member, core.dice.random());
-        Self::new(core, name, secret, locator, Shifts::new(false, Start::Restart, now))
+        Self::new(core, name, secret, locator, false)
     }
 
-    fn new(core: Core, name: Name, secret: Secret, locator: Locator, shifts: Shifts) -> Self {
+    fn new(core: Core, name: Name, secret: Secret, locator: Locator, forwards: bool) -> Self {
         Self {
             core,
             name,
             locator,
-            shifts,
+            forwards,
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
@@ -108,9 +107,6 @@ impl Handset {
         }
         if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
             self.access.hurry();
-        }
-        if parcel.urgency == Urgency::Payment {
-            self.shifts.trade(now);
         }
         let is_asking = parcel.urgency == Urgency::Payment
             && parcel.purpose != Purpose::Certificates
@@ -150,7 +146,6 @@ impl Handset {
             self.retry(now, flight);
         }
         self.core.give_up_stale(now);
-        self.shifts.handle_timeout(&mut self.core, now, self.locator.place());
         self.locator.handle_timeout(&mut self.core, now);
         if self.in_crowd(now) {
             self.locator.call_off_search(now);

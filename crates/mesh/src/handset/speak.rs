@@ -34,17 +34,10 @@ impl Handset {
             self.core.wake_at(now);
             return Some(Command::Listen(tuning));
         }
-        let is_porter = self.shifts.porter(&self.core).is_some();
         let command = self.send_ack(now).or_else(|| self.speak(now));
-        if let (Some(Command::Send(frame)), true) = (&command, is_porter) {
-            self.shifts.spoke(now, frame.tuning.sf.time_on_air(frame.bytes.len()));
-        }
         let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).filter(|&due| due > now);
-        if let Some(next) = timers
-            .chain(self.core.custody.next_change(now))
-            .chain(self.locator.next_change(now))
-            .chain(self.shifts.next_change(now))
-            .min()
+        if let Some(next) =
+            timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
         {
             self.core.wake_at(next);
         }
@@ -60,29 +53,12 @@ impl Handset {
             _ if now < self.answer_due => {
                 Tuning { channel: self.core.atlas.channels.answer(self.pocket()), sf: SpreadingFactor::Sf7 }
             }
-            _ => self
-                .porter_tuning(now)
-                .unwrap_or(Tuning { channel: COMMON, sf: self.locator.listening_sf(now) }),
+            _ => Tuning { channel: COMMON, sf: self.locator.listening_sf(now) },
         }
     }
 
-    /// How it listens while it stands or serves, unless its owner's business comes first.
-    pub(super) fn porter_tuning(&self, now: Time) -> Option<Tuning> {
-        let is_porter = self.shifts.is_standing() || self.shifts.porter(&self.core).is_some();
-        let is_free = !self.shifts.has_traded(now) && !self.locator.awaits_answer(now);
-        (is_porter && is_free).then(|| self.core.atlas.porter_tuning(self.locator.place().spot))?
-    }
-
     fn empty_draft(&self, tuning: Tuning, hint: Hint) -> Draft {
-        Draft::new(
-            tuning,
-            self.speaker(hint),
-            Body {
-                listening: self.locator.place().sf,
-                porter: self.shifts.porter(&self.core),
-                ..Body::default()
-            },
-        )
+        Draft::new(tuning, self.speaker(hint), Body { listening: self.locator.place().sf, ..Body::default() })
     }
 
     fn send_ack(&mut self, now: Time) -> Option<Command> {
@@ -116,19 +92,6 @@ impl Handset {
                 return Some(draft.send(&mut self.core, now).0);
             }
         }
-        let place = self.locator.place();
-        if let (Some(is_common), Some(tuning)) =
-            (self.shifts.must_call(now), self.core.atlas.porter_tuning(place.spot))
-        {
-            let tuning = if is_common { place.tuning() } else { tuning };
-            let draft = self.empty_draft(tuning, Hint::ALL);
-            self.can_pay(now, Urgency::Payment, draft.airtime(&self.core.atlas))?;
-            return if clear == Some(tuning) {
-                Some(draft.send(&mut self.core, now).0)
-            } else {
-                self.access.sense(&mut self.core, now, tuning, false)
-            };
-        }
         let (index, route, allowed) = self.first_due(now)?;
         let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
         let (to, goes_first) = (piece.to, *urgency == Urgency::Payment && route.hop != Hop::Pocket);
@@ -137,7 +100,6 @@ impl Handset {
                 tuning.channel
             }
             (Hop::Relay { .. }, ..) => self.core.atlas.channels.uplink(&mut self.core.dice),
-            (Hop::Porter { spot, .. }, ..) => self.core.atlas.porter_tuning(spot)?.channel,
             (_, End::Room(ward), _) => self.core.atlas.channels.room(ward),
             _ => route.channel.unwrap_or(COMMON),
         };
@@ -180,11 +142,9 @@ impl Handset {
             (0..waiting.len()).filter(|&index| waiting[index].due <= now).collect();
         due.sort_by_key(|&index| (waiting[index].urgency, waiting[index].piece.to.pocket().is_some()));
         let (index, route) = due.into_iter().find_map(|index| Some((index, self.route_at(now, index)?)))?;
-        let Held { piece, urgency, carried, .. } = &self.core.custody.waiting[index];
-        // A porter has already set aside what its owner needs.
-        let urgency = if carried.is_some() { Urgency::Payment } else { *urgency };
+        let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
         let allowed =
-            self.can_pay(now, urgency, route.sf.time_on_air(piece.bytes.len() + FRAME_OVERHEAD_BYTES))?;
+            self.can_pay(now, *urgency, route.sf.time_on_air(piece.bytes.len() + FRAME_OVERHEAD_BYTES))?;
         Some((index, route, allowed))
     }
 

@@ -5,10 +5,9 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::porter::HANDSET_BYTES_MAX;
-use super::{Carried, Handset};
+use super::Handset;
 use crate::hop::{Flight, Held, patience};
-use crate::route::{PORTER_PRICE, PORTERS_MAX, Route, Sender};
+use crate::route::{Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
 
 /// People come and go at a market, so older word of a contact's place is not relied on.
@@ -22,14 +21,15 @@ const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
 const CROWD_MEMORY: Duration = Duration::from_secs(120);
 
+/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
+/// fills a channel and drains a battery.
+const HANDSET_PRICE: f32 = 0.06;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
-/// How often a porter tries a handset with a text that the relays have paid to bring. Else it tries twice.
-const CARRIED_TRIES: u8 = 5;
 
 impl Handset {
     pub(super) fn sender(&self, now: Time) -> Sender<'_> {
         let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
-        let price = PORTER_PRICE
+        let price = HANDSET_PRICE
             * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
         Sender {
             atlas,
@@ -39,10 +39,6 @@ impl Handset {
             price,
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
-            below: None,
-            porters: 0,
-            is_porter: false,
-            is_foresight: false,
         }
     }
 
@@ -101,9 +97,6 @@ impl Handset {
     }
 
     pub(super) fn route(&self, now: Time, held: &mut Held) -> Option<Route> {
-        if let Some(carried) = held.carried {
-            return self.carry(now, held, carried);
-        }
         held.piece.from = self.end();
         match held.piece.to {
             End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
@@ -118,31 +111,12 @@ impl Handset {
             Some(_) if self.in_crowd(now) => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
             _ => {}
         }
-        // A porter takes only a little from each handset, and could not find one that was missed in a village.
-        let is_light = (held.pocket_misses == 0 || self.market().is_some())
-            && held.piece.bytes.len() < HANDSET_BYTES_MAX / 2;
-        let porters = if is_light && held.sendings < held.pocket_misses + 3 { PORTERS_MAX } else { 0 };
         let sender = self.sender(now);
 
         // In a crowd, relays that do not ack are spent or drowned, and longer frames only drown them more.
         let retries =
             if self.in_crowd(now) { held.sendings.saturating_sub(held.pocket_misses).min(4) } else { 0 };
-        Sender { porters, price: sender.price * f32::from(1u16 << (2 * retries)), ..sender }
-            .route(&mut held.piece, 0)
-    }
-
-    /// The way on for someone else's piece. Failing one, it goes back to any relay.
-    fn carry(&self, now: Time, held: &mut Held, carried: Carried) -> Option<Route> {
-        let own = self.sender(now);
-        let sender = Sender { price: PORTER_PRICE * own.usual_price, ..own };
-        let onward =
-            Sender { below: carried.below, porters: carried.is_first.into(), is_porter: true, ..sender };
-        let is_hopeful = !held.piece.is_returned
-            && held.pocket_misses < if carried.below.is_some() { CARRIED_TRIES } else { 2 };
-        is_hopeful.then(|| onward.route(&mut held.piece, 0)).flatten().or_else(|| {
-            held.piece.is_returned = carried.below.is_some();
-            sender.route(&mut held.piece, 0)
-        })
+        Sender { price: sender.price * f32::from(1u16 << (2 * retries)), ..sender }.route(&mut held.piece, 0)
     }
 
     pub(super) fn retry(&mut self, now: Time, flight: Flight) {
@@ -151,9 +125,6 @@ impl Handset {
             if chance > 0.5 {
                 self.locator.missed(now);
             }
-        }
-        if let Who::Porter(spot) = flight.taker {
-            self.core.neighbours.porters.missed(spot);
         }
         let load = self.access.load(now);
         let chance = self.core.jitter(Duration::from_secs(1)).as_secs_f32();

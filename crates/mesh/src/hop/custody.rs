@@ -8,7 +8,6 @@ use harrow_charter::{RelayId, Urgency};
 
 use super::patience;
 use crate::Port;
-use crate::handset::Carried;
 use crate::route::Route;
 use crate::wire::{End, Hop, Piece, Receipt, Who};
 
@@ -30,7 +29,6 @@ pub struct Held {
     pub gist: u64,
     pub purpose: Purpose,
     pub own: bool,
-    pub carried: Option<Carried>,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
     pub since: Time,
@@ -55,7 +53,6 @@ impl Held {
             gist: piece.gist(),
             purpose: piece.purpose(),
             own: false,
-            carried: None,
             urgency: piece.urgency,
             since: now,
             stale: now + patience::life_of(&piece),
@@ -69,7 +66,6 @@ impl Held {
         }
     }
 
-    /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
     /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
     /// which a witness catches up, since the rest may be in vain until it has.
     fn rank(&self) -> (Urgency, bool, bool, Time) {
@@ -91,7 +87,6 @@ impl Held {
     pub fn sticks(&self) -> bool {
         let taker = self.route.and_then(|(route, _)| match route.hop {
             Hop::Relay { near, .. } => Some(Who::Relay(near)),
-            Hop::Porter { spot, .. } => Some(Who::Porter(spot)),
             _ => None,
         });
         (1..=STICKY_SENDINGS).contains(&self.sendings)

@@ -110,7 +110,6 @@ impl Draft {
                     flights.extend(express_flight(takers, route, held, ended, receipt));
                     continue;
                 }
-                (Hop::Porter { spot, .. }, _) => (Who::Porter(spot), None),
                 (Hop::Pocket, Some(pocket)) => (Who::Pocket(pocket), None),
                 _ => continue,
             };

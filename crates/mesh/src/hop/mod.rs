@@ -21,7 +21,7 @@ use seen::Seen;
 
 use crate::airtime::Shares;
 use crate::route::Neighbours;
-use crate::wire::{End, Opened, Piece, Speaker, Who};
+use crate::wire::{End, Piece};
 use crate::{Atlas, Event, Port};
 
 /// A driver polls after every call, so only a broken one ever gets near this.
@@ -114,21 +114,6 @@ impl Core {
     /// Whether this is no duplicate. From now on it would be.
     pub fn is_new(&mut self, now: Time, held: &Held) -> bool {
         self.seen.insert(now, held.piece.name(held.gist), patience::memory(held.piece.urgency))
-    }
-
-    /// Notes what a frame says of its speaker as a porter, and lets go of what it acks. Whether there may be less to wait for.
-    pub fn note_porter(&mut self, now: Time, frame: &Opened) -> bool {
-        let (Speaker::Handset { id, spot, .. }, Some(porter)) = (frame.speaker, frame.body.porter) else {
-            return false;
-        };
-        self.neighbours.porters.heard(now, spot, id, porter);
-        // To hear it pass a piece on is as good as its ack.
-        for (_, piece) in &frame.body.pieces {
-            let was_given = |held: &Held| held.last.is_some_and(|(_, taker)| taker == Who::Porter(spot));
-            self.custody.let_go(|held| was_given(held) && held.piece == *piece);
-        }
-        !self.custody.take_acked(Who::Porter(spot), &frame.body.acks).is_empty()
-            || !frame.body.pieces.is_empty()
     }
 
     /// A piece has reached the end of its way.

@@ -18,8 +18,6 @@ const BYTES_SAVED_MAX: u32 = 4000;
 const BYTES_OVER_MAX: u32 = 4000;
 /// What a piece costs beside its bytes.
 const PIECE_BYTES: usize = 10;
-/// A porter speaks for many, and gets this many shares. So does a member who claims to be one.
-const PORTER_SHARES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -54,7 +52,6 @@ impl Fairness {
             return Standing::Refused;
         }
         let bytes: usize = pieces.iter().map(|(_, piece)| piece.bytes.len() + PIECE_BYTES).sum();
-        let bytes = if frame.body.porter.is_some() { bytes / PORTER_SHARES } else { bytes };
         let whole_at = self.whole_at.entry(member).or_insert(now);
         let after = (*whole_at).max(now) + BYTE_TIME * bytes as u32;
         if after > now + BYTE_TIME * (BYTES_SAVED_MAX + BYTES_OVER_MAX) {

@@ -136,6 +136,5 @@ fn turn(held: &mut Held, to: End, as_of: Time) {
     held.piece.to = to;
     held.piece.as_of = Some(Moment::of(as_of));
     held.piece.avoid.clear();
-    held.piece.is_returned = false;
     held.pocket_misses = 0;
 }

@@ -35,9 +35,6 @@ impl Relay {
         }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
-        if self.core.note_porter(now, &frame) {
-            self.core.wake_at(now);
-        }
         for (hop, piece) in &frame.body.pieces {
             self.overhear(now, frame.speaker, *hop, piece);
             if let Speaker::Relay { id, .. } = frame.speaker {
@@ -167,12 +164,8 @@ impl Relay {
                 due += patience::far_wait(piece.urgency, self.scarcity);
             }
 
-            let porter = frame.body.porter.and(self.core.atlas.porter_tuning(frame.speaker.site()));
-            let channel = if is_prompt {
-                self.core.atlas.channels.prompt_ack(frame.receipt.0)
-            } else {
-                porter.map_or(COMMON, |porter| porter.channel)
-            };
+            let channel =
+                if is_prompt { self.core.atlas.channels.prompt_ack(frame.receipt.0) } else { COMMON };
             let is_to_pocket = self.core.atlas.relay_at(to).is_none();
             let sf = if near == self.id && !is_to_pocket { tuning.sf } else { SpreadingFactor::Sf7 };
             let tuning = is_to_pocket.then_some(Tuning { channel, sf: frame.body.listening });

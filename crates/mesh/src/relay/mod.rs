@@ -24,7 +24,7 @@ use self::speak::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, patience};
-use crate::route::{PORTERS_MAX, Sender, Whereabouts};
+use crate::route::{Sender, Whereabouts};
 use crate::wire::{End, Hop, Pocket, Who};
 
 /// Room for guests, beside every handset of the directory.
@@ -52,7 +52,6 @@ pub struct Relay {
     crowd: Crowd,
     /// As of the last turn.
     scarcity: Scarcity,
-    wants_porters: bool,
     /// Someone else's answer is due on the air, or a handset is still retuning.
     quiet_until: Time,
 }
@@ -70,7 +69,6 @@ impl Relay {
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
             scarcity: Scarcity::default(),
-            wants_porters: false,
             quiet_until: now,
             core,
         }
@@ -127,10 +125,6 @@ impl Relay {
             price: self.scarcity.price(),
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: None,
-            below: Some(self.id),
-            porters: PORTERS_MAX,
-            is_porter: false,
-            is_foresight: false,
         }
     }
 
@@ -184,9 +178,6 @@ impl Relay {
 
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
-        }
-        if let Who::Porter(spot) = flight.taker {
-            self.core.neighbours.porters.missed(spot);
         }
         // Two relays whose frames collided must not try again in step.
         let again =

@@ -19,8 +19,6 @@ const ROUTE_LIFE: Duration = Duration::from_secs(15);
 const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
 /// How many waiting pieces are tried for the room that is left in a frame.
 const RIDERS_MAX: usize = 40;
-/// Below this a relay manages without porters. For texts alone they never paid: `journal/porters.md`.
-const PORTER_SCARCITY: f32 = 0.35;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
 
@@ -83,7 +81,6 @@ impl Relay {
         let backlog =
             waiting().filter(|held| held.urgency != Urgency::Errand).map(|held| held.piece.bytes.len() + 8);
         self.scarcity = self.core.shares.scarcity(now, SpreadingFactor::Sf7.time_on_air(backlog.sum()));
-        self.wants_porters = self.scarcity.share() >= PORTER_SCARCITY && self.core.shares.is_trade_brisk(now);
 
         if self.core.custody.awaits_prompt_ack() {
             // Two relays may each be waiting for the other's.
@@ -101,11 +98,7 @@ impl Relay {
     }
 
     fn empty_draft(&self, tuning: Tuning) -> Draft {
-        Draft::new(
-            tuning,
-            Speaker::Relay { id: self.id, scarcity: self.scarcity },
-            Body { wants_porters: self.wants_porters, ..Body::default() },
-        )
+        Draft::new(tuning, Speaker::Relay { id: self.id, scarcity: self.scarcity }, Body::default())
     }
 
     /// Whether a frame may start now. If not, the relay wakes when it may.
@@ -220,7 +213,6 @@ impl Relay {
     fn channel_needed(&self, route: Route) -> Option<u8> {
         match route.hop {
             Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
-            Hop::Porter { spot, .. } => self.core.atlas.porter_tuning(spot).map(|tuning| tuning.channel),
             Hop::Relay { .. } | Hop::Any(_) | Hop::All => None,
         }
     }
@@ -230,7 +222,7 @@ impl Relay {
         let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
         route.sf == tuning.sf
             && match route.hop {
-                Hop::Pocket | Hop::Porter { .. } => self.channel_needed(route) == Some(tuning.channel),
+                Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
                 Hop::Any(_) | Hop::All => self.trunks.contains(&tuning.channel),

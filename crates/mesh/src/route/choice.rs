@@ -4,12 +4,12 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
-use harrow_charter::{HandsetId, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{RelayId, SiteId, Urgency, WardId};
 
 use super::Neighbours;
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::slope::Slope;
-use crate::wire::{AVOID_MAX, Badge, End, Hop, Piece};
+use crate::wire::{AVOID_MAX, End, Hop, Piece};
 use crate::{Atlas, Port};
 
 /// A piece's label, and its share of a frame's header and tag.
@@ -22,15 +22,6 @@ const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 const POCKET_MISS_DB: f32 = 2.0;
 
 const UNREACHED_PRICE: f32 = 100.0;
-/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
-/// fills a channel and drains a battery.
-pub const PORTER_PRICE: f32 = 0.06;
-/// The share of the time that a porter is not deaf with sending.
-const PORTER_AWAKE: f32 = 0.88;
-/// Over weaker links, lost acks made more twins than the porters saved hops.
-const PORTER_CHANCE_MIN: f32 = 0.55;
-/// A spot with fewer is too often without a porter to count on.
-const RESIDENTS_MIN: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Route {
@@ -64,13 +55,6 @@ pub struct Sender<'a> {
     pub usual_price: f32,
     /// For a handset, the only spreading factor at which it hears acks.
     pub listening: Option<SpreadingFactor>,
-    /// The relay that the piece must get below: itself for a relay, and the last one for a porter.
-    pub below: Option<RelayId>,
-    /// Through how many more porters the piece may go.
-    pub porters: u8,
-    pub is_porter: bool,
-    /// It is not this node, but a porter whose choice this node is working out.
-    pub is_foresight: bool,
 }
 
 /// A relay in earshot that is downhill.
@@ -143,11 +127,11 @@ impl Sender<'_> {
         // A handset leaves it to the relays to find a way round one that it cannot reach itself.
         let most = if this.is_some() { f32::INFINITY } else { UNREACHED_PRICE };
         let prices: Vec<_> = prices.iter().map(|price| price.min(most)).collect();
-        Slope::towards(self.atlas, to, avoid, &prices, self.below)
+        Slope::towards(self.atlas, to, avoid, &prices, this)
     }
 
     fn height(&self, slope: &Slope) -> f32 {
-        self.below.map_or(f32::INFINITY, |below| slope.height(below))
+        self.atlas.relay_at(self.site).map_or(f32::INFINITY, |this| slope.height(this))
     }
 
     fn cheapest(&self, piece: &Piece, slope: &Slope, prices: &[f32], pocket_misses: u8) -> Option<Route> {
@@ -177,50 +161,7 @@ impl Sender<'_> {
                 }
             });
         }
-        let by_porter = self.by_porter(piece, size, slope, prices).filter(|_| pocket_misses == 0);
-        best.into_iter().chain(by_any).chain(by_porter).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
-    }
-
-    /// The best of the porters in earshot, each priced by the choice that it would make itself.
-    fn by_porter(&self, piece: &Piece, size: f32, slope: &Slope, prices: &[f32]) -> Option<Route> {
-        // A payment keeps to the relays, which are quicker.
-        if piece.urgency == Urgency::Payment || self.porters == 0 || piece.is_returned {
-            return None;
-        }
-        let porters = &self.neighbours.porters;
-        let price = PORTER_PRICE * self.usual_price;
-        let routes =
-            self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site).filter_map(|link| {
-                let spot = link.to;
-                let keep = PORTER_AWAKE * if porters.misses(spot) > 0 { 0.8 } else { 1.0 };
-                let chance = keep * self.atlas.chance_over(link, Sf7, self.neighbours.weather_db());
-
-                // A relay hears few of the porters that its own porters hear, and takes them to be there.
-                let is_foreseen = self.is_foresight && self.atlas.residents(spot) >= RESIDENTS_MIN;
-                let id = porters.at(self.now, spot).or(is_foreseen.then_some(HandsetId(0)))?;
-                let tuning = self.atlas.porter_tuning(spot).filter(|_| chance >= PORTER_CHANCE_MIN)?;
-                if self.is_porter && self.atlas.porter_tuning(self.site) != Some(tuning) {
-                    return None;
-                }
-                let porter = Sender {
-                    site: spot,
-                    price,
-                    listening: Some(Sf7),
-                    porters: self.porters - 1,
-                    is_porter: true,
-                    is_foresight: true,
-                    ..*self
-                };
-                let onward_ms = porter.cheapest(piece, slope, prices, 0)?.cost_ms;
-                let hop_ms = self.price * size * airtime_ms(Sf7, USUAL_BYTES) / chance;
-                let hop =
-                    Hop::Porter { spot, badge: Badge::of(id), below: self.below.filter(|_| self.is_porter) };
-                Some(Route {
-                    cost_ms: hop_ms + onward_ms + self.delay_ms(piece.urgency),
-                    ..Route::direct(hop, Sf7)
-                })
-            });
-        routes.min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
+        best.into_iter().chain(by_any).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
     /// A ward's answer to a handset in a market is tried where it waits for one, and every third time not.
@@ -238,16 +179,7 @@ impl Sender<'_> {
             End::Around(place) => (Hop::All, place),
             _ => return None,
         };
-        let Some(this) = self.atlas.relay_at(self.site) else {
-            // A porter can afford to try again.
-            let is_drowned = self.atlas.market_drowns(self.site, place.spot);
-            let chance =
-                self.atlas.chance(self.site, place.spot, place.sf) * if is_drowned { 0.55 } else { 1.0 };
-            let cost_ms = self.price * size * airtime_ms(place.sf, USUAL_BYTES) / (chance * chance);
-            let is_porter = self.is_porter && hop == Hop::Pocket;
-            return (is_porter && chance >= 0.45)
-                .then_some(Route { cost_ms, ..Route::direct(hop, place.sf) });
-        };
+        let this = self.atlas.relay_at(self.site)?;
         cost::last_hop_ms(self.atlas, this, place, 0.0)?;
         let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;
         let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);

@@ -5,12 +5,10 @@ mod anypath;
 mod choice;
 pub mod cost;
 mod neighbours;
-mod porters;
 mod slope;
 mod whereabouts;
 
-pub use choice::{PORTER_PRICE, Route, Sender};
+pub use choice::{Route, Sender};
 pub use neighbours::Neighbours;
-pub use porters::{PORTERS_MAX, SHIFT};
 pub use slope::height_of;
 pub use whereabouts::Whereabouts;

@@ -8,10 +8,9 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Link, RelayId};
 
-use super::porters::Porters;
 use crate::Atlas;
 use crate::airtime::Scarcity;
-use crate::wire::{Badge, Hop};
+use crate::wire::Hop;
 
 /// A relay that has been silent for this long has had time to recover its airtime.
 const SCARCITY_LIFE: Duration = Duration::from_secs(900);
@@ -73,7 +72,6 @@ pub struct Neighbours {
     known: BTreeMap<RelayId, Neighbour>,
     weather_db: f32,
     last_heard: Time,
-    pub porters: Porters,
 }
 
 impl Neighbours {
@@ -127,7 +125,6 @@ impl Neighbours {
     pub fn still_take(&self, now: Time, hop: Hop) -> bool {
         match hop {
             Hop::Relay { near, .. } => self.known.get(&near).is_none_or(|near| now >= near.down_until),
-            Hop::Porter { spot, badge, .. } => self.porters.at(now, spot).map(Badge::of) == Some(badge),
             _ => true,
         }
     }

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{HandsetId, RelayId, SiteId};
+use harrow_charter::{RelayId, SiteId};
 
 use super::end::{emit_sf, parse_sf};
 use super::{End, Piece, Place, Speaker, TAG_BYTES, Who};
@@ -22,26 +22,6 @@ impl Receipt {
     pub(super) fn of(tag: [u8; TAG_BYTES]) -> Self {
         Self(u16::from_be_bytes([tag[0], tag[1]]) >> (16 - RECEIPT_BITS))
     }
-}
-
-/// The last bits of a porter's number, for when two at one spot have both won the contest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Badge(u8);
-
-impl Badge {
-    const BITS: u32 = 3;
-
-    pub fn of(id: HandsetId) -> Self {
-        Self((id.0 % (1 << Self::BITS)) as u8)
-    }
-}
-
-/// What a porter says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Porter {
-    Open,
-    /// It takes no more, and is seeing off what it has.
-    Full,
 }
 
 /// One to four relays, in order.
@@ -74,8 +54,6 @@ pub enum Hop {
     Relay { near: RelayId, far: Option<RelayId> },
     /// The first of these that hears it.
     Any(Takers),
-    /// The porter at a spot. From one porter to another, `below` is the relay that it came from.
-    Porter { spot: SiteId, badge: Badge, below: Option<RelayId> },
     /// The handset that it is for.
     Pocket,
     /// Whoever hears it. Nobody acks.
@@ -91,31 +69,15 @@ impl Hop {
             out.index(place.expect("routes follow the survey's links"), links.len());
         };
         out.flag(matches!(self, Self::Relay { .. }));
-        if let Self::Porter { spot, badge, below } = self {
-            let links = atlas.spot_links(speaker);
-            out.flag(true);
-            out.index(
-                links.iter().position(|link| link.to == spot).expect("routes follow the survey's links"),
-                links.len(),
-            );
-            out.fixed(badge.0.into(), Badge::BITS);
-            if atlas.relay_at(speaker).is_none() {
-                out.flag(below.is_some());
-            }
-            if let Some(below) = below {
-                out.index(below.index(), atlas.charter().relays.len());
-            }
-            return;
-        }
         let (near, far) = match self {
             Self::Relay { near, far } => (near, far),
             Self::Any(takers) => {
-                out.fixed(0b001, 3);
+                out.fixed(0b01, 2);
                 out.index(takers.iter().count() - 1, Takers::MAX);
                 return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
             }
-            Self::Pocket => return out.fixed(0b01, 2),
-            _ => return out.fixed(0b000, 3),
+            Self::Pocket => return out.fixed(0b1, 1),
+            _ => return out.fixed(0b00, 2),
         };
         emit_relay(speaker, near, out);
         out.flag(far.is_some());
@@ -126,22 +88,14 @@ impl Hop {
 
     fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
         if !input.flag()? {
-            if !input.flag()? {
-                if input.flag()? {
-                    return Ok(Self::Pocket);
-                } else if !input.flag()? {
-                    return Ok(Self::All);
-                }
-                let (links, count) = (atlas.relay_links(speaker), input.index(Takers::MAX)? + 1);
-                let taker = |_| Ok(RelayId(links[input.index(links.len())?].to.0));
-                return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
+            if input.flag()? {
+                return Ok(Self::Pocket);
+            } else if !input.flag()? {
+                return Ok(Self::All);
             }
-            let (links, relays) = (atlas.spot_links(speaker), atlas.charter().relays.len());
-            let spot = links[input.index(links.len())?].to;
-            let badge = Badge(input.fixed(Badge::BITS)? as u8);
-            let has_below = atlas.relay_at(speaker).is_none() && input.flag()?;
-            let below = has_below.then(|| input.index(relays)).transpose()?.map(RelayId::at);
-            return Ok(Self::Porter { spot, badge, below });
+            let (links, count) = (atlas.relay_links(speaker), input.index(Takers::MAX)? + 1);
+            let taker = |_| Ok(RelayId(links[input.index(links.len())?].to.0));
+            return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
         }
         let links = atlas.relay_links(speaker);
         let near = RelayId(links[input.index(links.len())?].to.0);
@@ -156,9 +110,6 @@ pub struct Body {
     pub listening: SpreadingFactor,
     /// Handsets only: asks any relay to say something, so that the speaker can tell where it is.
     pub hail: bool,
-    pub porter: Option<Porter>,
-    /// Relays only: trade is making this relay busy, so handsets should stand for porter.
-    pub wants_porters: bool,
     /// Handsets only: shows the near relay, and then the far one, whose share the frame draws on.
     pub proofs: Vec<u16>,
     pub acks: Vec<Receipt>,
@@ -168,15 +119,7 @@ pub struct Body {
 impl Default for Body {
     fn default() -> Self {
         let (proofs, acks, pieces) = Default::default();
-        Self {
-            listening: SpreadingFactor::Sf7,
-            hail: false,
-            porter: None,
-            wants_porters: false,
-            proofs,
-            acks,
-            pieces,
-        }
+        Self { listening: SpreadingFactor::Sf7, hail: false, proofs, acks, pieces }
     }
 }
 
@@ -205,13 +148,10 @@ impl Body {
         if let Who::Pocket(_) = speaker.who() {
             emit_sf(self.listening, &mut out);
             out.flag(self.hail);
-            out.index(self.porter.map_or(0, |porter| 1 + porter as usize), 3);
             out.index(self.proofs.len(), 3);
             for &proof in &self.proofs {
                 out.fixed(proof.into(), PROOF_BITS);
             }
-        } else {
-            out.flag(self.wants_porters);
         }
         for receipt in &self.acks {
             out.flag(true);
@@ -233,12 +173,9 @@ impl Body {
         if let Who::Pocket(_) = speaker.who() {
             body.listening = parse_sf(&mut input)?;
             body.hail = input.flag()?;
-            body.porter = [None, Some(Porter::Open), Some(Porter::Full)][input.index(3)?];
             for _ in 0..input.index(3)? {
                 body.proofs.push(input.fixed(PROOF_BITS)? as u16);
             }
-        } else {
-            body.wants_porters = input.flag()?;
         }
         while input.flag()? {
             body.acks.push(Receipt(input.fixed(RECEIPT_BITS)? as u16));

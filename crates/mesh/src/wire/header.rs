@@ -21,8 +21,6 @@ const HINT_BITS: u32 = 7;
 pub enum Who {
     Relay(RelayId),
     Pocket(Pocket),
-    /// Whichever handset is porter there.
-    Porter(SiteId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -64,8 +64,6 @@ pub struct Piece {
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
     pub avoid: Vec<RelayId>,
-    /// A porter could not pass it on, so it keeps to the relays from now on.
-    pub is_returned: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -73,18 +71,7 @@ impl Piece {
     pub const SERIALS: u8 = 1 << SERIAL_BITS;
 
     pub fn new(port: Port, urgency: Urgency, from: End, to: End, bytes: Vec<u8>) -> Self {
-        Self {
-            port,
-            urgency,
-            from,
-            to,
-            serial: 0,
-            part: None,
-            as_of: None,
-            avoid: Vec::new(),
-            is_returned: false,
-            bytes,
-        }
+        Self { port, urgency, from, to, serial: 0, part: None, as_of: None, avoid: Vec::new(), bytes }
     }
 
     /// The same for every sending of these bytes between these two, by whatever way.
@@ -112,11 +99,7 @@ impl Piece {
         let as_of = self.as_of.map_or(0, |moment| u64::from(moment.0) + 1);
         let spot = if let End::Pocket(_, place) = self.to { u64::from(place.spot.0) } else { 0 };
         let avoided = self.avoid.iter().fold(0, |all, relay| all * 4099 + u64::from(relay.0) + 1);
-        gist ^ u64::from(self.serial)
-            ^ as_of << SERIAL_BITS
-            ^ spot << 48
-            ^ avoided << 20
-            ^ u64::from(self.is_returned) << 19
+        gist ^ u64::from(self.serial) ^ as_of << SERIAL_BITS ^ spot << 48 ^ avoided << 20
     }
 
     /// A guess from what is on the air anyway.
@@ -143,15 +126,11 @@ impl Piece {
         self.to.emit(atlas, self.from.home(atlas), out);
         out.fixed(self.serial.into(), SERIAL_BITS);
         out.number(self.bytes.len() as u64, LENGTH_ORDER);
-        let is_rare = self.part.is_some() || self.as_of.is_some() || self.is_detoured();
+        let is_rare = self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty();
         out.flag(is_rare);
         if is_rare {
             self.emit_rarities(atlas, out);
         }
-    }
-
-    fn is_detoured(&self) -> bool {
-        self.is_returned || !self.avoid.is_empty()
     }
 
     fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
@@ -165,11 +144,10 @@ impl Piece {
         if let Some(moment) = self.as_of {
             out.fixed(moment.0.into(), Moment::BITS);
         }
-        out.flag(self.is_detoured());
-        if !self.is_detoured() {
+        out.flag(!self.avoid.is_empty());
+        if self.avoid.is_empty() {
             return;
         }
-        out.flag(self.is_returned);
         out.index(self.avoid.len(), AVOID_MAX + 1);
         for relay in &self.avoid {
             out.index(relay.index(), atlas.charter().relays.len());
@@ -210,7 +188,6 @@ impl Piece {
         if !input.flag()? {
             return Ok(());
         }
-        self.is_returned = input.flag()?;
         for _ in 0..input.index(AVOID_MAX + 1)? {
             self.avoid.push(RelayId::at(input.index(atlas.charter().relays.len())?));
         }

@@ -1,6 +1,5 @@
 mod duty;
 mod faults;
-mod porters;
 mod stories;
 mod valley;
 mod wire;
