@@ -24,17 +24,21 @@ impl Writer {
     }
 
     pub fn flag(&mut self, set: bool) {
-        if self.bits.is_multiple_of(8) {
-            self.bytes.push(0);
-        }
-        self.bytes[self.bits / 8] |= u8::from(set) << (7 - self.bits % 8);
-        self.bits += 1;
+        self.fixed(set.into(), 1);
     }
 
     /// The low `bits` bits of `value`.
     pub fn fixed(&mut self, value: u64, bits: u32) {
-        for place in (0..bits).rev() {
-            self.flag(value >> place & 1 == 1);
+        let mut left = bits;
+        while left > 0 {
+            let used = (self.bits % 8) as u32;
+            if used == 0 {
+                self.bytes.push(0);
+            }
+            let taken = left.min(8 - used);
+            left -= taken;
+            self.bytes[self.bits / 8] |= ((value >> left) as u8) << (8 - taken) >> used;
+            self.bits += taken as usize;
         }
     }
 
@@ -86,13 +90,32 @@ impl<'a> Reader<'a> {
         Ok(self.fixed(1)? == 1)
     }
 
-    #[inline]
+    /// The next 64 bits, with zeros for those past the end.
+    #[inline(always)]
+    fn ahead(&self) -> u64 {
+        let (rest, skipped) = (&self.bytes[self.at / 8..], self.at % 8);
+        match rest.first_chunk::<9>() {
+            Some(&[first @ .., ninth]) => {
+                u64::from_be_bytes(first) << skipped | u64::from(ninth) << skipped >> 8
+            }
+            None => rest.iter().rev().fold(0, |window, &byte| window >> 8 | u64::from(byte) << 56) << skipped,
+        }
+    }
+
+    #[inline(always)]
+    fn skip(&mut self, bits: u32) -> Result<(), Malformed> {
+        if bits as usize > self.bits_left() {
+            return Err(Malformed);
+        }
+        self.at += bits as usize;
+        Ok(())
+    }
+
+    /// Up to 64 bits.
+    #[inline(always)]
     pub fn fixed(&mut self, bits: u32) -> Result<u64, Malformed> {
-        let end = self.at + bits as usize;
-        let covering = self.bytes.get(self.at / 8..end.div_ceil(8)).ok_or(Malformed)?;
-        let window = covering.iter().fold(0, |window, &byte| window << 8 | u128::from(byte));
-        self.at = end;
-        Ok((window >> (end.next_multiple_of(8) - end) & ((1 << bits) - 1)) as u64)
+        let value = self.ahead().unbounded_shr(64 - bits);
+        self.skip(bits).map(|()| value)
     }
 
     #[inline]
@@ -101,35 +124,48 @@ impl<'a> Reader<'a> {
         if index < count { Ok(index) } else { Err(Malformed) }
     }
 
+    #[inline(always)]
     pub fn number(&mut self, order: u32) -> Result<u64, Malformed> {
-        let mut length = order;
-        while !self.flag()? {
-            length += 1;
-            if length > 62 {
-                return Err(Malformed);
-            }
+        let zeros = self.ahead().leading_zeros();
+        if zeros + order > 62 {
+            return Err(Malformed);
         }
-        let value = (1 << length | self.fixed(length)?) - (1 << order);
+        self.skip(zeros)?;
+        let value = self.fixed(zeros + order + 1)? - (1 << order);
         if value < 1 << 62 { Ok(value) } else { Err(Malformed) }
     }
 
     /// A [`number`](Self::number) that must fit a narrower type.
+    #[inline(always)]
     pub fn small<T: TryFrom<u64>>(&mut self, order: u32) -> Result<T, Malformed> {
         self.number(order)?.try_into().map_err(|_| Malformed)
     }
 
     pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
         let mut array = [0; N];
-        for byte in &mut array {
-            *byte = self.fixed(8)? as u8;
-        }
-        Ok(array)
+        self.fill(&mut array).map(|()| array)
     }
 
     pub fn bytes(&mut self, count: usize) -> Result<Vec<u8>, Malformed> {
-        (0..count).map(|_| Ok(self.fixed(8)? as u8)).collect()
+        if count > self.bits_left() / 8 {
+            return Err(Malformed);
+        }
+        let mut bytes = alloc::vec![0; count];
+        self.fill(&mut bytes).map(|()| bytes)
     }
 
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Malformed> {
+        let (words, rest) = bytes.as_chunks_mut();
+        for word in words {
+            *word = self.fixed(64)?.to_be_bytes();
+        }
+        for byte in rest {
+            *byte = self.fixed(8)? as u8;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
     pub fn bits_left(&self) -> usize {
         self.bytes.len() * 8 - self.at
     }

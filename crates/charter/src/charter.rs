@@ -85,26 +85,16 @@ pub struct NewMember {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FoundingError {
-    #[error("an exchange needs at least seven relays, and this one has {0}: add more")]
-    TooFewRelays(usize),
-    #[error("the key of {0} comes without proof that they hold it: have them make it again")]
-    UnprovenKey(String),
-}
+#[error("an exchange needs at least seven relays, and this one has {0}: add more")]
+pub struct TooFewRelays(pub usize);
 
 impl Charter {
-    /// Checks every key and draws the wards.
-    pub fn found(founding: Founding) -> Result<Self, FoundingError> {
+    /// Draws the wards.
+    pub fn found(founding: Founding) -> Result<Self, TooFewRelays> {
         let Founding { name, network_key, band, survey, nearby_km, relays, handsets, members } = founding;
         if relays.len() < SEATS {
-            return Err(FoundingError::TooFewRelays(relays.len()));
+            return Err(TooFewRelays(relays.len()));
         }
-        let relay_keys = survey.sites.iter().map(|site| &site.name).zip(&relays);
-        let mut keys = relay_keys.chain(members.iter().map(|member| (&member.name, &member.enrolment)));
-        if let Some((holder, _)) = keys.find(|(_, enrolment)| !enrolment.is_sound()) {
-            return Err(FoundingError::UnprovenKey(holder.clone()));
-        }
-
         let mut handsets: Vec<_> =
             handsets.into_iter().map(|(name, home)| Handset { name, home, members: Vec::new() }).collect();
         let homes: Vec<_> = members.iter().map(|member| handsets[member.handset.index()].home).collect();

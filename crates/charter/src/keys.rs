@@ -24,15 +24,15 @@ impl Secret {
         }
     }
 
-    /// The public half, with the proof that the steward asks for before admitting it.
+    /// The public half. Whoever has the secret needs no proof of that.
     pub fn enrol(&self) -> Enrolment {
-        let signing = self.signing.sk_to_pk();
-        let proof = self.signing.sign(&signing.compress(), signature::POSSESSION_DOMAIN, &[]);
         let agreeing = x25519_dalek::PublicKey::from(&self.agreeing).to_bytes();
-        Enrolment {
-            key: PublicKey { signing: SigningKey(signing), agreeing },
-            proof: Signature(proof.compress()),
-        }
+        Enrolment { key: PublicKey { signing: SigningKey(self.signing.sk_to_pk()), agreeing } }
+    }
+
+    /// What shows others that somebody holds the secret of `own`.
+    pub(crate) fn prove(&self, own: &SigningKey) -> Signature {
+        Signature(self.signing.sign(&own.compressed(), signature::POSSESSION_DOMAIN, &[]).compress())
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
@@ -76,20 +76,19 @@ impl TryFrom<Vec<u8>> for SigningKey {
     }
 }
 
-/// A key and proof that someone holds its secret. Without that proof, a key made up from other
-/// people's could forge their share of an aggregate signature.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A key whose secret somebody is known to hold. Only such keys enter a charter, since one made up
+/// from other people's could forge their share of an aggregate signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Enrolment {
     pub key: PublicKey,
-    pub proof: Signature,
 }
 
 impl Enrolment {
-    pub fn is_sound(&self) -> bool {
-        let key = &self.key.signing.0;
-        self.proof.point().is_some_and(|proof| {
-            proof.verify(true, &key.compress(), signature::POSSESSION_DOMAIN, &[], key, true)
-                == blst::BLST_ERROR::BLST_SUCCESS
-        })
+    pub(crate) fn proven(key: PublicKey, proof: &Signature) -> Option<Self> {
+        let point = &key.signing.0;
+        let verdict =
+            proof.point()?.verify(true, &point.compress(), signature::POSSESSION_DOMAIN, &[], point, true);
+        (verdict == blst::BLST_ERROR::BLST_SUCCESS).then_some(Self { key })
     }
 }

@@ -17,7 +17,7 @@ pub mod wards;
 
 pub use address::{Address, Parcel, Urgency};
 pub use amount::Amount;
-pub use charter::{Charter, Founding, FoundingError, Handset, Member, NewMember, QUORUM, Relay, SEATS, Ward};
+pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
 pub use directory::Directory;
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use survey::{Link, Site, Survey};

@@ -14,7 +14,8 @@ pub struct Card(pub Vec<u8>);
 
 impl Card {
     pub fn of(secret: &Secret) -> Self {
-        let Enrolment { key, proof } = secret.enrol();
+        let key = secret.enrol().key;
+        let proof = secret.prove(&key.signing);
         Self([&key.signing.compressed()[..], &key.agreeing, &proof.0].concat())
     }
 
@@ -23,7 +24,7 @@ impl Card {
         let (signing, rest) = self.0.split_first_chunk::<96>()?;
         let (&agreeing, proof) = rest.split_first_chunk::<32>()?;
         let key = PublicKey { signing: SigningKey::uncompress(signing)?, agreeing };
-        Some(Enrolment { key, proof: Signature(proof.try_into().ok()?) }).filter(Enrolment::is_sound)
+        Enrolment::proven(key, &Signature(proof.try_into().ok()?))
     }
 }
 
