@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Purpose, SpreadingFactor};
+use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
@@ -75,11 +75,6 @@ impl Held {
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
             && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
         (self.urgency, !is_brief, !goes_ahead, self.since)
-    }
-
-    /// About what it will take to send.
-    pub fn airtime(&self) -> Duration {
-        self.route.map_or(SpreadingFactor::Sf9, |(route, _)| route.sf).time_on_air(self.piece.bytes.len() + 8)
     }
 
     /// Whether its route is that of an early sending, which may well have got there. Trying the same relay
