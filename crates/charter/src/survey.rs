@@ -32,8 +32,17 @@ impl Link {
     /// The chance that a frame with no competition gets across.
     pub fn delivery(&self, sf: SpreadingFactor, fading_db: f32) -> f32 {
         let margin = (self.snr_db - sf.snr_floor_db()) / fading_db.max(0.01);
-        (1.0 - self.loss) * (1.0 + libm::erff(margin / core::f32::consts::SQRT_2)) / 2.0
+        (1.0 - self.loss) * (1.0 + erf(margin / core::f32::consts::SQRT_2)) / 2.0
     }
+}
+
+/// The error function to within 0.00001 (Abramowitz and Stegun, 7.1.28). Choosing a hop takes hundreds of them.
+fn erf(x: f32) -> f32 {
+    const TERMS: [f32; 7] =
+        [4.30638e-5, 2.765672e-4, 1.520143e-4, 9.270527e-3, 4.228201e-2, 7.052308e-2, 1.0];
+    let sum = TERMS.iter().fold(0.0, |sum, term| sum * x.abs() + term);
+    let tail = (0..4).fold(1.0 / sum, |power: f32, _| power * power);
+    (1.0 - tail).copysign(x)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

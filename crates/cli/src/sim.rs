@@ -1,3 +1,4 @@
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -27,6 +28,9 @@ pub struct Args {
     /// End at this second of the scenario, settled or not, to get an early look at a long one
     #[arg(long, value_name = "SECONDS")]
     stop: Option<u64>,
+    /// How many threads a crowd's handsets are shared among. The record is the same for any number
+    #[arg(long, value_name = "N", default_value = "2")]
+    threads: NonZero<usize>,
     #[command(flatten)]
     trace: TraceArgs,
 }
@@ -57,6 +61,10 @@ impl TraceArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    rayon::ThreadPoolBuilder::new().num_threads(args.threads.get()).build()?.install(|| play(args))
+}
+
+fn play(args: Args) -> anyhow::Result<()> {
     // A trace is often piped to `head`, and should then end quietly.
     sigpipe::reset();
     let began = Instant::now();

@@ -5,17 +5,22 @@ use std::mem;
 use std::sync::Arc;
 
 use harrow_base::disk::{Damaged, Disk};
+use harrow_base::radio::Heard;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::RelayId;
 use harrow_charter::keys::Secret;
-use harrow_node::{Atlas, Boot, Handset, Node, Owner, Relay, Request};
+use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Relay, Request};
 use harrow_scenario::{NodeId, Part, Scenario};
 use rand::Rng;
 
 use crate::mischief::Trip;
-use crate::verifier::{Memo, Meter};
+use crate::verifier::Meter;
 
 const SKEW_MICROS_MAX: i64 = 2_000_000;
+/// A node that asks this many times in a row to be woken at once would keep a real processor spinning.
+const SPINS_MAX: u32 = 100;
+/// How long such a node is made to wait, so that the run can go on.
+const SPIN_PENALTY: Duration = Duration::from_millis(100);
 const JUNK: [u8; 1] = [0xff];
 
 pub enum Machine {
@@ -60,7 +65,6 @@ impl Machine {
     }
 }
 
-#[derive(Default)]
 pub struct Station {
     pub machine: Option<Machine>,
     /// What its clock read when the run began.
@@ -80,25 +84,81 @@ pub struct Station {
     /// Its earliest entry among the simulation's alarms. Any others are stale.
     pub alarm: Option<Time>,
     /// How many times in a row it has asked to be woken at once.
-    pub spins: u32,
+    spins: u32,
     pub trip: Option<Trip>,
-    pub meter: Meter,
+    /// What it has asked for, and the simulation has yet to carry out.
+    pub outputs: VecDeque<Output>,
+    pub has_tripped: bool,
+    pub meter: Arc<Meter>,
     /// Where it was set up after the founding, with a later charter.
     pub own_atlas: Option<Arc<Atlas>>,
 }
 
 impl Station {
-    pub fn new(dice: &mut Dice) -> Self {
-        Self { skew_micros: dice.random_range(-SKEW_MICROS_MAX..=SKEW_MICROS_MAX), ..Self::default() }
+    pub fn new(dice: &mut Dice, meter: Meter) -> Self {
+        Self {
+            machine: None,
+            clock_at_start: Duration::ZERO,
+            skew_micros: dice.random_range(-SKEW_MICROS_MAX..=SKEW_MICROS_MAX),
+            extra_skew_s: 0,
+            is_paused: false,
+            lies: false,
+            disk: Disk::new(),
+            backup: Disk::new(),
+            waiting: VecDeque::new(),
+            due: None,
+            alarm: None,
+            spins: 0,
+            trip: None,
+            outputs: VecDeque::new(),
+            has_tripped: false,
+            meter: Arc::new(meter),
+            own_atlas: None,
+        }
+    }
+
+    /// Hands it a frame, and says whether that leaves the simulation anything to do.
+    pub fn hear(&mut self, now: Time, heard: Heard) -> bool {
+        let clock = self.clock(now);
+        if !self.running().is_some_and(|machine| machine.node().handle_frame(clock, heard)) {
+            return false;
+        }
+        self.poll(now);
+        !self.outputs.is_empty() || self.has_tripped || self.is_spinning() || self.new_alarm().is_some()
+    }
+
+    /// Gathers the machine's outputs, and notes when it next wants waking.
+    pub fn poll(&mut self, now: Time) {
+        let clock = self.clock(now);
+        while let Some(output) = self.running().and_then(|machine| machine.node().poll_output(clock)) {
+            if let Some(trip) = self.trip {
+                self.trip = trip.past(&output);
+                if self.trip.is_none() {
+                    (self.machine, self.has_tripped) = (None, true);
+                    break;
+                }
+            }
+            self.outputs.push_back(output);
+        }
+        let reading = self.running().and_then(|machine| machine.node().poll_timeout());
+        self.due = reading.map(|reading| (reading - self.clock_at_start).max(now));
+        self.spins = if self.due == Some(now) { self.spins.saturating_add(1) } else { 0 };
+        if self.is_spinning() {
+            self.due = Some(now + SPIN_PENALTY);
+        }
+    }
+
+    pub fn is_spinning(&self) -> bool {
+        self.spins > SPINS_MAX
+    }
+
+    /// When it wants waking, if no alarm is set for then or sooner.
+    pub fn new_alarm(&self) -> Option<Time> {
+        self.due.filter(|&due| self.alarm.is_none_or(|alarm| due < alarm))
     }
 
     pub fn clock(&self, now: Time) -> Time {
         now + self.clock_at_start
-    }
-
-    /// When its clock will read `reading`.
-    pub fn when(&self, reading: Time) -> Time {
-        reading - self.clock_at_start
     }
 
     pub fn running(&mut self) -> Option<&mut Machine> {
@@ -114,7 +174,7 @@ impl Station {
         &mut self,
         scenario: &Scenario,
         id: NodeId,
-        (atlas, verifier): (&Arc<Atlas>, &Arc<Memo>),
+        atlas: &Arc<Atlas>,
         (start, entropy): (Start, [u8; 32]),
         now: Time,
     ) -> Result<(), Damaged> {
@@ -122,7 +182,7 @@ impl Station {
         self.clock_at_start =
             Duration::from_micros(scenario.clock_at_start.as_micros().saturating_add_signed(skew));
         let now = self.clock(now);
-        let atlas = self.own_atlas.as_ref().unwrap_or(atlas);
+        let (atlas, verifier) = (self.own_atlas.as_ref().unwrap_or(atlas), &self.meter);
         let start_from = |disk: &Disk| {
             let boot = Boot { atlas: atlas.clone(), verifier: verifier.clone(), disk, start, entropy, now };
             Machine::new(scenario, id, boot)

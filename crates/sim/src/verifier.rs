@@ -1,8 +1,8 @@
 //! Real signature checks, each worked out once however many nodes make it, and all of them counted.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use harrow_base::{Duration, Time};
 use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
@@ -12,26 +12,10 @@ use crate::Workload;
 const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
-pub struct Memo {
-    verdicts: Mutex<HashMap<blake3::Hash, bool>>,
-    checks: AtomicU64,
-    pairings: AtomicU64,
-}
-
-impl Memo {
-    /// What has been asked of it since the last call, if anything.
-    pub fn take_workload(&self) -> Option<Workload> {
-        (self.checks.load(Relaxed) > 0).then(|| Workload {
-            checks: self.checks.swap(0, Relaxed),
-            pairings: self.pairings.swap(0, Relaxed),
-        })
-    }
-}
+pub struct Memo(Mutex<HashMap<blake3::Hash, Arc<OnceLock<bool>>>>);
 
 impl Verifier for Memo {
     fn verify(&self, claims: &[Claim], signature: &Signature) -> bool {
-        self.checks.fetch_add(1, Relaxed);
-        self.pairings.fetch_add(claims.len() as u64 + 1, Relaxed);
         let mut question = blake3::Hasher::new();
         question.update(&signature.0);
         for Claim { signers, message } in claims {
@@ -43,28 +27,52 @@ impl Verifier for Memo {
                 question.update(&key.compressed());
             }
         }
-        let mut verdicts = self.verdicts.lock().expect("a check does not panic");
-        *verdicts.entry(question.finalize()).or_insert_with(|| Pairings.verify(claims, signature))
+        let verdict =
+            self.0.lock().expect("a look-up does not panic").entry(question.finalize()).or_default().clone();
+        *verdict.get_or_init(|| Pairings.verify(claims, signature))
     }
 }
 
-/// One node's checks, as if nothing were cached.
-#[derive(Default)]
+/// One node's checks, counted as if nothing were cached.
 pub struct Meter {
-    last_hour: VecDeque<(Time, Workload)>,
+    memo: Arc<Memo>,
+    /// The simulation's time, in microseconds. A check does not say when it is made.
+    now: Arc<AtomicU64>,
+    hours: Mutex<Hours>,
+}
+
+#[derive(Default)]
+struct Hours {
+    last: VecDeque<(Time, u64)>,
     sum: Workload,
-    pub busiest_hour: Workload,
+    busiest: Workload,
 }
 
 impl Meter {
-    pub fn add(&mut self, now: Time, work: Workload) {
-        while let Some((_, old)) = self.last_hour.pop_front_if(|(at, _)| *at + HOUR <= now) {
-            self.sum.pairings -= old.pairings;
-            self.sum.checks -= old.checks;
+    pub fn new(memo: Arc<Memo>, now: Arc<AtomicU64>) -> Self {
+        Self { memo, now, hours: Mutex::default() }
+    }
+
+    pub fn busiest_hour(&self) -> Workload {
+        self.hours.lock().expect("counting does not panic").busiest
+    }
+}
+
+impl Verifier for Meter {
+    fn verify(&self, claims: &[Claim], signature: &Signature) -> bool {
+        let now = Time::from_micros(self.now.load(Relaxed));
+        self.hours.lock().expect("counting does not panic").add(now, claims.len() as u64 + 1);
+        self.memo.verify(claims, signature)
+    }
+}
+
+impl Hours {
+    fn add(&mut self, now: Time, pairings: u64) {
+        while let Some((_, old)) = self.last.pop_front_if(|(at, _)| *at + HOUR <= now) {
+            self.sum.pairings -= old;
         }
-        self.last_hour.push_back((now, work));
-        self.sum.pairings += work.pairings;
-        self.sum.checks += work.checks;
-        self.busiest_hour = self.busiest_hour.max(self.sum);
+        self.last.push_back((now, pairings));
+        self.sum = Workload { pairings: self.sum.pairings + pairings, checks: self.last.len() as u64 };
+        self.busiest = self.busiest.max(self.sum);
     }
 }

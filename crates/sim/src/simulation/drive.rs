@@ -1,22 +1,17 @@
 //! The driver's side of the bargain with a node: hand it what happens, and carry out what it asks.
 
 use std::cmp::Reverse;
+use std::mem;
 
 use harrow_air::{Event, RadioId, Reception};
-use harrow_base::radio::{Frame, Heard, Purpose};
-use harrow_base::{Duration, Time};
+use harrow_base::radio::{Frame, Purpose};
 use harrow_node::{Notice, Outcome, Output, Request};
 use harrow_scenario::{NodeId, Seen, Sent};
 use rand::Rng;
 
-use super::Simulation;
+use super::{Simulation, crowd};
 use crate::station::Machine;
 use crate::{Happening, Watcher};
-
-/// A node that asks this many times in a row to be woken at once would keep a real processor spinning.
-const SPINS_MAX: u32 = 100;
-/// How long such a node is made to wait, so that the run can go on.
-const SPIN_PENALTY: Duration = Duration::from_millis(100);
 
 impl<W: Watcher> Simulation<'_, W> {
     pub(super) fn poll_medium(&mut self) {
@@ -27,8 +22,8 @@ impl<W: Watcher> Simulation<'_, W> {
                 }
                 self.record.frames.push(Sent::new(at, NodeId(sender.0), frame));
             }
-            Some((_, Event::Ended { sender, frame, receptions })) => {
-                self.deliver(NodeId(sender.0), &frame, &receptions);
+            Some((_, Event::Ended { sender, frame, mut receptions })) => {
+                self.deliver(NodeId(sender.0), &frame, &mut receptions);
                 self.perhaps_echo(NodeId(sender.0), frame, receptions);
             }
             Some((_, Event::Answered { radio, answer })) => {
@@ -43,18 +38,14 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
-    pub(super) fn deliver(&mut self, sender: NodeId, frame: &Frame, receptions: &[Reception]) {
-        for &Reception { radio, snr_db } in receptions {
-            let (id, station) = (NodeId(radio.0), &mut self.stations[radio.index()]);
-            let clock = station.clock(self.now);
-            let Some(machine) = station.running() else { continue };
-            self.watcher.watch(self.now, Some(id), Happening::Heard { sender, frame, snr_db });
-            if machine.node().handle_frame(clock, Heard { bytes: &frame.bytes, tuning: frame.tuning, snr_db })
-            {
-                self.drive(id);
-            } else {
-                self.bill(id);
-            }
+    pub(super) fn deliver(&mut self, sender: NodeId, frame: &Frame, receptions: &mut Vec<Reception>) {
+        receptions.sort_by_key(|reception| reception.radio);
+        receptions.dedup_by_key(|reception| reception.radio);
+        for &Reception { radio, snr_db } in receptions.iter() {
+            self.watcher.watch(self.now, Some(NodeId(radio.0)), Happening::Heard { sender, frame, snr_db });
+        }
+        for id in crowd::hear(&mut self.stations, self.now, frame, receptions) {
+            self.follow_up(id);
         }
     }
 
@@ -104,36 +95,23 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
-    /// Carries out a node's outputs in order, and notes when it next wants waking.
     pub(super) fn drive(&mut self, id: NodeId) {
-        let clock = self.stations[id.index()].clock(self.now);
-        while let Some(output) = self.next_output(id, clock) {
+        self.stations[id.index()].poll(self.now);
+        self.follow_up(id);
+    }
+
+    /// Carries out a node's outputs in order, and sets its alarm.
+    fn follow_up(&mut self, id: NodeId) {
+        while let Some(output) = self.stations[id.index()].outputs.pop_front() {
             self.carry_out(id, output);
         }
-        self.bill(id);
-        let station = &mut self.stations[id.index()];
-        let reading = station.running().and_then(|machine| machine.node().poll_timeout());
-        station.due = reading.map(|reading| station.when(reading).max(self.now));
-        station.spins = if station.due == Some(self.now) { station.spins.saturating_add(1) } else { 0 };
-        if station.spins > SPINS_MAX {
-            station.due = Some(self.now + SPIN_PENALTY);
+        if mem::take(&mut self.stations[id.index()].has_tripped) {
+            self.watcher.watch(self.now, Some(id), Happening::Tripped);
+        }
+        if self.stations[id.index()].is_spinning() {
             self.trouble(id, "a node keeps asking to be woken in the past".into());
         }
         self.set_alarm(id);
-    }
-
-    fn next_output(&mut self, id: NodeId, clock: Time) -> Option<Output> {
-        let station = &mut self.stations[id.index()];
-        let output = station.running()?.node().poll_output(clock)?;
-        if let Some(trip) = station.trip {
-            station.trip = trip.past(&output);
-            if station.trip.is_none() {
-                station.machine = None;
-                self.watcher.watch(self.now, Some(id), Happening::Tripped);
-                return None;
-            }
-        }
-        Some(output)
     }
 
     fn carry_out(&mut self, id: NodeId, output: Output) {
@@ -157,16 +135,9 @@ impl<W: Watcher> Simulation<'_, W> {
 
     fn set_alarm(&mut self, id: NodeId) {
         let station = &mut self.stations[id.index()];
-        if let Some(due) = station.due.filter(|&due| station.alarm.is_none_or(|alarm| due < alarm)) {
+        if let Some(due) = station.new_alarm() {
             station.alarm = Some(due);
             self.alarms.push(Reverse((due, id)));
-        }
-    }
-
-    /// Puts the signature checks since the last bill down to this node.
-    fn bill(&mut self, id: NodeId) {
-        if let Some(work) = self.verifier.take_workload() {
-            self.stations[id.index()].meter.add(self.now, work);
         }
     }
 }

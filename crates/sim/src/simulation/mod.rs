@@ -1,5 +1,6 @@
 //! The run loop: whichever comes first of the medium, the scenario, the mischief and the nodes' alarms.
 
+mod crowd;
 mod drive;
 mod play;
 mod steward;
@@ -8,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use harrow_air::{Kind, Medium, Reception};
 use harrow_base::radio::Frame;
@@ -18,7 +20,7 @@ use rand::SeedableRng;
 use crate::mischief::Mischief;
 use crate::run::Troubles;
 use crate::station::{Machine, Station};
-use crate::verifier::Memo;
+use crate::verifier::{Memo, Meter};
 use crate::{Run, Watcher};
 
 /// How far one call of [`Simulation::advance`] goes.
@@ -31,6 +33,8 @@ pub struct Simulation<'a, W> {
     mischief: Mischief,
     watcher: W,
     now: Time,
+    /// The same, for the nodes' meters.
+    meters_now: Arc<AtomicU64>,
     events_played: usize,
     pranks_played: usize,
     medium: Medium,
@@ -66,19 +70,23 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             );
         }
         let founding = mischief.founding.clone().unwrap_or_else(|| scenario.charter.clone());
+        let (verifier, meters_now) = (Arc::<Memo>::default(), Arc::<AtomicU64>::default());
+        let station = |_| Station::new(&mut dice, Meter::new(verifier.clone(), meters_now.clone()));
+        let stations = scenario.nodes.iter().map(station).collect();
         let mut simulation = Self {
             scenario,
             mischief,
             watcher,
             now: Time::ZERO,
+            meters_now,
             events_played: 0,
             pranks_played: 0,
             medium,
-            stations: scenario.nodes.iter().map(|_| Station::new(&mut dice)).collect(),
+            stations,
             alarms: BinaryHeap::new(),
             echoes: BTreeMap::new(),
             atlas: Arc::new(harrow_node::Atlas::new(founding)),
-            verifier: Arc::default(),
+            verifier,
             dice,
             last_business: Time::ZERO,
             record: Record::default(),
@@ -103,6 +111,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         let until = (self.now + STRIDE).min(self.scenario.end);
         while let Some((due, source)) = self.next_due().filter(|&(due, _)| due <= until) {
             self.now = due;
+            self.meters_now.store(due.as_micros(), Relaxed);
             match source {
                 Source::Medium => self.poll_medium(),
                 Source::Prank => self.play_prank(),
@@ -140,7 +149,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             }
         }
         let handsets = scenario.node_ids().filter(|&id| !scenario.is_relay(id));
-        let workloads = handsets.map(|id| (id, self.stations[id.index()].meter.busiest_hour));
+        let workloads = handsets.map(|id| (id, self.stations[id.index()].meter.busiest_hour()));
         Run {
             busiest_handset: workloads.max_by_key(|&(_, workload)| workload),
             unsettled: scenario.node_ids().filter(|id| !self.stations[id.index()].is_settled()).collect(),

@@ -71,8 +71,8 @@ impl<W: Watcher> Simulation<'_, W> {
     }
 
     pub(super) fn play_echo(&mut self) {
-        if let Some((_, (sender, frame, receptions))) = self.echoes.pop_first() {
-            self.deliver(sender, &frame, &receptions);
+        if let Some((_, (sender, frame, mut receptions))) = self.echoes.pop_first() {
+            self.deliver(sender, &frame, &mut receptions);
         }
     }
 
@@ -93,7 +93,7 @@ impl<W: Watcher> Simulation<'_, W> {
         station.is_paused = false;
         if station.machine.is_none() {
             let (is_damaged, start) = (station.is_damaged(), (start, self.dice.random()));
-            match station.boot(self.scenario, id, (&atlas, &self.verifier), start, self.now) {
+            match station.boot(self.scenario, id, &atlas, start, self.now) {
                 Ok(()) if is_damaged => {
                     self.trouble(id, "a node did not notice that its disk was damaged".into())
                 }
@@ -118,8 +118,6 @@ impl<W: Watcher> Simulation<'_, W> {
         let charter = self.atlas.charter();
         let disks = (0..charter.relays.len()).map(|relay| (RelayId::at(relay), &self.stations[relay].disk));
         let audit = harrow_node::audit(charter, &*self.verifier, disks);
-        // The auditor's checks are no node's work.
-        self.verifier.take_workload();
         for finding in audit.findings {
             self.troubles.add(self.now, "the audit", finding);
         }

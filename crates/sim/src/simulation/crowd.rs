@@ -1,0 +1,52 @@
+//! One frame at many radios. Nodes share nothing, so they can take it in side by side, on the threads of
+//! the current `rayon` pool. What they ask for is carried out afterwards in the order of their numbers,
+//! so the record does not depend on the threads.
+
+use harrow_air::Reception;
+use harrow_base::Time;
+use harrow_base::radio::{Frame, Heard};
+use harrow_scenario::NodeId;
+
+use crate::station::Station;
+
+/// Fewer hearers than this are not worth handing to another thread.
+const SHARE_MIN: usize = 48;
+
+/// The nodes that have something to follow up. `receptions` are in the order of their radios, one for each.
+pub fn hear(stations: &mut [Station], now: Time, frame: &Frame, receptions: &[Reception]) -> Vec<NodeId> {
+    let hearing = Hearing { now, frame };
+    if rayon::current_thread_index().is_some() && rayon::current_num_threads() > 1 {
+        hearing.share_out(stations, 0, receptions)
+    } else {
+        hearing.in_turn(stations, 0, receptions)
+    }
+}
+
+struct Hearing<'a> {
+    now: Time,
+    frame: &'a Frame,
+}
+
+/// In both methods `first` is the number of the first of `stations`.
+impl Hearing<'_> {
+    fn share_out(&self, stations: &mut [Station], first: usize, receptions: &[Reception]) -> Vec<NodeId> {
+        if receptions.len() < 2 * SHARE_MIN {
+            return self.in_turn(stations, first, receptions);
+        }
+        let (early, late) = receptions.split_at(receptions.len() / 2);
+        let middle = late[0].radio.index();
+        let (before, after) = stations.split_at_mut(middle - first);
+        let (mut stirred, more) =
+            rayon::join(|| self.share_out(before, first, early), || self.share_out(after, middle, late));
+        stirred.extend(more);
+        stirred
+    }
+
+    fn in_turn(&self, stations: &mut [Station], first: usize, receptions: &[Reception]) -> Vec<NodeId> {
+        let Frame { bytes, tuning, .. } = self.frame;
+        let is_stirred = |&&Reception { radio, snr_db }: &&Reception| {
+            stations[radio.index() - first].hear(self.now, Heard { bytes, tuning: *tuning, snr_db })
+        };
+        receptions.iter().filter(is_stirred).map(|reception| NodeId(reception.radio.0)).collect()
+    }
+}
