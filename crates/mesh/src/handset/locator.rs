@@ -30,6 +30,8 @@ const HAUNT_ODDS: f32 = 4.0;
 const STAY_ODDS: f32 = 3.0;
 /// Three beacons have been missed.
 const SILENCE_MAX: Duration = Duration::from_secs(1500);
+/// A keeper is out of earshot, or down, once its silence would otherwise have this chance.
+const KEEPER_SILENCE_CHANCE: f32 = 0.002;
 const HAILS: [SpreadingFactor; 5] = [Sf7, Sf7, Sf8, Sf9, Sf10];
 const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
 /// Long enough to be sure of the new place.
@@ -62,6 +64,8 @@ pub struct Locator {
     /// Frames that do not fit `place`.
     clues: VecDeque<Clue>,
     relay_heard: Time,
+    /// When the keeper of `place` was last heard, or could not have been.
+    keeper_heard: Time,
     /// When a hail was last answered.
     found: Time,
     misses: u8,
@@ -79,6 +83,7 @@ impl Locator {
             home,
             clues,
             relay_heard: now,
+            keeper_heard: now,
             found: Time::ZERO,
             misses: 0,
             search: None,
@@ -110,6 +115,7 @@ impl Locator {
 
     /// There is no need to hail in a crowd, and a crowd that hailed would drown the answer.
     pub fn call_off_search(&mut self, now: Time) {
+        self.keeper_heard = now;
         if self.search.take().is_some() {
             (self.misses, self.relay_heard) = (0, now);
         }
@@ -124,12 +130,16 @@ impl Locator {
         } else if is_relay && self.misses < MISSES_TO_BE_LOST {
             self.search = None;
         }
-        if was_lost || self.is_surprising(atlas, site, snr_db) {
+        if atlas.keeper(self.place.spot).is_some_and(|keeper| site == keeper.into()) {
+            self.keeper_heard = now;
+        }
+        let is_unkept = is_relay && self.is_unkept(atlas, now);
+        if was_lost || is_unkept || self.is_surprising(atlas, site, snr_db) {
             self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
             self.clues.push_front(Clue { who, site, snr_db, at: now });
             self.clues.truncate(CLUES_MAX);
             if is_relay || self.clues.len() >= HANDSETS_TO_BELIEVE {
-                self.think_again(atlas, site, was_lost);
+                self.think_again(atlas, site, was_lost || is_unkept);
             }
         } else if is_relay {
             self.clues.clear();
@@ -139,9 +149,21 @@ impl Locator {
             self.choose_sf(atlas, site, was_lost);
         }
         if self.place != before {
+            self.keeper_heard = now;
             self.tell_soon(now);
         }
         was_lost || self.place != before
+    }
+
+    /// Pieces for a spot end at its keeper. So a handset need not be right about its spot, but it must hear that
+    /// relay, however well all the others that it hears may fit.
+    fn is_unkept(&self, atlas: &Atlas, now: Time) -> bool {
+        let silence = now.since(self.keeper_heard);
+        silence >= SILENCE_MAX
+            && atlas.keeper(self.place.spot).is_some_and(|keeper| {
+                let missed = 1.0 - atlas.chance(keeper, self.place.spot, self.place.sf).clamp(0.5, 0.9);
+                libm::powf(missed, 3.0 * silence.div_duration_f32(SILENCE_MAX)) < KEEPER_SILENCE_CHANCE
+            })
     }
 
     /// With the relay of its spot gone, a handset listens at whatever the one that answered needs.
@@ -157,9 +179,9 @@ impl Locator {
         }
     }
 
-    fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_answer: bool) {
-        // A hail is answered by the relay that hears it best, and the others have failed this handset.
-        let kept_odds = if is_answer { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
+    fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_last_hope: bool) {
+        // The relays that this handset counted on have failed it, and this one has not.
+        let kept_odds = if is_last_hope { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
         // The word of other handsets can only take it to one of these.
         let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
         let odds = |spot: SiteId| {

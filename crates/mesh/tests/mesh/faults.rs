@@ -3,7 +3,7 @@
 use harrow_base::radio::Heard;
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{HandsetId, RelayId, SiteId};
+use harrow_charter::{HandsetId, Link, RelayId, SiteId};
 use harrow_mesh::{Event, Role};
 
 use crate::valley::*;
@@ -148,4 +148,22 @@ fn texts_still_move_through_a_relay_that_payments_would_drain() {
         valley.run(5);
     }
     assert!(valley.has(3, b"a word in edgeways"));
+}
+
+#[test]
+fn a_handset_is_found_where_all_that_it_hears_could_have_been_heard_at_home() {
+    let mut survey = survey();
+    let link = |to| Link { to, snr_db: -4.0, loss: 0.06 };
+    survey.sites[HOLLOW.index()].links = vec![link(SiteId(6))];
+    survey.sites[5].links.retain(|link| link.to != HOLLOW);
+    survey.sites[6].links.push(link(HOLLOW));
+    let atlas = atlas_of(BAND, survey, &[WEST, WEST, EAST]);
+    for seed in 0..20 {
+        let mut valley = Valley::of(atlas.clone(), seed);
+        valley.carry(EVE, HOLLOW);
+        valley.run(2 * 3600);
+        valley.send(ANN, address(EVE), Payment, b"found you");
+        valley.run(60);
+        assert!(valley.has(EVE, b"found you"), "seed {seed}");
+    }
 }
