@@ -1,5 +1,7 @@
 //! Everything that handsets and witnesses say to each other about money.
 
+mod comparing;
+
 use alloc::vec::Vec;
 
 use harrow_base::Time;
@@ -7,6 +9,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 
+pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 use crate::papers::{
     Certificate, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement,
     Submission, Tally, Wire,
@@ -104,11 +107,13 @@ messages! {
 
     /// A witness to one peer, aloud.
     9 Want Retries { ward: WardId, of: Seats, want: Want }
-    /// This is what I hold of the log. Send me what I lack. It means nothing to a peer that has closed its
+    /// This is what I hold of the log. Tell me what I lack. It means nothing to a peer that has closed its
     /// books up to some other day.
-    19 Compare Upkeep { ward: WardId, closed: Option<Stamp>, nonce: Nonce, is_waking: bool, holding: Holding }
-    /// The answer to `Compare`. `tag` authenticates it.
-    20 Compared Upkeep { ward: WardId, differing: Vec<bool>, open: Vec<Reference>, tag: Nonce }
+    19 Compare Upkeep { ward: WardId, closed: Option<Stamp>, question: Question }
+    /// The answer to `Compare`, with no `lacks` if the sketch was too short. `tag` authenticates it.
+    20 Compared Upkeep { ward: WardId, lacks: Option<Lacks>, tag: Nonce }
+    /// Send me these, which you named.
+    23 Fetch Upkeep { ward: WardId, is_waking: bool, salt: Nonce, records: Vec<Reference>, papers: Vec<Reference> }
 
     // Closing the books.
 
@@ -203,8 +208,6 @@ pub enum Want {
     Seal(Reference),
     /// A batch, with its votes if it has them yet.
     Batch(Reference),
-    /// What a peer took an open lock on.
-    Paper(Reference),
     /// What settles this payer's numbers from this one on, or else what proves their latest takings, but
     /// for the records that the asker holds already, given by a byte of each one's hash.
     Account(MemberId, Seq, Reference),
@@ -215,9 +218,8 @@ impl Wire for Want {
         let (kind, reference) = match *self {
             Self::Seal(reference) => (0, reference),
             Self::Batch(reference) => (1, reference),
-            Self::Paper(reference) => (2, reference),
             Self::Account(payer, next, held) => {
-                to.fixed(3, 2);
+                to.fixed(2, 2);
                 payer.emit(to, charter);
                 next.emit(to, charter);
                 return held.emit(to, charter);
@@ -231,12 +233,12 @@ impl Wire for Want {
         Ok(match from.fixed(2)? {
             0 => Self::Seal(Wire::parse(from, charter)?),
             1 => Self::Batch(Wire::parse(from, charter)?),
-            2 => Self::Paper(Wire::parse(from, charter)?),
-            _ => Self::Account(
+            2 => Self::Account(
                 Wire::parse(from, charter)?,
                 Wire::parse(from, charter)?,
                 Wire::parse(from, charter)?,
             ),
+            _ => return Err(Malformed),
         })
     }
 }
@@ -277,58 +279,6 @@ impl Nonce {
     pub fn tag(key: &[u8; 32], message: &[u8]) -> Self {
         let [a, b, c, d, ..] = *blake3::keyed_hash(key, message).as_bytes();
         Self(if cfg!(fuzzing) { 0 } else { u32::from_be_bytes([a, b, c, d]) })
-    }
-}
-
-/// A place in a log: a record's stamp, then the first 16 bits of its hash.
-pub type Position = u64;
-/// The last of them.
-pub const LOG_END: Position = (1 << 48) - 1;
-
-/// What a witness holds of one stretch of the log.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Holding {
-    pub from: Position,
-    /// Where each part of the stretch ends, but the last.
-    pub cuts: Vec<Position>,
-    /// `None` for no end.
-    pub until: Option<Position>,
-    /// Whether `digests` has one for each record, rather than one for each part.
-    pub is_list: bool,
-    pub digests: Vec<Reference>,
-}
-
-impl Holding {
-    pub fn is_whole(&self) -> bool {
-        (self.from, self.until) == (0, None)
-    }
-}
-
-impl Wire for Holding {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        to.number(self.from, 24);
-        to.number(self.cuts.len() as u64, 1);
-        to.flag(self.until.is_some());
-        let mut last = self.from;
-        for &position in self.cuts.iter().chain(&self.until) {
-            to.number(position - last, 24);
-            last = position;
-        }
-        to.flag(self.is_list);
-        self.digests.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let start = from.number(24)?;
-        let (count, has_end) = (from.number(1)?, from.flag()?);
-        let mut last = start;
-        let mut step = || {
-            last += from.number(24)?;
-            if last >> 48 == 0 { Ok(last) } else { Err(Malformed) }
-        };
-        let cuts = (0..count).map(|_| step()).collect::<Result<_, _>>()?;
-        let until = has_end.then(step).transpose()?;
-        Ok(Self { from: start, cuts, until, is_list: from.flag()?, digests: Wire::parse(from, charter)? })
     }
 }
 

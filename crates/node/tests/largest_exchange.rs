@@ -13,7 +13,7 @@ use harrow_charter::{
     Address, Amount, Charter, Handset, HandsetId, Link, Member, MemberId, Relay, RelayId, Site, SiteId,
     Survey, Urgency, Ward, WardId,
 };
-use harrow_ledger::message::{Holding, LOG_END, Message, Nonce, RollCall, Step, Trip, Want};
+use harrow_ledger::message::{Holding, LOG_END, Lacks, Message, Nonce, Question, RollCall, Step, Trip, Want};
 use harrow_ledger::papers::{
     Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
     Submission, Tally, Wire,
@@ -113,7 +113,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let lock = Lock { promised: 1, votes: vec![(0, order.order)] };
     let reports = Reports { payer, seq, locks: [(6, lock)].into(), signature: Signature::NONE };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
-    let holding = Holding { from: LOG_END, cuts: vec![], until: None, is_list: true, digests: vec![batch] };
+    let holding = Holding { salt: tag, from: LOG_END, until: Some(LOG_END), sketch: vec![batch] };
+    let lacks = Lacks { records: vec![batch], rest: Some(LOG_END), open: vec![batch] };
     let call = RollCall {
         ward,
         clerk: 1,
@@ -146,8 +147,13 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
         Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },
-        Message::Compare { ward, closed: Some(until), nonce: tag, is_waking: true, holding },
-        Message::Compared { ward, differing: vec![true], open: vec![batch], tag },
+        Message::Compare {
+            ward,
+            closed: Some(until),
+            question: Question { is_waking: true, of: trip.visited, holding },
+        },
+        Message::Compared { ward, lacks: Some(lacks), tag },
+        Message::Fetch { ward, is_waking: true, salt: tag, records: vec![batch], papers: vec![batch] },
         Message::Close { closing: closing.clone(), trip },
         Message::Closed { ward, closing: Some(closing) },
         Message::WantTotals { ward, until, page: 2000 },

@@ -9,7 +9,6 @@ use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Witness;
 use super::books::Books;
-use super::locks::Paper;
 use crate::message::{Message, Want};
 use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Seq;
@@ -155,7 +154,7 @@ impl Witness {
     }
 
     /// Said to all, with no ack, where the peer will most likely hear it.
-    fn aloud_to(&self, peer: Seat) -> Address {
+    pub(super) fn aloud_to(&self, peer: Seat) -> Address {
         if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
     }
 
@@ -178,10 +177,6 @@ impl Witness {
                     }
                 }
             }
-            Want::Paper(paper) => self.locks.papers().get(&paper).cloned().map(|paper| match paper {
-                Paper::Opening(opening) => Message::Open { opening },
-                Paper::Submission(submission) => Message::Submit { submission },
-            }),
         };
         if let Some(message) = message {
             turn.send(to, Urgency::Payment, &message);

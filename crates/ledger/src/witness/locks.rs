@@ -24,6 +24,14 @@ const OUTRUN: Table<(WardId, MemberId), (Order, Stamp)> = Table::new(0x1f);
 
 /// Only a key holder can make a witness vote in round after round, and it stalls only their own account.
 const VOTES_MAX: usize = 64;
+/// Up to so many votes on one paper are named to a waking peer one by one. It has mostly cast the same in other batches.
+const VOTES_NAMED_MAX: usize = 5;
+
+pub fn vote_name(round: Round, order: &Order) -> Reference {
+    Reference::of(
+        blake3::Hasher::new().update(&round.to_be_bytes()).update(&order.canonical()).finalize().as_bytes(),
+    )
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Paper {
@@ -37,6 +45,18 @@ impl Paper {
             Self::Submission(submission) => submission.batch.reference(),
             Self::Opening(opening) => Reference::of(blake3::hash(&opening.signature.0).as_bytes()),
         }
+    }
+
+    pub fn orders(&self) -> &[Order] {
+        match self {
+            Self::Submission(submission) => &submission.batch.orders,
+            Self::Opening(_) => &[],
+        }
+    }
+
+    /// Its own, and that of each vote that it could be behind.
+    pub fn names(&self) -> Vec<Reference> {
+        self.orders().iter().map(|order| vote_name(self.turn().0, order)).chain([self.reference()]).collect()
     }
 
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
@@ -292,6 +312,30 @@ impl Locks {
 
     pub fn papers(&self) -> &BTreeMap<Reference, Paper> {
         &self.papers
+    }
+
+    /// Each open vote's round, order and paper.
+    pub fn votes(&self) -> impl Iterator<Item = (Round, &Order, Reference)> {
+        self.open.values().flat_map(|open| {
+            let cast = open
+                .lock
+                .votes
+                .iter()
+                .zip(&open.batches)
+                .map(|((round, order), batch)| (*round, order, *batch));
+            cast.chain(open.ahead.iter().map(|(order, batch)| (0, order, *batch)))
+        })
+    }
+
+    /// Names that between them cover every vote and promise.
+    pub fn names(&self) -> Vec<Reference> {
+        let mut names: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (round, order, paper) in self.votes() {
+            names.entry(paper).or_default().push(vote_name(round, order));
+        }
+        let fewest =
+            |(paper, votes): (_, Vec<_>)| if votes.len() > VOTES_NAMED_MAX { [paper].into() } else { votes };
+        names.into_iter().flat_map(fewest).chain(self.open.values().filter_map(|open| open.opening)).collect()
     }
 
     /// The most that the votes at open numbers could yet bring `payee`.

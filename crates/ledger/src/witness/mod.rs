@@ -197,14 +197,10 @@ impl Witness {
             Message::Closed { closing, .. } => self.hear_closing(turn, peer, closing),
             Message::WantTotals { until, page, .. } => self.give_page(turn, peer, until, page),
             Message::Totals { until, page, bytes, .. } => self.hear_page(turn, peer, until, page, &bytes),
-            Message::Compare { closed, .. } if closed != self.books.closed_until() => {
-                self.tell_closing(turn, peer)
-            }
-            Message::Compare { nonce, is_waking, holding, .. } => {
-                self.answer_compare(turn, peer, nonce, is_waking, &holding)
-            }
-            Message::Compared { differing, open, tag, .. } => {
-                self.hear_compared(turn, peer, &differing, open, tag)
+            Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
+            Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
+            Message::Fetch { is_waking, salt, records, papers, .. } => {
+                self.answer_fetch(turn, peer, is_waking, salt, &records, &papers)
             }
             _ => {}
         }
@@ -226,10 +222,12 @@ impl Witness {
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
             Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
-            Message::Compare { closed, nonce, is_waking, holding, .. }
-                if closed == self.books.closed_until() =>
-            {
-                peer.inspect(|&peer| self.overhear_compare(turn, peer, nonce, is_waking, &holding));
+            Message::Submit { submission } if peer.is_some() => {
+                self.hear_paper(turn, Paper::Submission(submission))
+            }
+            Message::Open { opening } if peer.is_some() => self.hear_paper(turn, Paper::Opening(opening)),
+            Message::Compare { closed, question, .. } => {
+                peer.inspect(|&peer| self.answer_compare(turn, peer, closed, &question));
             }
             _ => {}
         }
@@ -248,6 +246,7 @@ impl Witness {
                 self.pass_statement(turn, statement, errand);
             }
             Message::Close { closing, trip } => self.pass_closing(turn, closing, trip.past(peer)),
+            Message::Compare { question, .. } => self.hear_stranded_question(turn, peer, question.of),
             _ => {}
         }
     }
@@ -284,6 +283,7 @@ impl Witness {
             | Message::WantTotals { ward, .. }
             | Message::Totals { ward, .. }
             | Message::Compare { ward, .. }
+            | Message::Fetch { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
             Message::Missed { payer, .. } => turn.charter.member(*payer).ward,
@@ -312,12 +312,12 @@ impl Witness {
             _ => None,
         };
         self.books.enter(key, record, turn.charter, &mut turn.effects.writes);
-        self.catch_up.note_record();
         if let Some(batch) = batch {
             self.locks.release(&self.books, turn.writes());
             self.hearsay.note_sealed(turn.now, batch.reference(), key);
             batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
+        self.note_record(turn, &key);
         self.resume_tours(turn);
         true
     }

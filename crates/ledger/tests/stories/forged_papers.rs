@@ -193,7 +193,7 @@ fn answers_in_its_peers_names_do_not_wake_a_witness() {
         exchange.say(
             peer,
             waking,
-            Message::Compared { ward, differing: vec![], open: vec![], tag: Nonce(0) },
+            Message::Compared { ward, lacks: Some(Default::default()), tag: Nonce(0) },
         );
     }
     exchange.pay(ANN, BEN, 100);

@@ -5,7 +5,7 @@ use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::stewardship::Steward;
 use harrow_charter::{Address, HandsetId};
 use harrow_ledger::audit::open_votes;
-use harrow_ledger::message::{Message, Nonce};
+use harrow_ledger::message::{Message, Nonce, Question};
 use harrow_ledger::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
 
@@ -25,14 +25,17 @@ fn nobody_can_wake_an_emptied_witness_without_its_peers_locks() {
     assert_eq!(votes.len(), 1);
 
     // Ann jams each question, and asks it herself as if the witness were awake and needed no locks.
-    exchange.lose(|_, _, message| matches!(message, Message::Compare { is_waking: true, .. }));
+    exchange.lose(|_, _, message| matches!(message, Message::Compare { question, .. } if question.is_waking));
     exchange.restart_from(first, Disk::new());
     for _ in 0..600 {
         let heard = exchange.said.len();
         exchange.wait_s(1);
         for (from, to, message) in exchange.said.split_off(heard) {
-            if let Message::Compare { ward, closed, nonce, is_waking: true, holding } = message {
-                exchange.say(from, to, Message::Compare { ward, closed, nonce, is_waking: false, holding });
+            if let Message::Compare { ward, closed, question: question @ Question { is_waking: true, .. } } =
+                message
+            {
+                let question = Question { is_waking: false, ..question };
+                exchange.say(from, to, Message::Compare { ward, closed, question });
             }
         }
     }

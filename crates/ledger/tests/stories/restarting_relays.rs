@@ -1,5 +1,6 @@
 use harrow_base::disk::Disk;
-use harrow_ledger::audit::open_votes;
+use harrow_charter::Address;
+use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome::Completed;
 
@@ -95,4 +96,51 @@ fn answers_that_stood_in_a_queue_while_it_asked_again_still_wake_a_witness() {
     queued.into_iter().for_each(|(from, to, answer)| exchange.say(from, to, answer));
     exchange.wait_s(1);
     assert!(exchange.is_awake(first));
+}
+
+/// Ann pays `payments` times, and this witness hears nothing of those that `is_missed` picks.
+fn trade_behind_its_back(
+    exchange: &mut Exchange,
+    witness: Address,
+    payments: usize,
+    is_missed: fn(usize) -> bool,
+) {
+    for number in 0..payments {
+        exchange.lose(move |from, to, message| {
+            is_missed(number) && to == witness
+                || from == witness && matches!(message, Message::Compare { .. })
+        });
+        exchange.pay(ANN, BEN, 10);
+        exchange.wait_s(100);
+    }
+    exchange.heal();
+}
+
+#[test]
+fn a_witness_that_missed_a_little_of_a_long_log_fetches_just_that() {
+    let mut exchange = Exchange::new();
+    let [first, .., last] = exchange.witnesses(ANN);
+    trade_behind_its_back(&mut exchange, last, 100, |number| number % 10 == 3);
+    let missed = certificates(&exchange.disks[&first]).unwrap().len()
+        - certificates(&exchange.disks[&last]).unwrap().len();
+    assert!(missed >= 10);
+
+    exchange.said.clear();
+    exchange.switch_on(last);
+    exchange.wait_s(5);
+    assert!(exchange.is_awake(last));
+    let count = |is_it: fn(&Message) -> bool| exchange.said.iter().filter(|(.., it)| is_it(it)).count();
+    assert_eq!(count(|it| matches!(it, Message::Compare { .. })), 1);
+    assert_eq!(count(|it| matches!(it, Message::Show { .. })), missed);
+}
+
+#[test]
+fn a_witness_that_missed_more_than_any_sketch_can_tell_gets_it_all() {
+    let mut exchange = Exchange::new();
+    let [first, .., last] = exchange.witnesses(ANN);
+    trade_behind_its_back(&mut exchange, last, 200, |number| number % 2 == 0 || number > 150);
+    exchange.switch_on(last);
+    exchange.wait_s(60);
+    assert!(exchange.is_awake(last));
+    assert_eq!(certificates(&exchange.disks[&last]), certificates(&exchange.disks[&first]));
 }

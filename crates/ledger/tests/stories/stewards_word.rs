@@ -177,8 +177,6 @@ fn a_wiped_witness_takes_up_a_lock_that_was_taken_under_a_key_since_moved() {
     let mut exchange = exchange();
     half_done(&mut exchange, 4, 800);
     exchange.switch_off(handset(ANN));
-    // For all that the others know, the fifth has voted too, and holds the certificate.
-    exchange.switch_off(exchange.witnesses(ANN)[4]);
     exchange.heal();
     let (proof, wiped) = (Move::sign(ANN, 1, &WORDS, &exchange.charter), exchange.witnesses(ANN)[0]);
     amend(&mut exchange, Change::Move(proof), &[]);

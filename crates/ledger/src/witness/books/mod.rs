@@ -188,7 +188,11 @@ impl Books {
     }
 
     /// The keys of one stretch of the log, in order.
-    pub fn stretch(&self, from: Position, until: Option<Position>) -> impl Iterator<Item = &RecordKey> {
+    pub fn stretch(
+        &self,
+        from: Position,
+        until: Option<Position>,
+    ) -> impl DoubleEndedIterator<Item = &RecordKey> {
         let end = until.map_or(Bound::Unbounded, |until| Bound::Excluded(first_key_at(until)));
         self.log.range((Bound::Included(first_key_at(from)), end)).map(|(key, _)| key)
     }

@@ -1,0 +1,84 @@
+//! What two witnesses say of their logs.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::Charter;
+
+use super::Nonce;
+use crate::papers::{Reference, Seats, Wire};
+
+/// A place in a log: a record's stamp, then the first 16 bits of its hash.
+pub type Position = u64;
+/// The last of them.
+pub const LOG_END: Position = (1 << 48) - 1;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Question {
+    pub is_waking: bool,
+    /// Who is to answer.
+    pub of: Seats,
+    pub holding: Holding,
+}
+
+/// What a witness holds of one stretch of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// What the records are named by.
+    pub salt: Nonce,
+    pub from: Position,
+    /// `None` for no end.
+    pub until: Option<Position>,
+    pub sketch: Vec<Reference>,
+}
+
+/// What the one who asked lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lacks {
+    pub records: Vec<Reference>,
+    /// Where to ask again from, if there are too many to name.
+    pub rest: Option<Position>,
+    /// For a waking witness's first stretch: all that the peer holds locks on.
+    pub open: Vec<Reference>,
+}
+
+impl Wire for Question {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        let Holding { salt, from, until, sketch } = &self.holding;
+        to.flag(self.is_waking);
+        self.of.emit(to, charter);
+        salt.emit(to, charter);
+        emit_position(to, Some(*from).filter(|&from| from > 0));
+        emit_position(to, *until);
+        sketch.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (is_waking, of, salt) = (from.flag()?, Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
+        let holding = Holding { salt, from: start, until, sketch: Wire::parse(from, charter)? };
+        until.is_none_or(|until| start <= until).then_some(Self { is_waking, of, holding }).ok_or(Malformed)
+    }
+}
+
+impl Wire for Lacks {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.records.emit(to, charter);
+        emit_position(to, self.rest);
+        self.open.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
+        Ok(Self { records, rest, open: Wire::parse(from, charter)? })
+    }
+}
+
+fn emit_position(to: &mut Writer, position: Option<Position>) {
+    to.flag(position.is_some());
+    position.inspect(|&position| to.fixed(position, 48));
+}
+
+fn parse_position(from: &mut Reader) -> Result<Option<Position>, Malformed> {
+    from.flag()?.then(|| from.fixed(48)).transpose()
+}

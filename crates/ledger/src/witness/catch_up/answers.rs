@@ -1,0 +1,135 @@
+//! What a witness tells and gives a peer that is catching up. Waking witnesses answer too, so a ward that lost
+//! power all at once comes back.
+
+use alloc::vec::Vec;
+
+use harrow_base::Duration;
+use harrow_charter::Urgency;
+
+use super::comparison::{SKETCH_LENGTH_MAX, name};
+use super::{BRISK_RECORDS, FETCH_MAX, sketch};
+use crate::message::{Holding, Lacks, Message, Nonce, Position, Question};
+use crate::papers::{Record, Reference, Seat, Stamp, Wire};
+use crate::turn::Turn;
+use crate::witness::Witness;
+use crate::witness::books::position;
+use crate::witness::locks::Paper;
+
+/// As many names as fit in a frame.
+const RECORDS_NAMED_MAX: usize = 48;
+pub const PAPERS_NAMED_MAX: usize = 280;
+const ECHO: Duration = Duration::from_secs(10);
+
+/// What two askings of one question share.
+pub type Gist = (bool, Nonce, Position, Option<Position>, usize);
+
+impl Witness {
+    pub(in crate::witness) fn answer_compare(
+        &mut self,
+        turn: &mut Turn,
+        peer: Seat,
+        closed: Option<Stamp>,
+        question: &Question,
+    ) {
+        self.hear_of_waking(turn, peer, question.is_waking);
+        if !question.of.contains(self.seat) || question.holding.sketch.len() > SKETCH_LENGTH_MAX {
+            return;
+        }
+        // It may be heard on its way and again at its end, or be asked again while the answer is in a queue.
+        let Holding { salt, from, until, ref sketch } = question.holding;
+        let gist = (question.is_waking, salt, from, until, sketch.len());
+        let answered = &mut self.catch_up.answered[peer];
+        if answered.is_some_and(|(it, at)| it == gist && turn.now.since(at) < turn.allow_for_queues(ECHO)) {
+            return;
+        }
+        *answered = Some((gist, turn.now));
+        if closed != self.books.closed_until() {
+            return self.tell_closing(turn, peer);
+        }
+        let lacks = if self.is_lying { Some(Lacks::default()) } else { self.lacks(question) };
+        let tag = self.answer_tag(turn, peer, self.seat, question, &lacks);
+        let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
+        turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });
+    }
+
+    fn lacks(&self, question: &Question) -> Option<Lacks> {
+        let Holding { salt, from, until, ref sketch } = question.holding;
+        // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
+        let mut open = if question.is_waking && from == 0 { self.locks.names() } else { Vec::new() };
+        let mut records: Vec<_> =
+            self.books.stretch(from, until).map(|key| (name(key, salt), position(key))).collect();
+        let sketched_locks = if until.is_none() { &open[..] } else { &[] };
+        let names: Vec<_> = records.iter().map(|(name, _)| name).chain(sketched_locks).copied().collect();
+        match sketch::lacking(sketch, &names) {
+            Some(lacking) => {
+                records.retain(|(name, _)| lacking.contains(name));
+                open.retain(|name| until.is_some() || lacking.contains(name));
+            }
+            // To name them all is no dearer than a longer sketch.
+            None if names.len() <= 2 * sketch.len() => {}
+            None => return None,
+        }
+        let rest = records.iter().skip(RECORDS_NAMED_MAX).map(|(_, at)| *at).find(|&at| at > records[0].1);
+        records.retain(|(_, at)| rest.is_none_or(|rest| *at < rest));
+        open.truncate(PAPERS_NAMED_MAX);
+        Some(Lacks { records: records.into_iter().map(|(name, _)| name).collect(), rest, open })
+    }
+
+    pub(super) fn answer_tag(
+        &self,
+        turn: &Turn,
+        peer: Seat,
+        answerer: Seat,
+        question: &Question,
+        lacks: &Option<Lacks>,
+    ) -> Nonce {
+        let (ward, charter) = (self.ward, turn.charter);
+        let key = self.secret.shared_with(&charter.relay(self.seats[peer]).key, "harrow 2027 log comparison");
+        // The log says nothing of what has been dropped from it, so the two must have dropped the same.
+        let question =
+            Message::Compare { ward, closed: self.books.closed_until(), question: question.clone() };
+        // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.
+        let speaker = [&[answerer as u8][..], &charter.edition().to_be_bytes()].concat();
+        Nonce::tag(&key, &[speaker, question.to_bytes(charter), lacks.to_bytes(charter)].concat())
+    }
+
+    pub(in crate::witness) fn answer_fetch(
+        &mut self,
+        turn: &mut Turn,
+        peer: Seat,
+        is_waking: bool,
+        salt: Nonce,
+        records: &[Reference],
+        papers: &[Reference],
+    ) {
+        self.hear_of_waking(turn, peer, is_waking);
+        let keys = self.books.stretch(0, None).filter(|key| records.contains(&name(key, salt)));
+        let shown = keys.filter_map(|key| Some(Message::Show { record: self.books.record(key)?.clone() }));
+        let mut papers: Vec<_> =
+            papers.iter().take(FETCH_MAX).filter_map(|&it| self.show_paper(it)).collect();
+        papers.dedup();
+        let messages: Vec<_> = shown.chain(papers).take(FETCH_MAX).collect();
+
+        let supplied = &mut self.catch_up.supplied[peer];
+        *supplied = supplied.saturating_add(records.len());
+        // A relay that has just started can hardly afford an ack.
+        let (to, urgency) = if is_waking && (records.is_empty() || *supplied <= BRISK_RECORDS) {
+            (self.aloud_to(peer), Urgency::Payment)
+        } else {
+            (self.address_of(peer), Urgency::Text)
+        };
+        messages.iter().for_each(|message| turn.send(to, urgency, message));
+    }
+
+    /// The paper behind a lock, or the certificate that has ended it since it was listed.
+    fn show_paper(&self, name: Reference) -> Option<Message> {
+        match self.locks.papers().values().find(|paper| paper.names().contains(&name)).cloned() {
+            Some(Paper::Opening(opening)) => Some(Message::Open { opening }),
+            Some(Paper::Submission(submission)) => Some(Message::Submit { submission }),
+            None => {
+                let certificate = self.hearsay.certificate(name, &self.books)?.clone();
+                Some(Message::Show { record: Record::Certificate(certificate) })
+            }
+        }
+    }
+}

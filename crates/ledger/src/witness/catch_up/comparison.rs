@@ -1,0 +1,127 @@
+//! How far a witness has got with one peer.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+
+use super::sketch::sketch;
+use crate::message::{Holding, Lacks, Nonce, Position};
+use crate::papers::{RecordKey, Reference};
+use crate::witness::books::{Books, position};
+
+/// The lengths of sketch that are tried in turn before a stretch is cut in two. Most routine comparisons find
+/// nothing, a restart on market day finds a dozen records, and the last fills a frame.
+const SKETCH_LENGTHS: [usize; 3] = [4, 24, 54];
+/// A stretch that cannot be cut gets this. Only a cheat can put so many records at one position.
+pub const SKETCH_LENGTH_MAX: usize = 160;
+
+pub struct Comparison {
+    /// Drawn afresh for each comparison, so that no old answer will do and nobody can make two names alike.
+    pub salt: Nonce,
+    /// What is still to be compared, the earliest last.
+    stretches: Vec<(Position, Option<Position>)>,
+    /// How many sketches of the earliest have been too short.
+    failures: usize,
+    /// What the peer said that it holds locks on.
+    pub listed: Vec<Reference>,
+    /// What the peer has and this witness has yet to get.
+    pub records: Vec<Reference>,
+    pub papers: Vec<Reference>,
+    /// Until when an answer, or what was asked for, is waited for.
+    pub awaited_until: Option<Time>,
+    /// Waits that have run out since the peer last gave anything.
+    pub silences: u32,
+    /// Answers since then.
+    pub fruitless: u32,
+}
+
+impl Comparison {
+    pub fn new(salt: Nonce, is_waking: bool) -> Self {
+        Self {
+            salt,
+            stretches: [(0, None)].into(),
+            failures: is_waking.into(),
+            listed: Vec::new(),
+            records: Vec::new(),
+            papers: Vec::new(),
+            awaited_until: None,
+            silences: 0,
+            fruitless: 0,
+        }
+    }
+
+    pub fn owes_anything(&self) -> bool {
+        !self.records.is_empty() || !self.papers.is_empty()
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.stretches.is_empty() && !self.owes_anything()
+    }
+
+    pub fn is_at(&self, holding: &Holding) -> bool {
+        self.salt == holding.salt && self.stretches.last() == Some(&(holding.from, holding.until))
+    }
+
+    /// Whether one question would do for both.
+    pub fn is_level_with(&self, other: &Self) -> bool {
+        (self.salt, self.stretches.last(), self.failures)
+            == (other.salt, other.stretches.last(), other.failures)
+    }
+
+    /// A sketch of the whole log covers `locks` as well.
+    pub fn next_question(&self, books: &Books, locks: Vec<Reference>) -> Option<Holding> {
+        let &(from, until) = self.stretches.last()?;
+        let mut names: Vec<_> = books.stretch(from, until).map(|key| name(key, self.salt)).collect();
+        names.extend(locks.into_iter().filter(|_| (from, until) == (0, None)));
+        let length =
+            SKETCH_LENGTHS.get(self.failures).copied().unwrap_or(SKETCH_LENGTH_MAX).min(names.len() + 1);
+        Some(Holding { salt: self.salt, from, until, sketch: sketch(names, length) })
+    }
+
+    /// Takes the peer's answer to a question about the stretch that it is at.
+    pub fn hear_lacks(&mut self, holding: &Holding, lacks: Lacks, books: &Books) {
+        self.stretches.pop();
+        let is_inside =
+            |&rest: &Position| holding.from < rest && holding.until.is_none_or(|until| rest < until);
+        self.stretches.extend(lacks.rest.filter(is_inside).map(|rest| (rest, holding.until)));
+        self.failures = 1;
+        self.records = lacks.records;
+        for key in books.stretch(holding.from, holding.until) {
+            self.cross_off(key);
+        }
+        if holding.from == 0 {
+            (self.listed, self.papers) = (lacks.open.clone(), lacks.open);
+        }
+    }
+
+    /// The logs differ by more than the sketch could tell.
+    pub fn hear_too_short(&mut self, holding: &Holding, books: &Books) {
+        let tried = SKETCH_LENGTHS.iter().filter(|&&length| length <= holding.sketch.len()).count();
+        self.failures = self.failures.max(tried);
+        let Holding { from, until, .. } = *holding;
+        let positions: Vec<_> = books.stretch(from, until).map(position).collect();
+        // What a long absence has missed lies at the end, and a stretch with few records is never too long.
+        let place = if until.is_none() {
+            positions.len().saturating_sub(SKETCH_LENGTHS[1] / 2)
+        } else {
+            positions.len() / 2
+        };
+        let cut = positions[place..].iter().copied().find(|&cut| cut > positions[0]);
+        if let Some(cut) = cut.filter(|_| self.failures >= SKETCH_LENGTHS.len()) {
+            self.stretches.pop();
+            self.stretches.extend([(cut, until), (from, Some(cut))]);
+            self.failures = 1;
+        }
+    }
+
+    /// Says whether the record was owed.
+    pub fn cross_off(&mut self, key: &RecordKey) -> bool {
+        let (owed, name) = (self.records.len(), name(key, self.salt));
+        self.records.retain(|&other| other != name);
+        self.records.len() < owed
+    }
+}
+
+pub fn name(key: &RecordKey, salt: Nonce) -> Reference {
+    Reference::of(blake3::Hasher::new().update(&salt.0.to_be_bytes()).update(&key.hash).finalize().as_bytes())
+}

@@ -1,0 +1,123 @@
+//! A waking witness may have voted with its peers and forgotten. So it gathers the papers behind their open
+//! locks, and votes again for what they voted for.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+
+use harrow_charter::SEATS;
+
+use super::answers::PAPERS_NAMED_MAX;
+use crate::papers::{Order, Record, Reference, Seats};
+use crate::turn::Turn;
+use crate::witness::Witness;
+use crate::witness::locks::{Paper, vote_name};
+use crate::witness::terms::Footing;
+
+/// A peer that missed a certificate still lists its batch. That is known for what it is so many records back.
+const RECENT_RECORDS: usize = 200;
+const PAPERS_MAX: usize = PAPERS_NAMED_MAX * SEATS;
+
+impl Witness {
+    pub(in crate::witness) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
+        let (state, names) = (&mut self.catch_up, paper.names());
+        if state.comparisons.values().flat_map(|it| &it.papers).any(|name| names.contains(name))
+            && state.papers.len() < PAPERS_MAX
+            && paper.was_genuine(self.ward, turn.charter, turn.verifier)
+        {
+            state.papers.insert(paper.reference(), paper);
+            self.take_stock(turn, Seats::default());
+        }
+    }
+
+    /// Crosses off the peers' locks that this witness has, has a paper for, or knows to have ended. Says whose they were.
+    pub(super) fn cross_off_papers(&mut self) -> Seats {
+        let state = &mut self.catch_up;
+        let owed: Vec<_> = state.comparisons.values().flat_map(|it| &it.papers).copied().collect();
+        if owed.is_empty() {
+            return Seats::default();
+        }
+        let room = PAPERS_MAX.saturating_sub(state.papers.len());
+        for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)).take(room) {
+            state.papers.insert(submission.batch.reference(), Paper::Submission(submission.clone()));
+        }
+        let mut known = self.ended_names();
+        known.extend(self.locks.votes().map(|(round, order, _)| vote_name(round, order)));
+        known.extend(self.locks.papers().keys());
+        known.extend(self.catch_up.papers.values().flat_map(Paper::names));
+        let comparisons = self.catch_up.comparisons.iter_mut();
+        comparisons
+            .filter_map(|(&peer, it)| {
+                (it.papers.extract_if(.., |name| known.contains(name)).count() > 0).then_some(peer)
+            })
+            .collect()
+    }
+
+    fn ended_names(&self) -> BTreeSet<Reference> {
+        let books = &self.books;
+        let last_order = |payer| books.settled(payer, books.account(payer).next.checked_sub(1)?);
+        let mut names: BTreeSet<_> =
+            books.accounts().filter_map(last_order).map(|it| vote_name(0, it)).collect();
+        for key in books.stretch(0, None).rev().take(RECENT_RECORDS) {
+            if let Some(Record::Certificate(it)) = books.record(key)
+                && it.batch.orders.iter().all(|order| order.seq < books.account(order.payer).next)
+            {
+                names.insert(it.batch.reference());
+            }
+        }
+        names
+    }
+
+    /// Peers may have voted for one order in different batches.
+    fn voters(&self) -> BTreeMap<Order, Seats> {
+        let mut voters: BTreeMap<Order, Seats> = BTreeMap::new();
+        for (reference, paper) in &self.catch_up.papers {
+            let Paper::Submission(submission) = paper else { continue };
+            for order in &submission.batch.orders {
+                let (names, seats) = (
+                    [*reference, vote_name(submission.batch.round, order)],
+                    voters.entry(*order).or_default(),
+                );
+                for (&peer, comparison) in &self.catch_up.comparisons {
+                    if names.iter().any(|name| comparison.listed.contains(name)) {
+                        *seats = seats.with(peer);
+                    }
+                }
+            }
+        }
+        voters
+    }
+
+    /// Whether some order under a key since moved has only one peer's word for it. Others may bear it out.
+    pub(super) fn is_in_doubt(&self, turn: &Turn) -> bool {
+        let voters = self.voters();
+        self.catch_up.papers.values().any(|paper| {
+            paper.orders().iter().any(|order| voters[order].count() == 1)
+                && !paper.is_genuine(turn.charter, turn.verifier)
+        })
+    }
+
+    /// By the usual rules: round by round, and within a round for what most of them hold.
+    pub(super) fn take_peers_locks(&mut self, turn: &mut Turn) {
+        let voters = self.voters();
+        let mut papers: Vec<_> = core::mem::take(&mut self.catch_up.papers).into_values().collect();
+        papers.sort_by_key(|paper| {
+            (paper.turn(), Reverse(paper.orders().iter().map(|it| voters[it].count()).max()))
+        });
+        for paper in papers {
+            let alone = if paper.is_genuine(turn.charter, turn.verifier) {
+                Footing::Signed
+            } else {
+                Footing::Hearsay
+            };
+            let footing = |order: &Order| if voters[order].count() > 1 { Footing::Recalled } else { alone };
+            match paper {
+                Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
+                Paper::Submission(it) => {
+                    self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
+                }
+            }
+        }
+        self.locks.payers().collect::<Vec<_>>().into_iter().for_each(|payer| self.watch(turn, payer));
+    }
+}
