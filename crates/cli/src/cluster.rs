@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail};
 use harrow_base::Time;
 use harrow_cluster::{Cluster, Layout, Skew, process};
 use harrow_daemon::Clock;
-use harrow_scenario::Scenario;
+use harrow_scenario::{Draft, Scenario};
 
 use crate::sim::progress_bar;
 use crate::summary::{Summary, title};
@@ -27,6 +27,10 @@ pub struct Args {
     /// Stop at this second of the scenario, if that is before its end
     #[arg(long, value_name = "SECONDS")]
     until: Option<u64>,
+    /// Add this many faults during the rush: kills, freezes, wiped and restored disks, cuts. The scenario
+    /// that is then played is kept in RUN/scenario
+    #[arg(long, value_name = "FAULTS")]
+    storm: Option<usize>,
     /// The first of as many ports as there are nodes
     #[arg(long)]
     port: Option<u16>,
@@ -51,7 +55,12 @@ struct Spread {
     merge: Vec<PathBuf>,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    if let Some(faults) = args.storm {
+        let stormy = Draft::read(&args.scenario)?.with_storm_in_the_rush(faults)?;
+        args.scenario = args.out.join("scenario");
+        stormy.write(&args.scenario)?;
+    }
     let began = Instant::now();
     let scenario = Scenario::load(&args.scenario, None)?;
     let Spread { machines, me, start_at, merge } = args.spread;

@@ -1,15 +1,30 @@
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
-use harrow_scenario::draw::Recipe;
+use anyhow::{Context, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use harrow_scenario::draw::{Day, Recipe};
 
-/// Draw a small valley and a spell of trade in it, as a scenario folder
+/// Draw a scenario folder: a small valley and a spell of trade in it, or one of the benchmark's days
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write the scenario to
     scenario: PathBuf,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Draw this day of the benchmark, at full size
+    #[arg(long, value_parser = day_parser(), conflicts_with = "Small")]
+    day: Option<Day>,
+    /// A file of texts, one to a line, for that day's members to send in place of made-up ones
+    #[arg(long, value_name = "FILE", requires = "day")]
+    corpus: Option<PathBuf>,
+    #[command(flatten)]
+    small: Small,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A small valley")]
+struct Small {
     #[arg(long, default_value_t = Recipe::HAMLET.relays)]
     relays: usize,
     #[arg(long, default_value_t = Recipe::HAMLET.members)]
@@ -28,15 +43,42 @@ pub struct Args {
     faults: usize,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { scenario, seed, relays, members, channels, minutes, payments, texts, faults } = args;
-    ensure!(relays >= 7, "an account has seven witnesses: set --relays to 7 or more");
-    ensure!(members >= 2, "it takes two to trade: set --members to 2 or more");
-    ensure!(channels >= 1, "set --channels to 1 or more");
-    let handsets = members - members / 5;
-    Recipe { relays, handsets, members, channels, minutes, payments, texts, faults }
-        .draw(seed)
-        .write(&scenario)?;
+pub fn run(Args { scenario, seed, day, corpus, small }: Args) -> anyhow::Result<()> {
+    let draft = match day {
+        Some(day) => day.draw(seed, &Vec::from_iter(read_corpus(corpus.as_deref())?.lines()))?,
+        None => small.recipe()?.draw(seed),
+    };
+    draft.write(&scenario)?;
     println!("drawn; play it with `harrow sim {} --out RUN`", scenario.display());
     Ok(())
+}
+
+pub fn read_corpus(file: Option<&Path>) -> anyhow::Result<String> {
+    let read =
+        |file: &Path| fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()));
+    file.map_or(Ok(String::new()), read)
+}
+
+fn day_parser() -> impl TypedValueParser<Value = Day> {
+    PossibleValuesParser::new(Day::ALL.map(|day| day.name))
+        .try_map(|name| Day::named(&name).ok_or("no such day"))
+}
+
+impl Small {
+    fn recipe(self) -> anyhow::Result<Recipe> {
+        let Self { relays, members, channels, minutes, payments, texts, faults } = self;
+        ensure!(relays >= 7, "an account has seven witnesses: set --relays to 7 or more");
+        ensure!(members >= 2, "it takes two to trade: set --members to 2 or more");
+        ensure!(channels >= 1, "set --channels to 1 or more");
+        Ok(Recipe {
+            relays,
+            handsets: members - members / 5,
+            members,
+            channels,
+            minutes,
+            payments,
+            texts,
+            faults,
+        })
+    }
 }

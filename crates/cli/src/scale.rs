@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use harrow_scenario::Draft;
 use harrow_scenario::draft::Verb;
 
-/// Copy a scenario with fewer or more payments and texts, dropped or added at random
+/// Copy a scenario with fewer or more payments and texts, dropped or added at random, or with a storm
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario's folder
@@ -17,6 +17,9 @@ pub struct Args {
     /// How many times as many texts
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = factor)]
     texts: f64,
+    /// Add this many faults during the rush
+    #[arg(long, value_name = "FAULTS")]
+    storm: Option<usize>,
 }
 
 pub fn factor(text: &str) -> Result<f64, &'static str> {
@@ -26,6 +29,9 @@ pub fn factor(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut draft = Draft::read(&args.scenario)?;
     draft.scale(args.payments, args.texts);
+    if let Some(faults) = args.storm {
+        draft = draft.with_storm_in_the_rush(faults)?;
+    }
     draft.write(&args.out)?;
     let payments = draft.events.iter().filter(|line| matches!(line.verb, Verb::Pay { .. })).count();
     let texts = draft.events.iter().filter(|line| matches!(line.verb, Verb::Text { .. })).count();

@@ -11,7 +11,7 @@ use crate::fates::{Fate, Fates};
 use crate::{NodeId, Record, Scenario};
 
 /// The rush is the stretch of this length in which most payments are keyed in.
-const RUSH: Duration = Duration::from_secs(300);
+pub(crate) const RUSH: Duration = Duration::from_secs(300);
 const HOUR: Duration = Duration::from_secs(3600);
 const BUSIEST_RELAYS_SHOWN: usize = 5;
 
@@ -141,7 +141,7 @@ impl Figures {
 }
 
 /// When the first stretch of this length that holds most of these times begins, and how many it holds.
-fn fullest(times: &[Time], length: Duration) -> (Time, usize) {
+pub(crate) fn fullest(times: &[Time], length: Duration) -> (Time, usize) {
     let stretch = |(before, &begins): (usize, &Time)| {
         (begins, times.partition_point(|&at| at <= begins + length) - before)
     };

@@ -4,8 +4,8 @@ use std::fs;
 
 use harrow_charter::MemberId;
 use harrow_scenario::draft::Verb;
-use harrow_scenario::draw::Recipe;
-use harrow_scenario::{Action, Draft, Scenario};
+use harrow_scenario::draw::{Day, Recipe};
+use harrow_scenario::{Action, Draft, Figures, Record, Scenario};
 
 const STORMY: Recipe = Recipe { faults: 30, handsets: 4, members: 5, ..Recipe::HAMLET };
 
@@ -73,4 +73,30 @@ fn scaling_drops_or_adds_requests_and_leaves_a_sound_scenario() {
         assert!(expected.contains(&payments) && expected.contains(&texts), "{payments} and {texts}");
         Scenario::found(&draft).unwrap();
     }
+}
+
+fn count(draft: &Draft, counts: impl Fn(&Verb) -> bool) -> usize {
+    draft.events.iter().filter(|line| counts(&line.verb)).count()
+}
+
+#[test]
+fn a_full_sized_market_has_its_trade_its_rush_and_its_texts() {
+    let draft = Day::named("market-hour").unwrap().draw(1, &["See you there", "ok"]).unwrap();
+    assert_eq!(count(&draft, |verb| matches!(verb, Verb::Pay { .. })), 5500);
+    assert_eq!(count(&draft, |verb| matches!(verb, Verb::Text { .. })), 4000);
+    let figures = Figures::of(&Scenario::found(&draft).unwrap(), &Record::default());
+    assert!((1700..2200).contains(&figures.rush.never()), "{} in the rush", figures.rush.never());
+}
+
+#[test]
+fn a_storm_is_added_in_the_rush_and_only_to_a_calm_scenario() {
+    let calm = Day::named("market-hour").unwrap().draw(2, &[]).unwrap();
+    let rush = Figures::of(&Scenario::found(&calm).unwrap(), &Record::default()).rush_begins.as_secs_f64();
+    let stormy = calm.with_storm_in_the_rush(60).unwrap();
+    Scenario::found(&stormy).unwrap();
+    let strikes =
+        stormy.events.iter().filter(|line| matches!(line.verb, Verb::Off { .. } | Verb::Pause { .. }));
+    assert!(strikes.clone().count() >= 20);
+    assert!(strikes.map(|line| line.t - rush).all(|after| (0.0..330.0).contains(&after)));
+    assert!(stormy.with_storm_in_the_rush(1).is_err());
 }

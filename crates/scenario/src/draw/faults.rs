@@ -10,10 +10,10 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Drawer;
-use crate::draft::{Line, Verb};
+use crate::draft::{Line, SiteKind, Verb};
 
 #[derive(Clone, Copy)]
-enum Fault {
+pub(super) enum Fault {
     RelaysOff,
     Blackout,
     RelayPaused,
@@ -31,7 +31,7 @@ enum Fault {
 }
 
 impl Fault {
-    const WEIGHTED: [(Self, u32); 14] = [
+    pub const WEIGHTED: [(Self, u32); 14] = [
         (Self::RelaysOff, 4),
         (Self::Blackout, 1),
         (Self::RelayPaused, 2),
@@ -49,42 +49,29 @@ impl Fault {
     ];
 }
 
-struct Storm<'a> {
+pub(super) struct Storm<'a> {
     drawer: &'a mut Drawer,
     /// When each node, the cut and the weather are already spoken for.
     taken: BTreeMap<String, Vec<Range<f64>>>,
     amnesiac: Option<String>,
 }
 
-impl Drawer {
-    pub(super) fn draw_faults(&mut self) {
-        let is_request = |line: &&Line| matches!(line.verb, Verb::Pay { .. } | Verb::Text { .. });
-        let requests: Vec<_> = self.draft.events.iter().filter(is_request).cloned().collect();
-        if self.recipe.faults == 0 || requests.is_empty() {
-            return;
-        }
-        let mut storm = Storm { drawer: self, taken: BTreeMap::new(), amnesiac: None };
-        let relay = storm.any_relay();
-        match storm.drawer.dice.random_range(0..3) {
-            0 => storm.drawer.add(0.0, Verb::Lie { node: relay }),
-            _ => storm.amnesiac = Some(relay),
-        }
-        // Each storm leaves out some kinds of fault, so that the rest meet each other more often.
-        let mut mix = Fault::WEIGHTED;
-        for (_, weight) in &mut mix {
-            *weight = if storm.drawer.dice.random_bool(0.6) { 20 * *weight } else { 1 };
-        }
-        for number in 0..storm.drawer.recipe.faults {
-            let dice = &mut storm.drawer.dice;
+impl<'a> Storm<'a> {
+    pub fn new(drawer: &'a mut Drawer, amnesiac: Option<String>) -> Self {
+        Self { drawer, taken: BTreeMap::new(), amnesiac }
+    }
+
+    /// Strikes `count` times, each just after one of `requests`. A fault whose node is already down is left out.
+    pub fn blow(mut self, count: usize, mix: &[(Fault, u32)], requests: &[Line]) {
+        for number in 0..count {
+            let dice = &mut self.drawer.dice;
             let (fault, _) =
-                *mix.choose_weighted(dice, |&(_, weight)| weight).expect("the weights are positive");
-            let request = requests.choose(dice).expect("there are requests");
-            storm.strike(number, fault, request);
+                *mix.choose_weighted(dice, |&(_, weight)| weight).expect("some weights are positive");
+            let Some(request) = requests.choose(dice) else { return };
+            self.strike(number, fault, request);
         }
     }
-}
 
-impl Storm<'_> {
     fn strike(&mut self, number: usize, fault: Fault, request: &Line) {
         let (Verb::Pay { payer: from, payee: to, .. } | Verb::Text { sender: from, recipient: to, .. }) =
             &request.verb
@@ -104,9 +91,11 @@ impl Storm<'_> {
                     self.switch_off(relay, &span);
                 }
             }
-            Fault::Blackout => {
-                (0..self.drawer.recipe.relays).for_each(|relay| self.switch_off(format!("r{relay}"), &span))
-            }
+            Fault::Blackout => self
+                .drawer
+                .names_of(SiteKind::Relay)
+                .into_iter()
+                .for_each(|relay| self.switch_off(relay, &span)),
             Fault::RelayPaused => self.pause(relay, &span),
             Fault::RelayForgets => self.forget(&span),
             Fault::HandsetOff => self.switch_off(handset, &span),
@@ -192,8 +181,9 @@ impl Storm<'_> {
     fn rival(&mut self, number: usize, request: &Line, about: f64, span: &Range<f64>) {
         let Verb::Pay { payer, amount, .. } = request.verb.clone() else { return };
         let member = self.drawer.draft.members.iter().position(|row| row.member == payer);
-        let payee = format!("m{}", self.drawer.any_member_but(member.expect("payments name members")));
-        let (clone, spot) = (format!("clone{number}"), self.drawer.any_spot());
+        let payee = self.drawer.any_member_but(member.expect("payments name members"));
+        let payee = self.drawer.draft.members[payee].member.clone();
+        let (clone, spot) = (format!("clone{number}"), self.drawer.any_site(SiteKind::Spot));
         let made = (request.t - self.drawer.dice.random_range(2.0..600.0)).max(0.0);
         self.drawer.add(made, Verb::Clone { member: payer.clone(), handset: clone.clone(), spot });
         let t = (about + self.drawer.dice.random_range(-1.0..1.0)).clamp(made, span.start);
@@ -217,8 +207,11 @@ impl Storm<'_> {
         seats.shuffle(dice);
         let (first, second) = (dice.random_range(3..=4), dice.random_range(0..=3));
         // Which relays these seats are is not known until the exchange is founded.
-        if !(0..self.drawer.recipe.relays)
-            .all(|relay| self.take(&format!("r{relay}"), &(before.start..after.end)))
+        if !self
+            .drawer
+            .names_of(SiteKind::Relay)
+            .iter()
+            .all(|relay| self.take(relay, &(before.start..after.end)))
         {
             return;
         }
@@ -246,6 +239,6 @@ impl Storm<'_> {
     }
 
     fn any_relay(&mut self) -> String {
-        format!("r{}", self.drawer.dice.random_range(0..self.drawer.recipe.relays))
+        self.drawer.any_site(SiteKind::Relay)
     }
 }

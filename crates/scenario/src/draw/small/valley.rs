@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Drawer, STALLHOLDER};
+use super::{Drawer, Recipe, STALLHOLDER};
 use crate::draft::{HandsetRow, LinkRow, MemberRow, SiteKind, SiteRow};
 
 /// Links weaker than this are of no use even at SF10, and are left out.
@@ -13,8 +13,8 @@ const FAINTEST_DB: f64 = -19.0;
 const BACKBONE_DB: f64 = -3.0;
 
 impl Drawer {
-    pub(super) fn draw_valley(&mut self) {
-        let relays = self.recipe.relays;
+    pub(super) fn draw_road(&mut self, recipe: Recipe) {
+        let relays = recipe.relays;
         let spacing_km = self.dice.random_range(0.4..1.1);
         let villages =
             (1..relays).step_by(3).enumerate().map(|(village, place)| (format!("v{village}"), place));
@@ -40,7 +40,7 @@ impl Drawer {
                 self.draw_link(one, other, places[one].1.abs_diff(places[other].1));
             }
         }
-        self.draw_households();
+        self.draw_households(recipe);
     }
 
     fn draw_link(&mut self, one: usize, other: usize, places_apart: usize) {
@@ -69,14 +69,14 @@ impl Drawer {
         }
     }
 
-    fn draw_households(&mut self) {
-        let (relays, market) = (self.recipe.relays, self.draft.sites.len() - 1);
-        for handset in 0..self.recipe.handsets {
+    fn draw_households(&mut self, recipe: Recipe) {
+        let (relays, market) = (recipe.relays, self.draft.sites.len() - 1);
+        for handset in 0..recipe.handsets {
             let home = self.draft.sites[self.dice.random_range(relays..market)].site.clone();
             self.draft.handsets.push(HandsetRow { handset: format!("h{handset}"), home });
         }
-        for member in 0..self.recipe.members {
-            let handsets = self.recipe.handsets;
+        for member in 0..recipe.members {
+            let handsets = recipe.handsets;
             let handset = if member < handsets { member } else { self.dice.random_range(0..handsets) };
             let credit_limit = match member {
                 STALLHOLDER => 100_000_000,

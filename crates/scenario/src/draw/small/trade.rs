@@ -2,8 +2,8 @@
 
 use rand::Rng;
 
-use super::{Drawer, STALLHOLDER};
-use crate::draft::Verb;
+use super::{Drawer, Recipe, STALLHOLDER};
+use crate::draft::{SiteKind, Verb};
 
 /// Few prices, so that the very same order is often signed twice. The last is beyond all but the stallholder.
 const PRICES: [u64; 8] = [1, 250, 500, 500, 1000, 1000, 1999, 30_000];
@@ -19,25 +19,29 @@ const REMARKS: [&str; 8] = [
 ];
 
 impl Drawer {
-    pub(super) fn draw_trade(&mut self) {
-        for handset in 0..self.recipe.handsets {
+    pub(super) fn draw_trade(&mut self, recipe: Recipe) {
+        for handset in 0..recipe.handsets {
             let name = || format!("h{handset}");
             if handset == STALLHOLDER || self.dice.random_bool(0.6) {
-                let arrives = self.any_moment() / 8.0;
+                let arrives = self.any_moment(recipe) / 8.0;
                 self.add(arrives, Verb::Move { handset: name(), spot: "market".into() });
             }
             if self.dice.random_bool(0.25) {
-                let (leaves, spot) = (self.any_moment(), self.any_spot());
+                let (leaves, spot) = (self.any_moment(recipe), self.any_site(SiteKind::Spot));
                 self.add(leaves, Verb::Move { handset: name(), spot });
             }
         }
-        self.draw_payments();
-        self.draw_texts();
+        self.draw_payments(recipe);
+        self.draw_texts(recipe);
     }
 
-    fn draw_payments(&mut self) {
+    fn any_moment(&mut self, recipe: Recipe) -> f64 {
+        self.dice.random_range(0.0..=60.0 * f64::from(recipe.minutes))
+    }
+
+    fn draw_payments(&mut self, recipe: Recipe) {
         let (mut t, mut payer, mut payee, mut amount) = (0.0, 0, 0, 0);
-        for number in 0..self.recipe.payments {
+        for number in 0..recipe.payments {
             match self.dice.random_range(0..10) {
                 // The payee spends what they were paid, perhaps before it has come.
                 0..=1 if number > 0 => {
@@ -51,9 +55,9 @@ impl Drawer {
                     t = if kind < 6 && number > 0 {
                         t + self.dice.random_range(0.0..5.0)
                     } else {
-                        self.any_moment()
+                        self.any_moment(recipe)
                     };
-                    payer = self.dice.random_range(0..self.recipe.members);
+                    payer = self.dice.random_range(0..recipe.members);
                     let at_the_stall = payer != STALLHOLDER && self.dice.random_bool(0.4);
                     payee = if at_the_stall { STALLHOLDER } else { self.any_member_but(payer) };
                     amount = PRICES[self.dice.random_range(0..PRICES.len())];
@@ -64,11 +68,11 @@ impl Drawer {
         }
     }
 
-    fn draw_texts(&mut self) {
+    fn draw_texts(&mut self, recipe: Recipe) {
         let (mut t, mut sender, mut recipient) = (0.0, 0, 0);
-        for number in 0..self.recipe.texts {
+        for number in 0..recipe.texts {
             if number == 0 || self.dice.random_bool(0.3) {
-                (t, sender) = (self.any_moment(), self.dice.random_range(0..self.recipe.members));
+                (t, sender) = (self.any_moment(recipe), self.dice.random_range(0..recipe.members));
                 recipient = self.any_member_but(sender);
             } else if self.dice.random_bool(0.4) {
                 (sender, recipient) = (recipient, sender);
