@@ -1,18 +1,21 @@
 mod outage;
+mod suite;
 mod table;
 mod targets;
 
-use std::collections::BTreeSet;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use harrow_scenario::{Draft, Scenario};
 use harrow_sim::Simulation;
 use harrow_sim::mischief::Mischief;
 use indicatif::{MultiProgress, ProgressBar};
-use rayon::prelude::*;
 
 use self::targets::{MARKET_DAY, OUTAGE, kind_of};
 use crate::sim::progress_bar;
@@ -25,9 +28,11 @@ use crate::summary::{Summary, title};
 /// an outage: its busiest relay and two witnesses of one ward are off from the rush until the market closes.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenarios' folders
-    #[arg(required = true)]
+    /// The scenarios' folders [default: draw each kind, in three valleys]
     scenarios: Vec<PathBuf>,
+    /// A file of texts, one to a line, for the drawn scenarios to use in place of made-up ones
+    #[arg(long, value_name = "FILE", conflicts_with = "scenarios")]
+    corpus: Option<PathBuf>,
     /// The folder for the table, and for each run's record and report
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -39,7 +44,7 @@ pub struct Args {
     no_outage: bool,
     /// How many to play at once [default: one for each core]
     #[arg(long, value_name = "N")]
-    jobs: Option<usize>,
+    jobs: Option<NonZero<usize>>,
 }
 
 struct Outcome {
@@ -51,17 +56,20 @@ struct Outcome {
     took: Duration,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    if args.scenarios.is_empty() {
+        args.scenarios = suite::draw(&args.out.join("scenarios"), args.corpus.as_deref())?;
+    }
     let names: BTreeSet<_> = args.scenarios.iter().map(|folder| title(folder)).collect();
     ensure!(names.len() == args.scenarios.len(), "two scenarios' folders have the same name: rename one");
-    let plain = args.scenarios.iter().map(|folder| (folder, None));
-    let jobs: Vec<_> = plain.chain(args.loads.iter().map(|&load| (&args.scenarios[0], Some(load)))).collect();
+    // The heaviest loads take longest, so they start first.
+    let loads = args.loads.iter().rev().map(|&load| (&args.scenarios[0], Some(load)));
+    let jobs: Vec<_> = loads.chain(args.scenarios.iter().map(|folder| (folder, None))).collect();
     let bench = Bench { args: &args, bars: MultiProgress::new() };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build()?;
-    let outcomes: anyhow::Result<Vec<_>> = pool.install(|| {
-        jobs.par_iter().with_max_len(1).map(|&(folder, load)| bench.measure(folder, load)).collect()
-    });
-    let outcomes: Vec<_> = outcomes?.into_iter().flatten().collect();
+    let threads = args.jobs.map_or_else(thread::available_parallelism, Ok)?;
+    let measured = side_by_side(threads, &jobs, |&(folder, load)| bench.measure(folder, load));
+    let mut outcomes: Vec<_> = measured.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect();
+    outcomes.sort_by(|one, other| one.load.unwrap_or(-1.0).total_cmp(&other.load.unwrap_or(-1.0)));
 
     let table = table::of(&outcomes)?;
     print!("{table}");
@@ -79,6 +87,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         fs::write(args.out.join("loads.html"), harrow_report::of_loads(first, &points))?;
     }
     Ok(())
+}
+
+/// Not on a `rayon` pool, where a simulation would share its crowds out and then pick up a whole other job.
+fn side_by_side<Job: Sync, Done: Send>(
+    threads: NonZero<usize>,
+    jobs: &[Job],
+    work: impl Fn(&Job) -> Done + Sync,
+) -> impl Iterator<Item = Done> {
+    let (taken, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
+    thread::scope(|scope| {
+        for _ in 0..threads.get().min(jobs.len()) {
+            scope.spawn(|| {
+                while let Some((place, job)) = jobs.iter().enumerate().nth(taken.fetch_add(1, Relaxed)) {
+                    let result = work(job);
+                    done.lock().expect("nothing panics while it is held").insert(place, result);
+                }
+            });
+        }
+    });
+    done.into_inner().expect("nothing panics while it is held").into_values()
 }
 
 struct Bench<'a> {

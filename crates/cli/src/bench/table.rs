@@ -7,6 +7,14 @@ use harrow_scenario::figures::Seconds;
 use super::Outcome;
 use super::targets::{KINDS, Target, kind_of};
 
+/// At twice the payments, texts count as still moving if half arrive within this.
+const TEXTS_MOVING_S: f64 = 3600.0;
+
+fn verdict(is_met: bool) -> &'static str {
+    if is_met { "yes" } else { "**no**" }
+}
+
+/// The first of `outcomes` is the one that any other loads are multiples of.
 pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
     let mut page = String::from("| scenario | figure | target | worst run | met |\n|---|---|--:|--:|---|\n");
     for kind in &KINDS {
@@ -22,7 +30,7 @@ pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
             };
             let is_met = worst <= seconds && waits.clone().all(|waits| waits.never() == 0);
             let target = if seconds.is_finite() { format!("{seconds} s") } else { "all arrive".into() };
-            let (count, met) = (runs.len(), if is_met { "yes" } else { "**no**" });
+            let (count, met) = (runs.len(), verdict(is_met));
             writeln!(
                 page,
                 "| {name} ({count}) | {wait}, p{percent} | {target} | {} | {met} |",
@@ -30,12 +38,21 @@ pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
             )?;
         }
         if let Some(worst) = runs.iter().map(|run| run.summary.breaches.len() + run.troubles).max() {
-            let (count, met) = (runs.len(), if worst == 0 { "yes" } else { "**no**" });
+            let (count, met) = (runs.len(), verdict(worst == 0));
             writeln!(
                 page,
                 "| {name} ({count}) | promises broken, or payments unpaid | 0 | {worst} | {met} |"
             )?;
         }
+    }
+    if let Some(doubled) = outcomes.iter().find(|run| run.load == Some(2.0)) {
+        let [usual, completed] =
+            [&outcomes[0], doubled].map(|run| run.summary.figures.most_completed_in_an_hour);
+        let (name, met) = (&doubled.name, verdict(completed >= usual));
+        writeln!(page, "| {name} | payments completed in an hour | {usual} or more | {completed} | {met} |")?;
+        let median = doubled.summary.figures.texts_while_trading.percentile(50);
+        let (wait, met) = (Seconds(median), verdict(median <= TEXTS_MOVING_S));
+        writeln!(page, "| {name} | texts while trading, p50 | {TEXTS_MOVING_S} s | {wait} | {met} |")?;
     }
     page += "\n| run | payments p50 | p99 | unpaid | texts p50 | p99 | offered an hour | completed an hour | broken | took |\n";
     page += "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n";

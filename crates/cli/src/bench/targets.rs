@@ -15,6 +15,8 @@ pub struct Target {
 pub struct Kind {
     /// A scenario is of the first kind whose name begins its folder's.
     pub name: &'static str,
+    /// How many of it the benchmark draws.
+    pub seeds: u64,
     pub targets: &'static [Target],
 }
 
@@ -37,10 +39,15 @@ pub const MARKET_DAY: &str = "market-day";
 pub const OUTAGE: &str = "outage";
 
 pub const KINDS: [Kind; 7] = [
-    Kind { name: "market-day-storm", targets: &[payments(50, 60.0), payments(99, 1200.0), texts(100, ANY)] },
-    Kind { name: "market-day-one-channel", targets: ALL_ARRIVE },
+    Kind {
+        name: "market-day-storm",
+        seeds: 3,
+        targets: &[payments(50, 60.0), payments(99, 1200.0), texts(100, ANY)],
+    },
+    Kind { name: "market-day-one-channel", seeds: 3, targets: ALL_ARRIVE },
     Kind {
         name: MARKET_DAY,
+        seeds: 3,
         targets: &[
             payments(50, 45.0),
             payments(99, 120.0),
@@ -57,13 +64,14 @@ pub const KINDS: [Kind; 7] = [
             texts_while_trading(99, 3600.0),
         ],
     },
-    Kind { name: OUTAGE, targets: &[payments(99, 240.0), texts(100, ANY)] },
+    Kind { name: OUTAGE, seeds: 0, targets: &[payments(99, 240.0), texts(100, ANY)] },
     Kind {
         name: "ordinary-day",
+        seeds: 3,
         targets: &[payments(50, 10.0), payments(99, 30.0), texts(50, 10.0), texts(99, 300.0)],
     },
-    Kind { name: "hamlet-rush", targets: ALL_ARRIVE },
-    Kind { name: "", targets: ALL_ARRIVE },
+    Kind { name: "hamlet-rush", seeds: 20, targets: ALL_ARRIVE },
+    Kind { name: "", seeds: 0, targets: ALL_ARRIVE },
 ];
 
 pub fn kind_of(name: &str) -> &'static Kind {
