@@ -1,0 +1,287 @@
+//! What it costs the mesh alone to carry batches from a market to the wards and seals back:
+//! `crossing SCENARIO [TROUBLE...]`, where a trouble is `rush`, `rain`, `outages` or `selfish`.
+//!
+//! The valley is as it stands at ten o'clock. There is no ledger, so nothing is sent again from end to end.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use harrow_air::{Kind, Medium, RadioId};
+use harrow_base::radio::{Heard, Purpose};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, HandsetId, Parcel, SiteId, Urgency, WardId};
+use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
+use harrow_scenario::{Action, Part, Scenario};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+const TRADE: std::ops::Range<u64> = 1200..8400;
+const HEADWAY_S: u64 = 55;
+/// The rest of the crowd is switched off, and these chatter for them.
+const SHOPPERS: usize = 120;
+/// About a quarter of the common channel.
+const CHATTER_EVERY: Duration = Duration::from_millis(600);
+const SEAL_BYTES: usize = 55;
+const STEP_BYTES: usize = 62;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Wake,
+    Say(Address, Purpose, Vec<u8>),
+    Off,
+    On,
+}
+
+struct Trip {
+    ward: WardId,
+    clerk: usize,
+    /// When the batch left and arrived, and when the seal did.
+    times: Vec<Time>,
+}
+
+struct Bench {
+    scenario: Scenario,
+    atlas: Arc<Atlas>,
+    forwards: bool,
+    medium: Medium,
+    nodes: Vec<Option<Mesh>>,
+    wakes: Vec<Option<Time>>,
+    agenda: BinaryHeap<Reverse<(Time, usize, Step)>>,
+    dice: Dice,
+    trips: Vec<Trip>,
+    /// The seconds that each node has sent for, and the relays' frames and seconds by what was in them.
+    airtime: Vec<f64>,
+    uses: BTreeMap<&'static str, (u32, f64)>,
+}
+
+fn main() {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let has = |trouble: &str| arguments.iter().any(|it| it == trouble);
+    let folder = arguments.first().expect("name a scenario's folder");
+    let mut bench = Bench::new(Scenario::load(folder.as_ref(), None).expect("a sound scenario"), !has("selfish"));
+    let shoppers = bench.gather();
+    bench.plan_trade(&shoppers, has("rush"));
+    bench.medium.fade(if has("rain") { 3.0 } else { 0.0 });
+    for second in TRADE.step_by(60).filter(|_| has("outages")) {
+        let relay = bench.dice.random_range(0..bench.scenario.charter.relays.len());
+        bench.agenda.push(Reverse((Time::from_secs(second), relay, Step::Off)));
+        bench.agenda.push(Reverse((Time::from_secs(second + 300), relay, Step::On)));
+    }
+    bench.run(Time::from_secs(TRADE.end + 300));
+    bench.report();
+}
+
+impl Bench {
+    fn new(scenario: Scenario, forwards: bool) -> Self {
+        let (charter, count) = (scenario.charter.clone(), scenario.nodes.len());
+        Self {
+            medium: Medium::new(&charter.survey, charter.band, scenario.seed),
+            atlas: Arc::new(Atlas::new(charter)),
+            forwards,
+            nodes: (0..count).map(|_| None).collect(),
+            wakes: vec![None; count],
+            agenda: BinaryHeap::new(),
+            dice: Dice::seed_from_u64(scenario.seed),
+            trips: Vec::new(),
+            airtime: vec![0.0; count],
+            uses: BTreeMap::new(),
+            scenario,
+        }
+    }
+
+    /// Starts every radio that takes part, and returns those in the market.
+    fn gather(&mut self) -> Vec<usize> {
+        let mut sites: Vec<SiteId> = self.scenario.nodes.iter().map(|node| node.site).collect();
+        for event in self.scenario.events.iter().take_while(|event| event.at < Time::from_secs(36_000)) {
+            if let Action::Move(node, spot) = event.action {
+                sites[node.index()] = spot;
+            }
+        }
+        let mut shoppers = Vec::new();
+        for (node, site) in sites.into_iter().enumerate() {
+            let is_relay = node < self.scenario.charter.relays.len();
+            self.medium.add_radio(if is_relay { Kind::Relay } else { Kind::Handset }, site);
+            if self.scenario.charter.survey.site(site).is_market {
+                if shoppers.len() == SHOPPERS {
+                    continue;
+                }
+                shoppers.push(node);
+            }
+            self.start(Time::ZERO, node, Start::Founding);
+        }
+        shoppers
+    }
+
+    fn start(&mut self, now: Time, node: usize, start: Start) {
+        let role = match self.scenario.nodes[node].part {
+            Part::Relay(id) => Role::Relay { id, secret: Secret::from_seed(&self.scenario.relay_seed(id)) },
+            Part::Handset(id) => {
+                let seed = self.scenario.member_seed(self.scenario.charter.handset(id).members[0]);
+                Role::Handset { id, secret: Secret::from_seed(&seed), forwards: self.forwards }
+            }
+            Part::Clone(_) => return,
+        };
+        self.medium.switch_on(now, RadioId(node as u32));
+        self.nodes[node] = Some(Mesh::new(self.atlas.clone(), role, start, Dice::from_rng(&mut self.dice), now));
+        self.serve(now, node);
+    }
+
+    fn plan_trade(&mut self, shoppers: &[usize], has_rush: bool) {
+        let (wards, mut now) = (self.scenario.charter.wards.len(), Time::ZERO);
+        while now < Time::from_secs(TRADE.end) {
+            now += CHATTER_EVERY.mul_f32(2.0 * self.dice.random::<f32>());
+            let speaker = *shoppers.choose(&mut self.dice).expect("a scenario with a market");
+            self.say(now, speaker, Address::Nearby, Purpose::Texts, vec![0; 70]);
+        }
+        let steady = TRADE.step_by(HEADWAY_S as usize).flat_map(|at| (0..wards).map(move |ward| (at, ward)));
+        let rush = (0..60).filter(|_| has_rush).map(|n| (TRADE.end - 600 + n as u64 * 2, n % wards));
+        for (number, (second, ward)) in steady.chain(rush).enumerate() {
+            let at = Time::from_secs(second) + Duration::from_millis(self.dice.random_range(0..40_000));
+            let (ward, clerk) = (WardId::at(ward), shoppers[number % shoppers.len()]);
+            let bytes = label(number, self.dice.random_range(110..=self.nodes[0].as_ref().unwrap().one_frame_bytes()));
+            self.say(at, clerk, Address::Ward(ward), Purpose::Orders, bytes);
+            self.trips.push(Trip { ward, clerk, times: vec![at] });
+        }
+    }
+
+    fn say(&mut self, at: Time, node: usize, to: Address, purpose: Purpose, bytes: Vec<u8>) {
+        self.agenda.push(Reverse((at, node, Step::Say(to, purpose, bytes))));
+    }
+
+    fn run(&mut self, end: Time) {
+        loop {
+            let next = self.agenda.peek().map_or(end, |Reverse((at, ..))| end.min(*at));
+            if let Some((now, event)) = self.medium.poll(next) {
+                self.deliver(now, event);
+                continue;
+            }
+            let Some(Reverse((now, node, step))) = self.agenda.pop().filter(|_| next < end) else { return };
+            match step {
+                Step::Wake if self.wakes[node].take_if(|at| *at == now).is_none() => {}
+                Step::Wake => self.with(now, node, |mesh| mesh.handle_timeout(now)),
+                Step::Say(to, purpose, bytes) => self.with(now, node, |mesh| {
+                    mesh.send(now, Port::Ledger, Parcel { to, urgency: Urgency::Payment, purpose, bytes });
+                }),
+                Step::Off => {
+                    self.medium.switch_off(RadioId(node as u32));
+                    self.nodes[node] = None;
+                }
+                Step::On if self.nodes[node].is_none() => self.start(now, node, Start::Restart),
+                Step::On => {}
+            }
+        }
+    }
+
+    fn deliver(&mut self, now: Time, event: harrow_air::Event) {
+        match event {
+            harrow_air::Event::Began { sender, frame } if now.as_secs() >= TRADE.start => {
+                let seconds = frame.tuning.sf.time_on_air(frame.bytes.len()).as_secs_f64();
+                self.airtime[sender.index()] += seconds;
+                let name = match frame.purposes.first() {
+                    _ if sender.index() >= self.scenario.charter.relays.len() => return,
+                    Some((Purpose::Orders, _)) => "batches",
+                    Some((Purpose::Certificates, _)) => "seals",
+                    Some((Purpose::Retries, _)) => "retries",
+                    Some((Purpose::Acks, _)) => "acks",
+                    _ => return,
+                };
+                let (frames, total) = self.uses.entry(name).or_default();
+                (*frames, *total) = (*frames + 1, *total + seconds);
+            }
+            harrow_air::Event::Began { .. } => {}
+            harrow_air::Event::Ended { frame, receptions, .. } => {
+                for reception in receptions {
+                    let heard = Heard { bytes: &frame.bytes, tuning: frame.tuning, snr_db: reception.snr_db };
+                    self.with(now, reception.radio.index(), |mesh| _ = mesh.handle_frame(now, heard));
+                }
+            }
+            harrow_air::Event::Answered { radio, answer } => {
+                self.with(now, radio.index(), |mesh| mesh.handle_answer(now, answer));
+            }
+        }
+    }
+
+    fn with(&mut self, now: Time, node: usize, act: impl FnOnce(&mut Mesh)) {
+        if let Some(mesh) = &mut self.nodes[node] {
+            act(mesh);
+            self.serve(now, node);
+        }
+    }
+
+    fn serve(&mut self, now: Time, node: usize) {
+        while let Some(event) = self.nodes[node].as_mut().and_then(Mesh::poll_event) {
+            if let Event::Arrived { bytes, .. } = event {
+                self.arrive(now, node, &bytes);
+            }
+        }
+        let Some(mesh) = &mut self.nodes[node] else { return };
+        while let Some(command) = mesh.poll_radio(now) {
+            self.medium.handle_command(now, RadioId(node as u32), command).expect("a lawful command");
+        }
+        let wake = mesh.poll_timeout().map(|at| at.max(now));
+        if let Some(at) = wake.filter(|&at| self.wakes[node].is_none_or(|known| at < known)) {
+            self.wakes[node] = wake;
+            self.agenda.push(Reverse((at, node, Step::Wake)));
+        }
+    }
+
+    /// The seat that a batch reaches first calls it, four say a step each, and the last sends the seal.
+    fn arrive(&mut self, now: Time, node: usize, bytes: &[u8]) {
+        let [1, high, low, ..] = *bytes else { return };
+        let number = usize::from(u16::from_be_bytes([high, low]));
+        let Trip { ward, clerk, times } = &mut self.trips[number];
+        if times.len() != if bytes.len() == SEAL_BYTES { 3 } else { 1 } {
+            return;
+        }
+        times.push(now);
+        if bytes.len() == SEAL_BYTES {
+            return;
+        }
+        let step = |count: u32| now + Duration::from_millis(450) * count;
+        times.push(step(6));
+        let handset = HandsetId::at(*clerk - self.scenario.charter.relays.len());
+        let mut seats = self.scenario.charter.ward(*ward).seats.to_vec();
+        seats.retain(|seat| self.nodes[seat.index()].is_some());
+        self.say(now, node, Address::Nearby, Purpose::Votes, vec![0; bytes.len()]);
+        let tour: Vec<_> = seats.choose_multiple(&mut self.dice, 5).map(|seat| seat.index()).collect();
+        for (&seat, count) in tour[1..].iter().zip(2..) {
+            self.say(step(count), seat, Address::Nearby, Purpose::Votes, vec![0; STEP_BYTES]);
+        }
+        let to = Address::HandsetAt { handset, near: self.scenario.charter.survey.markets()[0][0] };
+        self.say(step(6), tour[0], to, Purpose::Certificates, label(number, SEAL_BYTES));
+    }
+
+    fn report(&self) {
+        let (trips, span) = (self.trips.len() as f64, (TRADE.end - TRADE.start) as f64);
+        print!("{:4.0} ms a batch:", self.uses.values().map(|it| it.1).sum::<f64>() * 1000.0 / trips);
+        for (name, (frames, seconds)) in &self.uses {
+            print!(" {name} {:.2} ({:.0})", f64::from(*frames) / trips, seconds * 1000.0 / trips);
+        }
+        for (name, from) in [("out", 0), ("back", 2)] {
+            let begun = self.trips.iter().filter(|trip| trip.times.len() > from);
+            let wait = |trip: &Trip| Some(trip.times.get(from + 1)?.since(trip.times[from]).as_secs_f64());
+            let mut waits: Vec<_> = begun.clone().filter_map(wait).collect();
+            waits.sort_by(f64::total_cmp);
+            let at = |percent: usize| waits.get(waits.len() * percent / 100).copied().unwrap_or(f64::NAN);
+            let share = 100.0 * waits.len() as f64 / begun.count() as f64;
+            print!(" | {name} {share:.1}% p50 {:.1} p99 {:.1} s", at(50), at(99));
+        }
+        let (relays, handsets) = self.airtime.split_at(self.scenario.charter.relays.len());
+        let mut relays: Vec<_> = relays.iter().zip(&self.scenario.nodes).collect();
+        relays.sort_by(|a, b| b.0.total_cmp(a.0));
+        print!("\n     busiest, with tours:");
+        for (seconds, node) in relays.into_iter().take(8) {
+            print!(" {} {:.0}%", node.name, 100.0 * seconds / span / self.scenario.charter.band.duty_cycle);
+        }
+        let most = handsets.iter().copied().fold(0.0, f64::max);
+        println!(" | handsets {:.0} s, one at most {most:.0} s", handsets.iter().sum::<f64>());
+    }
+}
+
+/// A batch or a seal, which says whose it is.
+fn label(trip: usize, length: usize) -> Vec<u8> {
+    let [high, low] = (trip as u16).to_be_bytes();
+    [1, high, low].into_iter().cycle().take(length).collect()
+}
