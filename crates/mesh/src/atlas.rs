@@ -7,6 +7,7 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 
 use crate::channels::Channels;
+use crate::crowds::Crowds;
 use crate::route::cost;
 use crate::wire::{self, NetworkKey, Place};
 
@@ -26,7 +27,7 @@ const FALL_PER_KM: f32 = 75.0;
 pub(crate) struct Way {
     pub from: RelayId,
     pub airtime_ms: f32,
-    /// How much higher `from` stands, if this is its best way.
+    /// How much higher `from` stands, if this is its best way. Infinite if it needs an echo, which may fail.
     pub fall: f32,
 }
 
@@ -44,6 +45,7 @@ pub struct Atlas {
     keepers: Vec<Option<RelayId>>,
     listening: Vec<SpreadingFactor>,
     pub(crate) markets: Vec<SiteId>,
+    pub(crate) crowds: Crowds,
     pub(crate) channels: Channels,
     pub(crate) key: NetworkKey,
     pub(crate) one_frame_bytes: usize,
@@ -60,6 +62,7 @@ impl Atlas {
         let mut atlas = Self {
             links,
             hops_into: Vec::new(),
+            crowds: Crowds::new(&charter, &groups),
             groups,
             keepers: Vec::new(),
             listening: Vec::new(),
@@ -69,9 +72,9 @@ impl Atlas {
             one_frame_bytes: wire::one_frame_bytes(&charter),
             charter: charter.clone(),
         };
-        atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
+        atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
         atlas
     }
 
@@ -95,6 +98,22 @@ impl Atlas {
     pub(crate) fn relay_links(&self, from: SiteId) -> &[Link] {
         let links = self.links(from);
         &links[..links.partition_point(|link| self.relay_at(link.to).is_some())]
+    }
+
+    pub(crate) fn spot_links(&self, from: SiteId) -> &[Link] {
+        &self.links(from)[self.relay_links(from).len()..]
+    }
+
+    /// That a spot's residents echo a relay's frame, if all is as surveyed.
+    pub(crate) fn echo_chance(&self, relay: SiteId, to: &Link, weaker_db: f32) -> f32 {
+        /// The share of frames that find the common channel clear at a spot, and at one beside a market.
+        const CLEAR: (f32, f32) = (0.95, 0.55);
+        let listens = self.listening[to.to.index()] == SpreadingFactor::Sf7 && !self.markets.contains(&to.to);
+        if !listens || self.channels.echoes().is_none() {
+            return 0.0;
+        }
+        let clear = if self.market_drowns(relay, to.to) { CLEAR.1 } else { CLEAR.0 };
+        clear * self.crowds.any_hears(to.to, self.chance_over(to, SpreadingFactor::Sf7, weaker_db))
     }
 
     /// How much stronger or weaker a frame was than the survey says, for the spots of a market that fit best.
@@ -162,9 +181,10 @@ impl Atlas {
 
     fn find_hops_into(&self, relay: RelayId) -> Vec<Way> {
         let way = |from: RelayId| {
-            let airtime_ms = cost::hop_ms(self, from, relay)?;
+            let plain_ms = cost::hop_ms(self, from, relay).unwrap_or(f32::INFINITY);
+            let airtime_ms = plain_ms.min(cost::echoed_hop_ms(self, from, relay));
             let km = self.charter.survey.km(from.into(), relay.into()) as f32;
-            Some(Way { from, airtime_ms, fall: airtime_ms.max(FALL_PER_KM * km) })
+            airtime_ms.is_finite().then_some(Way { from, airtime_ms, fall: plain_ms.max(FALL_PER_KM * km) })
         };
         self.relays().filter_map(way).collect()
     }

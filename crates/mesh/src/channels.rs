@@ -46,17 +46,26 @@ impl Channels {
         dice.random_range(self.uplinks.clone())
     }
 
+    pub fn uplinks(&self) -> Range<u8> {
+        self.uplinks.clone()
+    }
+
+    /// An echo is long and loud, so it needs channels on which relays are not spoken to.
+    pub fn echoes(&self) -> Option<Range<u8>> {
+        (self.rooms.start != COMMON).then(|| self.rooms.clone())
+    }
+
     pub fn is_uplink(&self, channel: u8) -> bool {
         self.uplinks.contains(&channel)
     }
 
     /// For a relay's frame that no handset needs to hear. Relays cannot sense each other, so the more
-    /// channels they spread over the better, and away from a market they have all but the common one.
+    /// channels they spread over the better, and away from a market they have the uplinks too.
     pub fn trunks(&self, is_near_market: bool) -> Range<u8> {
         if is_near_market {
             self.trunks.clone()
         } else {
-            self.rooms.start.min(self.trunks.start)..self.trunks.end
+            self.echoes().map_or(self.rooms.start, |echoes| echoes.end)..self.trunks.end
         }
     }
 

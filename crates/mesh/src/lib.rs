@@ -10,6 +10,7 @@ extern crate alloc;
 pub mod airtime;
 mod atlas;
 mod channels;
+mod crowds;
 mod handset;
 mod hop;
 mod relay;

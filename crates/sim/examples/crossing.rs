@@ -60,7 +60,8 @@ fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let has = |trouble: &str| arguments.iter().any(|it| it == trouble);
     let folder = arguments.first().expect("name a scenario's folder");
-    let mut bench = Bench::new(Scenario::load(folder.as_ref(), None).expect("a sound scenario"), !has("selfish"));
+    let mut bench =
+        Bench::new(Scenario::load(folder.as_ref(), None).expect("a sound scenario"), !has("selfish"));
     let shoppers = bench.gather();
     bench.plan_trade(&shoppers, has("rush"));
     bench.medium.fade(if has("rain") { 3.0 } else { 0.0 });
@@ -124,7 +125,8 @@ impl Bench {
             Part::Clone(_) => return,
         };
         self.medium.switch_on(now, RadioId(node as u32));
-        self.nodes[node] = Some(Mesh::new(self.atlas.clone(), role, start, Dice::from_rng(&mut self.dice), now));
+        self.nodes[node] =
+            Some(Mesh::new(self.atlas.clone(), role, start, Dice::from_rng(&mut self.dice), now));
         self.serve(now, node);
     }
 
@@ -140,7 +142,10 @@ impl Bench {
         for (number, (second, ward)) in steady.chain(rush).enumerate() {
             let at = Time::from_secs(second) + Duration::from_millis(self.dice.random_range(0..40_000));
             let (ward, clerk) = (WardId::at(ward), shoppers[number % shoppers.len()]);
-            let bytes = label(number, self.dice.random_range(110..=self.nodes[0].as_ref().unwrap().one_frame_bytes()));
+            let bytes = label(
+                number,
+                self.dice.random_range(110..=self.nodes[0].as_ref().unwrap().one_frame_bytes()),
+            );
             self.say(at, clerk, Address::Ward(ward), Purpose::Orders, bytes);
             self.trips.push(Trip { ward, clerk, times: vec![at] });
         }

@@ -3,8 +3,10 @@
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 
-use super::Handset;
+use harrow_charter::Urgency;
+
 use super::speak::Owed;
+use super::{Handset, Name};
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
 use crate::wire::{self, End, Header, Hint, Hop, Opened, Speaker, Who};
@@ -41,11 +43,26 @@ impl Handset {
             return false;
         }
         let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
+        let is_news = self.stand_for_echo(now, heard, &frame) | is_news;
         let is_news = self.take_pieces(now, heard, frame) | is_news;
         if is_news {
             self.core.wake_at(now);
         }
         is_news || !self.core.events.is_empty()
+    }
+
+    /// Only a resident has a slot, and its owner's business comes first.
+    fn stand_for_echo(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
+        let (Some(echo), Speaker::Relay { .. }, Name::Household(id)) =
+            (frame.body.echo, frame.speaker, self.name)
+        else {
+            return false;
+        };
+        let is_resident =
+            echo.spot == self.core.atlas.home(id).spot && echo.spot == self.locator.place().spot;
+        let is_idle =
+            !self.core.custody.all().any(|held| held.urgency == Urgency::Payment) && self.owed.is_empty();
+        is_resident && is_idle && self.echoes.stand(&self.core, now, id, frame, heard.bytes).is_some()
     }
 
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {

@@ -2,6 +2,7 @@
 //! told where it is.
 
 mod access;
+mod echo;
 mod hear;
 mod locator;
 mod speak;
@@ -16,6 +17,7 @@ use harrow_charter::{HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use rand::Rng;
 
 use self::access::Access;
+use self::echo::Echoes;
 use self::locator::Locator;
 use self::speak::Owed;
 use crate::Port;
@@ -27,7 +29,7 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
 /// Nearly every ward answers within this.
-const ANSWER_WAIT: Duration = Duration::from_secs(20);
+const ANSWER_WAIT: Duration = Duration::from_secs(45);
 /// A batch is worth staying for while it waits in a relay's queue.
 const JAM_ANSWER_WAIT: Duration = Duration::from_secs(120);
 
@@ -41,9 +43,7 @@ pub struct Handset {
     pub core: Core,
     name: Name,
     locator: Locator,
-    /// Whether its owner lets it send for others.
-    #[expect(dead_code)]
-    forwards: bool,
+    echoes: Echoes,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -71,22 +71,22 @@ impl Handset {
             // Relays may be keeping pieces for it, and it may have been moved while it was off.
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
-        Self::new(core, Name::Household(id), secret, locator, forwards)
+        Self::new(core, Name::Household(id), secret, locator, Echoes::new(forwards, start, now))
     }
 
     pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
         let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
         locator.lose_way(now);
         let name = Name::Guest(member, core.dice.random());
-        Self::new(core, name, secret, locator, false)
+        Self::new(core, name, secret, locator, Echoes::new(false, Start::Restart, now))
     }
 
-    fn new(core: Core, name: Name, secret: Secret, locator: Locator, forwards: bool) -> Self {
+    fn new(core: Core, name: Name, secret: Secret, locator: Locator, echoes: Echoes) -> Self {
         Self {
             core,
             name,
             locator,
-            forwards,
+            echoes,
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
@@ -134,7 +134,9 @@ impl Handset {
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.access.handle_answer(&mut self.core, now, answer);
+        if !self.echoes.handle_answer(now, answer) {
+            self.access.handle_answer(&mut self.core, now, answer);
+        }
     }
 
     pub fn forget_keys(&mut self) {

@@ -34,7 +34,10 @@ impl Handset {
             self.core.wake_at(now);
             return Some(Command::Listen(tuning));
         }
-        let command = self.send_ack(now).or_else(|| self.speak(now));
+        let command = self
+            .send_ack(now)
+            .or_else(|| self.echoes.poll_radio(&mut self.core, now))
+            .or_else(|| self.speak(now));
         let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).filter(|&due| due > now);
         if let Some(next) =
             timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
@@ -75,7 +78,11 @@ impl Handset {
 
     fn speak(&mut self, now: Time) -> Option<Command> {
         let clear = self.access.take_clear(now);
-        if !self.owed.is_empty() || self.core.custody.awaits_prompt_ack() || self.locator.awaits_answer(now) {
+        if !self.owed.is_empty()
+            || self.echoes.is_busy()
+            || self.core.custody.awaits_prompt_ack()
+            || self.locator.awaits_answer(now)
+        {
             return None;
         }
         if let Some(sf) = self.locator.hail_due(now) {
@@ -96,10 +103,12 @@ impl Handset {
         let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
         let (to, goes_first) = (piece.to, *urgency == Urgency::Payment && route.hop != Hop::Pocket);
         let channel = match (route.hop, to, clear) {
-            (Hop::Relay { .. }, _, Some(tuning)) if self.core.atlas.channels.is_uplink(tuning.channel) => {
+            (Hop::Relay { .. } | Hop::Any(_), _, Some(tuning))
+                if self.core.atlas.channels.is_uplink(tuning.channel) =>
+            {
                 tuning.channel
             }
-            (Hop::Relay { .. }, ..) => self.core.atlas.channels.uplink(&mut self.core.dice),
+            (Hop::Relay { .. } | Hop::Any(_), ..) => self.core.atlas.channels.uplink(&mut self.core.dice),
             (_, End::Room(ward), _) => self.core.atlas.channels.room(ward),
             _ => route.channel.unwrap_or(COMMON),
         };
@@ -160,8 +169,7 @@ impl Handset {
         let Held { piece, .. } = &self.core.custody.waiting[first];
         let (to, urgency) = (piece.to, piece.urgency);
         let mut draft = self.empty_draft(tuning, Hint::ALL);
-        let relays = if let Hop::Relay { near, far } = route.hop { [Some(near), far] } else { [None; 2] };
-        draft.body.proofs = relays.iter().flatten().map(|_| 0).collect();
+        draft.body.proofs = route.hop.relays().map(|_| 0).collect();
         if !draft.add_piece(&mut self.core, first, route, allowed) {
             let held = self.core.custody.waiting.remove(first);
             self.core.give_up(now, held);
@@ -182,12 +190,12 @@ impl Handset {
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
-            (Hop::Relay { .. }, _) => Hint::NONE,
+            (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
             (Hop::Pocket, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
         });
         let ticks = Header::new(draft.speaker, now).ticks(now);
-        for (proof, &relay) in draft.body.proofs.iter_mut().zip(relays.iter().flatten()) {
+        for (proof, relay) in draft.body.proofs.iter_mut().zip(route.hop.relays()) {
             *proof = self.proofs.make(
                 relay,
                 &self.core.atlas.charter().relay(relay).key,
@@ -196,6 +204,9 @@ impl Handset {
             );
         }
         let (command, receipt) = draft.send(&mut self.core, now);
+        if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {
+            self.echoes.repeat(&self.core.atlas, frame, echo);
+        }
         let channel = if let Hop::Relay { .. } = route.hop {
             self.core.atlas.channels.prompt_ack(receipt.0)
         } else {

@@ -39,6 +39,9 @@ impl Handset {
             price,
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
+            names_takers: atlas.markets.contains(&place.spot)
+                && self.was_in_crowd(now)
+                && atlas.channels.echoes().is_some(),
         }
     }
 

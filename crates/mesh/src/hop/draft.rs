@@ -10,7 +10,7 @@ use super::{Core, Flight, Held, patience};
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::Route;
-use crate::wire::{self, Body, Header, Hop, Receipt, Speaker, TAG_BYTES, Takers, Who};
+use crate::wire::{self, Body, Hop, Receipt, Speaker, Takers, Who};
 
 /// About what a piece's label takes.
 const LABEL_BYTES: usize = 6;
@@ -33,9 +33,7 @@ impl Draft {
     }
 
     pub fn bytes(&self, atlas: &Atlas) -> usize {
-        Header::new(self.speaker, Time::ZERO).emit(atlas).len()
-            + self.body.len(atlas, self.speaker)
-            + TAG_BYTES
+        wire::frame_bytes(atlas, self.speaker, &self.body)
     }
 
     pub fn airtime(&self, atlas: &Atlas) -> Duration {
@@ -54,12 +52,19 @@ impl Draft {
 
     /// Takes the waiting piece at `index` if it fits.
     pub fn add_piece(&mut self, core: &mut Core, index: usize, route: Route, allowed: Duration) -> bool {
+        // The first piece decides the echo, and takers count on the one that they were chosen for.
+        if self.taken.is_empty() {
+            self.body.echo = route.echo;
+        } else if route.echo != self.body.echo {
+            return false;
+        }
         self.body.pieces.push((route.hop, core.custody.waiting[index].piece.clone()));
         let fits = self.fits(&core.atlas, allowed);
         if fits {
             self.taken.push((route, core.custody.waiting.remove(index)));
         } else {
             self.body.pieces.pop();
+            self.body.echo.take_if(|_| self.taken.is_empty());
         }
         fits
     }
@@ -95,7 +100,14 @@ impl Draft {
                 Scarcity::default()
             }
         };
-        core.custody.flights.extend(self.into_flights(now + TURNAROUND + airtime, receipt, scarcity));
+        let ended = now
+            + TURNAROUND
+            + airtime
+            + self.body.echo.map_or(Duration::ZERO, |echo| patience::echo_wait(echo, bytes.len()));
+        // A handset is its own echo, and has nothing to wait for.
+        if self.body.echo.is_none() || matches!(self.speaker, Speaker::Relay { .. }) {
+            core.custody.flights.extend(self.into_flights(ended, receipt, scarcity));
+        }
         core.await_answer();
         (Command::Send(Frame { tuning, bytes, purposes }), receipt)
     }
@@ -156,7 +168,7 @@ fn express_flight(
     receipt: Receipt,
 ) -> Option<Flight> {
     let taker = Who::Relay(takers.iter().last()?);
-    let until = ended + patience::TAKER_SLOT * (takers.iter().count() as u32 + 1);
+    let until = ended + patience::TAKER_SLOT * takers.iter().count() as u32 + patience::PROMPT_FRAME;
     held.sendings = held.sendings.saturating_add(1);
     held.last = Some((receipt, taker));
     Some(Flight {

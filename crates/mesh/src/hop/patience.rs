@@ -6,7 +6,7 @@ use harrow_charter::Urgency;
 
 use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
-use crate::wire::{End, Piece};
+use crate::wire::{Echo, End, Piece};
 
 /// What a handset needs to turn to the channel of its ack, with a little to spare.
 pub const RETUNE: Duration = Duration::from_millis(6);
@@ -15,7 +15,7 @@ pub const SLACK: Duration = Duration::from_millis(200);
 /// The longest frame in which a payment's ack may ride: a full one at SF7.
 pub const PROMPT_FRAME: Duration = Duration::from_millis(330);
 /// How long each of several takers has to carry a piece on and be heard doing it.
-pub const TAKER_SLOT: Duration = Duration::from_millis(380);
+pub const TAKER_SLOT: Duration = Duration::from_millis(430);
 /// How often a payment's piece is sent one way before another is tried.
 pub const SAME_WAY_SENDINGS: u8 = 3;
 /// How long an ack that is not prompt goes on riding after its delay.
@@ -52,6 +52,12 @@ pub fn ack_wait(urgency: Urgency, ack_sf: SpreadingFactor, has_far: bool, scarci
 /// How long the near relay waits for the far one's ack before it forwards the piece itself.
 pub fn far_wait(urgency: Urgency, scarcity: Scarcity) -> Duration {
     ack_wait(urgency, SpreadingFactor::Sf7, false, scarcity)
+}
+
+/// How long after a frame has ended its last copy has, if the first slots were not taken.
+pub fn echo_wait(echo: Echo, frame_bytes: usize) -> Duration {
+    const SLOTS: Duration = Duration::from_millis(400);
+    echo.span(frame_bytes, echo.copies) + if echo.copies > 0 { SLOTS } else { Duration::ZERO }
 }
 
 /// The handsets that one frame is for ack in turn, and each has this long.

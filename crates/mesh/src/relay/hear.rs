@@ -19,9 +19,27 @@ const REPLAY_MEMORY: Duration = Duration::from_secs(140);
 
 impl Relay {
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        let Ok(frame) = wire::open(&self.core.atlas, now, heard.bytes) else { return false };
+        let atlas = &self.core.atlas;
+        let opened =
+            wire::open(atlas, now, heard.bytes).or_else(|_| wire::open_copy(atlas, now, heard.bytes));
+        let Ok(frame) = opened else { return false };
+        let name = frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
+        let is_named = |(hop, _): &(Hop, Piece)| self.place_in(*hop).is_some() || matches!(hop, Hop::Any(_));
+        let is_tracked = frame.body.echo.is_some() || frame.body.pieces.iter().any(is_named);
+        let is_fresh = !is_tracked || self.core.seen.insert(now, name, REPLAY_MEMORY);
+        let last_end = now
+            + match (frame.body.echo, frame.copies_left) {
+                (Some(echo), Some(left)) => echo.span(heard.bytes.len(), left),
+                (Some(echo), None) => patience::echo_wait(echo, heard.bytes.len()),
+                (None, _) => Duration::ZERO,
+            };
         if frame.speaker.who() == Who::Relay(self.id) {
-            return false;
+            return is_fresh && self.hear_own_echo(now, &frame);
+        }
+        if frame.copies_left.is_some() && !is_fresh {
+            self.express.retime(frame.receipt, last_end);
+            self.core.wake_at(now);
+            return true;
         }
         if heard.tuning.channel == COMMON && self.crowd.heard(now, heard) {
             self.core.wake_at(now);
@@ -41,22 +59,29 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
-        let is_named = |(hop, _): &(Hop, Piece)| self.place_in(*hop).is_some() || matches!(hop, Hop::Any(_));
-        let name = frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
-        if !frame.body.pieces.iter().any(is_named) || self.core.seen.insert(now, name, REPLAY_MEMORY) {
-            self.hear_express(now, heard.tuning.sf, &frame);
+        if is_fresh {
+            self.hear_express(now, last_end, &frame);
             self.take_pieces(now, heard.tuning, frame);
         }
         true
     }
 
+    /// The echo stands for the ack of every piece that named takers.
+    fn hear_own_echo(&mut self, now: Time, frame: &Opened) -> bool {
+        let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) else { return false };
+        self.core.neighbours.count_echo(now, echo.spot, 0.0, true);
+        self.core.custody.let_go(|held| held.last.is_some_and(|(receipt, _)| receipt == frame.receipt));
+        true
+    }
+
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) {
         let link = self.core.atlas.link(frame.speaker.site(), self.id).copied();
+        let is_copy = frame.copies_left.is_some();
         if let Speaker::Relay { id, scarcity } = frame.speaker {
             if self.core.neighbours.heard(now, id, scarcity) {
                 self.reroute_all(now);
             }
-            if let Some(link) = link {
+            if let Some(link) = link.filter(|_| !is_copy) {
                 self.core.neighbours.measure_weather(&link, heard.snr_db);
             }
             if heard.tuning.channel == COMMON {
@@ -88,7 +113,7 @@ impl Relay {
             self.core.wake_at(now);
         }
         let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
-        if let Who::Relay(relay) = speaker
+        if let (Who::Relay(relay), None) = (speaker, frame.copies_left)
             && self.core.custody.passed_over(relay, began)
         {
             self.core.wake_at(now);
@@ -106,7 +131,7 @@ impl Relay {
             }
             return;
         }
-        let is_on_its_way = is_relayed || matches!(hop, Hop::Relay { .. });
+        let is_on_its_way = is_relayed || hop.relays().next().is_some();
         let ends_here = self.place_in(hop).is_some() && self.is_end_of(piece.to);
         if let (Port::Ledger, None, true, false) = (piece.port, piece.part, is_on_its_way, ends_here)
             && let (Some(from), Some(to)) = (piece.from.address(), piece.to.address())

@@ -125,6 +125,7 @@ impl Relay {
             price: self.scarcity.price(),
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: None,
+            names_takers: true,
         }
     }
 
@@ -162,6 +163,13 @@ impl Relay {
     }
 
     fn retry(&mut self, now: Time, mut flight: Flight) {
+        // An echo that was not heard says nothing of the takers.
+        for mut held in
+            flight.pieces.extract_if(.., |held| held.route.is_some_and(|(route, _)| route.echo.is_some()))
+        {
+            held.put_off(now);
+            self.core.hold(now, held);
+        }
         // More often than not the piece did go on, unheard. Sent another way now, it would travel twice.
         let is_asked_again = |held: &mut Held| {
             held.sendings < patience::SAME_WAY_SENDINGS

@@ -9,7 +9,7 @@ use super::Relay;
 use super::acks::Owed;
 use crate::airtime::Allowance;
 use crate::channels::COMMON;
-use crate::hop::{Draft, patience};
+use crate::hop::{Core, Draft, patience};
 use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, Speaker};
 
@@ -64,7 +64,7 @@ impl Relay {
         let acks = self.acks.pressing().map(|owed| owed.due);
         let timers = acks
             .chain(self.beacons.next().map(|(due, _)| due))
-            .chain(self.express.due())
+            .chain(self.express.dues())
             .chain([self.quiet_until]);
         if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
             self.core.wake_at(next);
@@ -82,6 +82,9 @@ impl Relay {
             waiting().filter(|held| held.urgency != Urgency::Errand).map(|held| held.piece.bytes.len() + 8);
         self.scarcity = self.core.shares.scarcity(now, SpreadingFactor::Sf7.time_on_air(backlog.sum()));
 
+        if let Some(draft) = self.draft_for_claim(now, allowance) {
+            return Some(draft);
+        }
         if self.core.custody.awaits_prompt_ack() {
             // Two relays may each be waiting for the other's.
             return self.draft_for_ack(now, allowance, |due, is_prompt| is_prompt && due <= now);
@@ -94,6 +97,7 @@ impl Relay {
         let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
         self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
         self.fill(now, &mut draft, allowance, longest);
+        self.express.ride(&self.core.atlas, &mut draft, allowance.headroom);
         Some(draft)
     }
 
@@ -182,6 +186,15 @@ impl Relay {
         })
     }
 
+    fn draft_for_claim(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        let sf = self.express.due_claim(now)?.sf;
+        let channel = self.core.dice.random_range(self.core.atlas.channels.trunks(true));
+        let mut draft = self.empty_draft(Tuning { channel, sf });
+        draft.is_prompt = true;
+        self.express.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        (!draft.body.acks.is_empty()).then_some(draft)
+    }
+
     fn draft_beacon(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
         let (_, sf) = self.beacons.next().filter(|&(due, _)| due <= now)?;
         let draft = self.empty_draft(Tuning { channel: COMMON, sf });
@@ -212,6 +225,7 @@ impl Relay {
 
     fn channel_needed(&self, route: Route) -> Option<u8> {
         match route.hop {
+            _ if route.echo.is_some() => Some(COMMON),
             Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
             Hop::Relay { .. } | Hop::Any(_) | Hop::All => None,
         }
@@ -222,6 +236,7 @@ impl Relay {
         let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
         route.sf == tuning.sf
             && match route.hop {
+                _ if route.echo.is_some() => tuning.channel == COMMON,
                 Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
@@ -279,6 +294,14 @@ impl Relay {
     fn send_draft(&mut self, now: Time, draft: Draft) -> Command {
         if draft.body.pieces.iter().any(|(hop, _)| matches!(hop, Hop::Any(_))) {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
+        }
+        if let Some(echo) = draft.body.echo {
+            let Core { atlas, neighbours, .. } = &mut self.core;
+            let sent = atlas
+                .link(self.id, echo.spot)
+                .map_or(0.0, |link| atlas.echo_chance(self.id.into(), link, neighbours.weather_db()));
+            let missed = libm::powf(1.0 - atlas.chance(echo.spot, self.id, echo.sf), echo.copies.into());
+            neighbours.count_echo(now, echo.spot, sent * (1.0 - missed), false);
         }
         if draft.tuning.channel == COMMON {
             self.beacons.spoke(now, draft.tuning.sf);

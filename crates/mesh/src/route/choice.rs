@@ -9,7 +9,7 @@ use harrow_charter::{RelayId, SiteId, Urgency, WardId};
 use super::Neighbours;
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::slope::Slope;
-use crate::wire::{AVOID_MAX, End, Hop, Piece};
+use crate::wire::{AVOID_MAX, Echo, End, Hop, Piece};
 use crate::{Atlas, Port};
 
 /// A piece's label, and its share of a frame's header and tag.
@@ -27,6 +27,7 @@ const UNREACHED_PRICE: f32 = 100.0;
 pub struct Route {
     pub hop: Hop,
     pub sf: SpreadingFactor,
+    pub echo: Option<Echo>,
     pub ack_sf: SpreadingFactor,
     /// For a last hop to a handset that is thought to be listening elsewhere than on the common channel.
     pub channel: Option<u8>,
@@ -38,7 +39,7 @@ pub struct Route {
 impl Route {
     /// A hop that needs no choosing.
     pub fn direct(hop: Hop, sf: SpreadingFactor) -> Self {
-        Self { hop, sf, ack_sf: sf, channel: None, chance: 1.0, cost_ms: 0.0 }
+        Self { hop, sf, echo: None, ack_sf: sf, channel: None, chance: 1.0, cost_ms: 0.0 }
     }
 }
 
@@ -55,17 +56,18 @@ pub struct Sender<'a> {
     pub usual_price: f32,
     /// For a handset, the only spreading factor at which it hears acks.
     pub listening: Option<SpreadingFactor>,
+    /// Whether it may name several takers. A handset then waits for no ack, so it must be sure where it is.
+    pub names_takers: bool,
 }
 
 /// A relay in earshot that is downhill.
-pub(super) struct Step {
-    pub relay: RelayId,
-    pub chances: [(SpreadingFactor, f32); 4],
+struct Step {
+    relay: RelayId,
+    chances: [(SpreadingFactor, f32); 4],
     height: f32,
-    pub price: f32,
-
+    price: f32,
     /// From there to the end.
-    pub cost_ms: f32,
+    cost_ms: f32,
 }
 
 impl Sender<'_> {
@@ -130,7 +132,7 @@ impl Sender<'_> {
         Slope::towards(self.atlas, to, avoid, &prices, this)
     }
 
-    fn height(&self, slope: &Slope) -> f32 {
+    pub(super) fn height(&self, slope: &Slope) -> f32 {
         self.atlas.relay_at(self.site).map_or(f32::INFINITY, |this| slope.height(this))
     }
 
@@ -152,8 +154,8 @@ impl Sender<'_> {
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        let is_express = piece.urgency == Urgency::Payment && self.atlas.relay_at(self.site).is_some();
-        let by_any = is_express.then(|| self.by_any(piece, &steps)).flatten();
+        let is_express = piece.urgency == Urgency::Payment && self.names_takers;
+        let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
         for near in steps.iter().filter(|_| by_any.is_none()) {
             self.weigh(piece, size, near, &steps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
@@ -211,6 +213,7 @@ impl Sender<'_> {
             let route = |far, onward_ms: f32| Route {
                 hop: Hop::Relay { near: near.relay, far },
                 sf,
+                echo: None,
                 ack_sf,
                 channel: None,
                 chance: chance * ack_chance,

@@ -16,6 +16,8 @@ pub const CHANCE_MIN: f32 = 0.3;
 pub const RIDING_ACK_MS: f32 = 10.0;
 /// An ack is sent at the lowest spreading factor at which it is heard this often.
 const ACK_CHANCE: f32 = 0.6;
+/// An echoed hop, with its share of acks and forks.
+const ECHOED_HOP_FRAMES: f32 = 1.3;
 
 pub fn airtime_ms(sf: SpreadingFactor, bytes: usize) -> f32 {
     sf.time_on_air(bytes).as_secs_f32() * 1000.0
@@ -54,4 +56,22 @@ pub fn last_hop_ms(atlas: &Atlas, from: RelayId, to: Place, weaker_db: f32) -> O
     let chance = atlas.chance_over(atlas.link(from, to.spot)?, to.sf, weaker_db).max(0.01);
     let is_usable = chance >= CHANCE_MIN || atlas.keeper(to.spot) == Some(from);
     is_usable.then(|| airtime_ms(to.sf, USUAL_BYTES) / (chance * chance))
+}
+
+/// By the best spot's echo. Infinite if there is none.
+pub fn echoed_hop_ms(atlas: &Atlas, from: RelayId, to: RelayId) -> f32 {
+    let chance = |link: &harrow_charter::Link| {
+        let missed = 1.0 - atlas.chance(link.to, to, SpreadingFactor::Sf10);
+        if from == to || missed == 1.0 {
+            0.0
+        } else {
+            atlas.echo_chance(from.into(), link, 0.0) * (1.0 - missed * missed)
+        }
+    };
+    let chance = atlas.spot_links(from.into()).iter().map(chance).fold(0.0, f32::max);
+    if chance < CHANCE_MIN {
+        f32::INFINITY
+    } else {
+        ECHOED_HOP_FRAMES * airtime_ms(SpreadingFactor::Sf7, USUAL_BYTES) / chance
+    }
 }

@@ -4,11 +4,14 @@
 mod anypath;
 mod choice;
 pub mod cost;
+mod hush;
 mod neighbours;
+mod reach;
 mod slope;
 mod whereabouts;
 
 pub use choice::{Route, Sender};
+pub use hush::{Earshot, Hush};
 pub use neighbours::Neighbours;
 pub use slope::height_of;
 pub use whereabouts::Whereabouts;

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
-use harrow_charter::{Link, RelayId};
+use harrow_charter::{Link, RelayId, SiteId};
 
 use crate::Atlas;
 use crate::airtime::Scarcity;
@@ -41,6 +41,27 @@ const WEATHER_FRAMES: f32 = 16.0;
 /// Fading alone hardly ever puts a frame this far out.
 const CLOUDBURST_DB: f32 = 10.0;
 
+/// A relay that has been heard within this is taken to be there still.
+const LATELY: Duration = Duration::from_secs(300);
+/// How long a spot's record of echoes counts, and as how many echoes the survey's word does.
+const ECHO_MEMORY: Duration = Duration::from_secs(1800);
+const SURVEY_ECHOES: f32 = 3.0;
+
+/// How many of a spot's echoes should have been heard by the survey, and how many were.
+#[derive(Clone, Copy, Default)]
+struct Echoes {
+    expected: f32,
+    heard: f32,
+    at: Time,
+}
+
+impl Echoes {
+    fn as_of(self, now: Time) -> Self {
+        let kept = libm::expf(-now.since(self.at).div_duration_f32(ECHO_MEMORY));
+        Self { expected: kept * self.expected, heard: kept * self.heard, at: now }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Neighbour {
     scarcity: Option<(Scarcity, Time)>,
@@ -70,6 +91,8 @@ impl Neighbour {
 #[derive(Default)]
 pub struct Neighbours {
     known: BTreeMap<RelayId, Neighbour>,
+    /// At most one for each spot in earshot.
+    echoes: BTreeMap<SiteId, Echoes>,
     weather_db: f32,
     last_heard: Time,
 }
@@ -87,6 +110,26 @@ impl Neighbours {
 
     pub fn last_heard(&self, relay: RelayId) -> Option<Time> {
         self.known.get(&relay)?.scarcity.map(|(_, at)| at)
+    }
+
+    pub fn is_heard_lately(&self, now: Time, relay: RelayId) -> bool {
+        self.last_heard(relay).is_some_and(|at| now.since(at) < LATELY)
+    }
+
+    /// Notes that an echo was asked for and had this chance of being heard, or with 0 and `true`, that it was.
+    pub fn count_echo(&mut self, now: Time, spot: SiteId, chance: f32, is_heard: bool) {
+        let echoes = self.echoes.entry(spot).or_default();
+        *echoes = echoes.as_of(now);
+        echoes.expected += chance;
+        echoes.heard += f32::from(u8::from(is_heard));
+    }
+
+    /// That the spot at the end of a link will echo a frame. Its residents may be away, spent or unwilling.
+    pub fn echo_chance(&self, atlas: &Atlas, now: Time, from: SiteId, link: &Link) -> f32 {
+        let Echoes { expected, heard, .. } =
+            self.echoes.get(&link.to).copied().unwrap_or_default().as_of(now);
+        let record = (heard + SURVEY_ECHOES) / (expected + SURVEY_ECHOES);
+        (record * atlas.echo_chance(from, link, self.weather_db())).min(0.98)
     }
 
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {

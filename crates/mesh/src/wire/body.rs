@@ -7,7 +7,7 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{RelayId, SiteId};
 
 use super::end::{emit_sf, parse_sf};
-use super::{End, Piece, Place, Speaker, TAG_BYTES, Who};
+use super::{Echo, End, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
@@ -61,8 +61,17 @@ pub enum Hop {
 }
 
 impl Hop {
-    /// A relay is named by its place among those that hear the one before it.
-    fn emit(self, atlas: &Atlas, speaker: SiteId, out: &mut Writer) {
+    /// Those that it names, in the order of a handset's proofs.
+    pub fn relays(self) -> impl Iterator<Item = RelayId> {
+        match self {
+            Self::Relay { near, far } => Takers([Some(near), far, None, None]).iter(),
+            Self::Any(takers) => takers.iter(),
+            Self::Pocket | Self::All => Takers([None; Takers::MAX]).iter(),
+        }
+    }
+
+    /// A relay is named by its place among those that hear the speaker, and a taker among those that hear the echo.
+    fn emit(self, atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, out: &mut Writer) {
         let emit_relay = |from: SiteId, relay: RelayId, out: &mut Writer| {
             let links = atlas.relay_links(from);
             let place = links.iter().position(|link| link.to == relay.into());
@@ -74,7 +83,14 @@ impl Hop {
             Self::Any(takers) => {
                 out.fixed(0b01, 2);
                 out.index(takers.iter().count() - 1, Takers::MAX);
-                return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
+                let Some(hearers) = echo.map(|echo| atlas.crowds.hearers(echo.spot)) else {
+                    return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
+                };
+                for taker in takers.iter() {
+                    let place = hearers.iter().position(|hearer| hearer.relay == taker);
+                    out.index(place.expect("takers are among an echo's hearers"), hearers.len());
+                }
+                return;
             }
             Self::Pocket => return out.fixed(0b1, 1),
             _ => return out.fixed(0b00, 2),
@@ -86,7 +102,12 @@ impl Hop {
         }
     }
 
-    fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
+    fn parse(
+        atlas: &Atlas,
+        speaker: SiteId,
+        echo: Option<Echo>,
+        input: &mut Reader,
+    ) -> Result<Self, Malformed> {
         if !input.flag()? {
             if input.flag()? {
                 return Ok(Self::Pocket);
@@ -94,7 +115,10 @@ impl Hop {
                 return Ok(Self::All);
             }
             let (links, count) = (atlas.relay_links(speaker), input.index(Takers::MAX)? + 1);
-            let taker = |_| Ok(RelayId(links[input.index(links.len())?].to.0));
+            let taker = |_| match echo.map(|echo| atlas.crowds.hearers(echo.spot)) {
+                Some(hearers) => Ok(hearers[input.index(hearers.len())?].relay),
+                None => Ok(RelayId(links[input.index(links.len())?].to.0)),
+            };
             return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
         }
         let links = atlas.relay_links(speaker);
@@ -110,8 +134,9 @@ pub struct Body {
     pub listening: SpreadingFactor,
     /// Handsets only: asks any relay to say something, so that the speaker can tell where it is.
     pub hail: bool,
-    /// Handsets only: shows the near relay, and then the far one, whose share the frame draws on.
+    /// Handsets only: shows each relay that is named whose share the frame draws on.
     pub proofs: Vec<u16>,
+    pub echo: Option<Echo>,
     pub acks: Vec<Receipt>,
     pub pieces: Vec<(Hop, Piece)>,
 }
@@ -119,7 +144,7 @@ pub struct Body {
 impl Default for Body {
     fn default() -> Self {
         let (proofs, acks, pieces) = Default::default();
-        Self { listening: SpreadingFactor::Sf7, hail: false, proofs, acks, pieces }
+        Self { listening: SpreadingFactor::Sf7, hail: false, proofs, echo: None, acks, pieces }
     }
 }
 
@@ -148,10 +173,14 @@ impl Body {
         if let Who::Pocket(_) = speaker.who() {
             emit_sf(self.listening, &mut out);
             out.flag(self.hail);
-            out.index(self.proofs.len(), 3);
+            out.index(self.proofs.len(), Takers::MAX + 1);
             for &proof in &self.proofs {
                 out.fixed(proof.into(), PROOF_BITS);
             }
+        }
+        out.flag(self.echo.is_some());
+        if let Some(echo) = self.echo {
+            echo.emit(atlas, speaker.site(), &mut out);
         }
         for receipt in &self.acks {
             out.flag(true);
@@ -160,7 +189,7 @@ impl Body {
         out.flag(false);
         for (hop, piece) in &self.pieces {
             out.flag(true);
-            hop.emit(atlas, speaker.site(), &mut out);
+            hop.emit(atlas, speaker.site(), self.echo, &mut out);
             piece.emit_label(atlas, self.speakers_end(speaker), &mut out);
         }
         out.flag(false);
@@ -173,16 +202,19 @@ impl Body {
         if let Who::Pocket(_) = speaker.who() {
             body.listening = parse_sf(&mut input)?;
             body.hail = input.flag()?;
-            for _ in 0..input.index(3)? {
+            for _ in 0..input.index(Takers::MAX + 1)? {
                 body.proofs.push(input.fixed(PROOF_BITS)? as u16);
             }
+        }
+        if input.flag()? {
+            body.echo = Some(Echo::parse(atlas, speaker.site(), &mut input)?);
         }
         while input.flag()? {
             body.acks.push(Receipt(input.fixed(RECEIPT_BITS)? as u16));
         }
         let mut lengths = Vec::new();
         while input.flag()? {
-            let hop = Hop::parse(atlas, speaker.site(), &mut input)?;
+            let hop = Hop::parse(atlas, speaker.site(), body.echo, &mut input)?;
             let (piece, length) = Piece::parse_label(atlas, body.speakers_end(speaker), &mut input)?;
             body.pieces.push((hop, piece));
             lengths.push(length);

@@ -30,6 +30,8 @@ pub struct Opened {
     pub ticks: u64,
     pub receipt: Receipt,
     pub body: Body,
+    /// For a copy, how many more are to come.
+    pub copies_left: Option<u8>,
 }
 
 /// The frame's bytes, and the receipt by which it will be acknowledged.
@@ -45,6 +47,14 @@ pub fn seal(atlas: &Atlas, now: Time, speaker: Speaker, body: &Body) -> (Vec<u8>
     (bytes, Receipt::of(tag.into()))
 }
 
+/// Opens a copy that an echo made.
+pub fn open_copy(atlas: &Atlas, now: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
+    let (&left, bytes) = bytes.split_last().ok_or(Malformed)?;
+    let frame = open(atlas, now, bytes)?;
+    let is_asked_for = frame.body.echo.is_some_and(|echo| left < echo.copies);
+    is_asked_for.then_some(Opened { copies_left: Some(left), ..frame }).ok_or(Malformed)
+}
+
 pub fn open(atlas: &Atlas, now: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
     let (bytes, &tag) = bytes.split_last_chunk::<TAG_BYTES>().ok_or(Malformed)?;
     let (header, header_bytes) = Header::parse(atlas, bytes)?;
@@ -55,7 +65,13 @@ pub fn open(atlas: &Atlas, now: Time, bytes: &[u8]) -> Result<Opened, Malformed>
     let (speaker, ticks) = (header.speaker, header.ticks(now));
     let nonce = nonce(speaker, ticks);
     atlas.key.0.decrypt_in_place_detached(&nonce.into(), clear, plain, &tag.into()).map_err(|_| Malformed)?;
-    Ok(Opened { speaker, ticks, receipt: Receipt::of(tag), body: Body::parse(atlas, speaker, plain)? })
+    Ok(Opened {
+        speaker,
+        ticks,
+        receipt: Receipt::of(tag),
+        body: Body::parse(atlas, speaker, plain)?,
+        copies_left: None,
+    })
 }
 
 fn nonce(speaker: Speaker, ticks: u64) -> [u8; 13] {

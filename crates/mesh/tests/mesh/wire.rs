@@ -38,7 +38,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "3800501f990a8ded26654a29c44a2733a0e6a3f72839d3b3303cc8");
+    assert_eq!(hex, "380050dcfc92755362165c2981133129f5a7b6a37b23c2afdf013af5");
 }
 
 #[test]

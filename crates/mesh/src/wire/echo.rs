@@ -1,0 +1,45 @@
+//! A frame may ask to be *echoed*: sent again by a handset, byte for byte, at a higher spreading factor.
+
+use harrow_base::Duration;
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::radio::{SpreadingFactor, TURNAROUND};
+use harrow_charter::SiteId;
+
+use super::end::{emit_sf, parse_sf};
+use crate::Atlas;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Echo {
+    /// Whose residents are asked. A handset echoes its own frame, and this is where it is.
+    pub spot: SiteId,
+    pub sf: SpreadingFactor,
+    pub copies: u8,
+}
+
+impl Echo {
+    pub const COPIES_MAX: u8 = 3;
+    /// A copy ends in one more byte, outside the seal: how many are still to come.
+    pub const MARK_BYTES: usize = 1;
+
+    /// How long so many copies of a frame take, with the search for a clear channel before each.
+    pub fn span(self, frame_bytes: usize, copies: u8) -> Duration {
+        (self.sf.time_on_air(frame_bytes + Self::MARK_BYTES) + 4 * TURNAROUND) * copies.into()
+    }
+
+    pub(super) fn emit(self, atlas: &Atlas, speaker: SiteId, out: &mut Writer) {
+        if atlas.relay_at(speaker).is_some() {
+            let links = atlas.spot_links(speaker);
+            let place = links.iter().position(|link| link.to == self.spot);
+            out.index(place.expect("routes follow the survey's links"), links.len());
+        }
+        emit_sf(self.sf, out);
+        out.index(self.copies.into(), usize::from(Self::COPIES_MAX) + 1);
+    }
+
+    pub(super) fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
+        let links = atlas.spot_links(speaker);
+        let spot =
+            if atlas.relay_at(speaker).is_some() { links[input.index(links.len())?].to } else { speaker };
+        Ok(Self { spot, sf: parse_sf(input)?, copies: input.index(usize::from(Self::COPIES_MAX) + 1)? as u8 })
+    }
+}
