@@ -63,7 +63,9 @@ pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
                 State::Completed => Outcome::Completed,
                 State::Refused => Outcome::Refused,
                 State::Released => Outcome::Released,
-                State::Pending => bail!("a handset gave pending as the outcome of payment {id}"),
+                State::Pending | State::Lapsed => {
+                    bail!("a handset gave {state:?} as the outcome of payment {id}")
+                }
             };
             Notice::Shown { request: RequestId(id), outcome }
         }

@@ -130,3 +130,23 @@ fn the_edges_of_the_scenario_format_work_too() {
     assert_eq!((promises::check(&scenario, &run.record), run.troubles), (vec![], vec![]));
     assert_eq!(Fates::of(&scenario, &run.record).certified.len(), 2);
 }
+
+#[test]
+fn a_payment_to_oneself_or_of_nothing_or_behind_three_hundred_others_is_paid_like_any_other() {
+    let pay = |(number, (payee, amount)): (usize, (&str, u64))| {
+        let verb = Verb::Pay {
+            id: format!("p{number}"),
+            payer: "m0".into(),
+            payee: payee.into(),
+            amount,
+            handset: None,
+        };
+        Line { t: 100.0, verb }
+    };
+    let purchases = [("m0", 100), ("m1", 0)].into_iter().chain([("m2", 1); 300]);
+    let mut draft = Draft { events: purchases.enumerate().map(pay).collect(), ..QUIET.draw(1) };
+    draft.settings.end_s = 86_400.0;
+    let (scenario, run) = play(&draft);
+    assert_eq!(promises::check(&scenario, &run.record), []);
+    assert!(Fates::of(&scenario, &run.record).payments.iter().all(|it| it.arrived.is_some()));
+}

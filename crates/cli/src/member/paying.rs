@@ -1,4 +1,4 @@
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use harrow_daemon::api::account::Account;
 use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Taking};
 use harrow_daemon::statement::{Line, Statement};
@@ -54,6 +54,7 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Pay { payee, amount, note, wait, request: Request { id, handset } } => {
+            ensure!(amount > 0, "the amount is zero: enter what is to be paid");
             let pay = async |visit: &Visit| {
                 let made =
                     visit.post("/v1/payments", &NewPayment { id, payer: None, payee, amount, note }).await;
@@ -106,6 +107,9 @@ fn state(state: State) -> &'static str {
         State::Completed => "completed",
         State::Refused => "refused, since there was not that much left to spend",
         State::Released => "released",
+        State::Lapsed => {
+            "lapsed: it is from an old backup and will not be paid now, so ask the payee whether it was"
+        }
     }
 }
 
@@ -114,7 +118,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::InLine => " (behind an earlier payment)",
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Witnesses => " (waiting for five witnesses)",
-        Waiting::Lapsed => " (from an old backup: it will not be paid now, so ask the payee whether it was)",
+        Waiting::Lapsed => "",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });
@@ -133,7 +137,7 @@ fn balance(Balance { member, amount, credit_limit }: &Balance) -> String {
 
 fn account(account: &Account) -> String {
     let [balance, pending, room] = [account.balance, account.pending, account.room].map(money::show);
-    let doubt = if account.checked { "" } else { " (still being checked with the witnesses)" };
+    let doubt = if account.checked { "" } else { " (not checked with the witnesses)" };
     let warning = match (account.frozen, account.near_limit) {
         (true, _) => ", since the steward has frozen the key",
         (false, true) => ", which is close to the limit",

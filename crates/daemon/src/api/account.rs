@@ -57,7 +57,8 @@ async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>
         let charter = turn.node.charter();
         let (limit, frozen) = (charter.member(own).credit_limit, charter.is_frozen(own));
         let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
-        let pending = sum(payments.iter().filter(|payment| payment.outcome.is_none() && !is_spent(payment)));
+        let pending =
+            sum(payments.iter().filter(|payment| State::of(payment) == State::Pending && !is_spent(payment)));
         let room = if frozen { 0 } else { (balance + i128::from(limit) - pending).max(0) };
         Ok(Account {
             member: charter.member(own).name.clone(),
@@ -118,7 +119,7 @@ async fn statement(
         at_s: payment.keyed_at.as_secs_f64(),
         with: caller.name(payment.purchase.payee),
         amount: -i128::from(payment.purchase.amount),
-        state: payment.outcome.map_or(State::Pending, State::from),
+        state: State::of(&payment),
         note: payment.purchase.note,
         id: Some(payment.request.0),
         seq: None,

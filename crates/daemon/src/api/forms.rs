@@ -119,6 +119,18 @@ pub enum State {
     Completed,
     Refused,
     Released,
+    /// It came back with a backup older than the witnesses' records. Only the payee knows whether it was paid.
+    Lapsed,
+}
+
+impl State {
+    pub fn of(payment: &harrow_node::Payment) -> Self {
+        match payment.outcome {
+            Some(outcome) => outcome.into(),
+            None if payment.waiting == Some(Waiting::Lapsed) => Self::Lapsed,
+            None => Self::Pending,
+        }
+    }
 }
 
 impl From<Outcome> for State {
@@ -146,6 +158,7 @@ pub struct Payment {
 
 impl Payment {
     pub fn new(charter: &Charter, payment: harrow_node::Payment) -> Self {
+        let state = State::of(&payment);
         Self {
             id: payment.request.0,
             payer: name(charter, payment.purchase.payer),
@@ -153,8 +166,8 @@ impl Payment {
             amount: payment.purchase.amount.hundredths(),
             note: payment.purchase.note,
             keyed_s: payment.keyed_at.as_secs_f64(),
-            state: payment.outcome.map_or(State::Pending, State::from),
-            waiting: payment.waiting,
+            state,
+            waiting: payment.waiting.filter(|_| state == State::Pending),
         }
     }
 }

@@ -26,10 +26,6 @@ pub enum PayError {
     NotOurMember,
     #[error("the payee is not in the directory: pick a name from it")]
     UnknownPayee,
-    #[error("members cannot pay themselves: pick another payee")]
-    ToSelf,
-    #[error("the amount is zero: enter what is to be paid")]
-    Nothing,
     #[error("a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")]
     NoteTooLong,
     #[error("too many payments are pending on this handset: wait for some to finish")]

@@ -21,7 +21,7 @@ use core::cell::OnceCell;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Amount, MemberId, WardId};
+use harrow_charter::{Address, MemberId, WardId};
 
 use self::bustle::Bustle;
 use self::clerk::Clerk;
@@ -83,10 +83,6 @@ impl Wallet {
             .ok_or(PayError::NotOurMember)?;
         if !turn.charter.is_member(purchase.payee) {
             return Err(PayError::UnknownPayee);
-        } else if purchase.payee == purchase.payer {
-            return Err(PayError::ToSelf);
-        } else if purchase.amount == Amount::ZERO {
-            return Err(PayError::Nothing);
         } else if purchase.note.len() > NOTE_BYTES_MAX {
             return Err(PayError::NoteTooLong);
         }

@@ -35,7 +35,8 @@ use crate::turn::{Turn, earliest};
 
 const ACCOUNTS: Table<MemberId, Account> = Table::new(0x21);
 
-const LINE_MAX: usize = 256;
+/// Enough to pay every member of a large exchange at once.
+const LINE_MAX: usize = 8192;
 /// A fence waits this long in case a payment comes, which does as well.
 const FENCE_DELAY: Duration = Duration::from_secs(90);
 /// A nudge is not authenticated, so it is heeded only this often.
@@ -181,8 +182,9 @@ impl Purse {
         earliest([self.fence_at.filter(|_| is_free), attempt, self.deliveries.due(), self.till.due()])
     }
 
+    /// Takings go to the member's own handset, so a guest's balance never is.
     pub fn is_checked(&self) -> bool {
-        !self.is_blank && self.fence_at.is_none() && self.till.is_certain()
+        !self.is_guest && !self.is_blank && self.fence_at.is_none() && self.till.is_certain()
     }
 
     pub fn is_settled(&self) -> bool {

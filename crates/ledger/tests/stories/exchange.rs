@@ -378,6 +378,10 @@ impl Exchange {
         self.running.get_mut(&handset(member)).unwrap().wallet().balance(member).unwrap()
     }
 
+    pub fn is_balance_checked(&mut self, device: Address, member: MemberId) -> bool {
+        self.running.get_mut(&device).unwrap().wallet().is_balance_checked(member)
+    }
+
     pub fn audit(&self) -> Audit {
         let relays = self
             .disks

@@ -133,3 +133,14 @@ fn a_taking_that_was_receipted_outlasts_a_power_cut_with_no_witness_in_reach() {
     exchange.switch_on(handset(VENDOR));
     assert_eq!((exchange.outcome(request), exchange.balance(VENDOR)), (Some(Completed), 400));
 }
+
+#[test]
+fn a_guest_does_not_vouch_for_a_balance_whose_takings_it_never_sees() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, BEN, 100);
+    exchange.pay(CAT, ANN, 700);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(exchange.is_balance_checked(handset(ANN), ANN) && !exchange.is_balance_checked(GUEST, ANN));
+}

@@ -30,6 +30,7 @@ const BADGES = {
   completed: ["good", "Paid"],
   refused: ["bad", "Refused"],
   released: ["quiet", "Released"],
+  lapsed: ["quiet", "Too old to trace"],
 };
 
 export const stateBadge = (state) => badge(...BADGES[state]);

@@ -17,6 +17,7 @@ const greet = (payee) => h("div.person", {}, avatar(payee), h("h2", {}, theirs(p
 function toConfirm({ payee, amount, note }, options) {
   const hundredths = readMoney(amount);
   if (!hundredths) throw new Error("amount: enter what is to be paid");
+  if (payee === me.name) throw new Error("That is you. Go back, and pick whom to pay.");
   go("confirm", { id: freshId(), payee, amount: hundredths, note }, options);
 }
 

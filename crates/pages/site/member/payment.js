@@ -10,7 +10,6 @@ const WHY = {
   in_line: "It is in line behind an earlier payment of yours.",
   funds: "The handset is asking the witnesses how much you have.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
-  lapsed: "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then.",
   unlocking: "The witnesses are being asked to finish it or release it.",
   receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
 };
@@ -20,6 +19,7 @@ const VERDICTS = {
   completed: ["good", "Paid", "They have confirmed it."],
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend. No money has moved."],
   released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
+  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
 };
 
 /** Past this, and past a few times the usual wait, something is probably in the way. */

@@ -32,11 +32,13 @@ function keypad() {
     h("button", { name: "how", value: "radio" }, "Ask by radio")));
 }
 
+const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "Refund pending"], lapsed: ["quiet", "Refund too old to trace"] };
+
 const waitingSale = ({ id, amount, customer, at_s }) =>
   h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, customer ? theirs(customer) : time(at_s))));
 
 function paidSale({ amount, customer, note, at_s, seq, refund }) {
-  const state = refund ? badge(...(refund.state === "completed" ? ["quiet", "Refunded"] : ["waiting", "Refund pending"])) : badge("good", "Paid");
+  const state = refund ? badge(...REFUND_BADGES[refund.state]) : badge("good", "Paid");
   return personRow(link("receipt", { payer: customer, seq }), customer, [time(at_s), note && [" · ", theirs(note)]], h("span.sum", {}, money(amount)), state);
 }
 
