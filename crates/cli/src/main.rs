@@ -23,10 +23,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// For its huge pages: a simulated crowd spends much of its time waiting for memory (`journal/simulator.md`).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Payments and texts for a valley, over LoRa alone.
 #[derive(Parser)]
 #[command(name = "harrow", version)]
