@@ -19,6 +19,8 @@ pub enum Address {
         handset: HandsetId,
         near: SiteId,
     },
+    /// A handset of the directory, from another in earshot. Sent once, and not acknowledged.
+    InEarshot(HandsetId),
     /// A device that holds a member's key but is not their handset. It picks its own number.
     Guest {
         near: SiteId,

@@ -4,14 +4,13 @@ mod comparing;
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 use crate::papers::{
-    Certificate, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement,
+    Batch, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement,
     Submission, Tally, Wire,
 };
 use crate::rules::Seq;
@@ -60,10 +59,12 @@ messages! {
 
     /// A clerk to the ward's room.
     5 Roll Orders { call: RollCall }
-    /// A payer to whichever clerk is in the room.
-    4 Offer Orders { order: SignedOrder }
+    /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.
+    4 Offer Orders { order: SignedOrder, is_reluctant: bool }
     /// A clerk to those nearby: a batch has left.
-    6 Departed Orders { ward: WardId, stamp: Stamp }
+    6 Departed Orders { ticket: Ticket }
+    /// A clerk to those nearby: its batch is not back yet, and is still in hand.
+    11 Delayed Orders {}
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// A witness to those of its peers that may not have heard the batch.
@@ -79,11 +80,9 @@ messages! {
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
     /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
-    21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId }
+    21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId, is_near: bool }
     /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
-    /// A clerk that has left the market to a payee there, who is to call the certificate out.
-    11 Cry Certificates { certificate: Certificate }
 
     // Unlocking a number.
 
@@ -127,42 +126,62 @@ messages! {
     27 Totals Upkeep { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> }
 }
 
-/// What a clerk says every second or two.
+/// A clerk's answer to offers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RollCall {
     pub ward: WardId,
     /// Picked by chance, to break a tie between two clerks.
     pub clerk: u8,
-    /// The low bits of the second at which the batch leaves.
-    pub closes_at_s: u8,
+    /// How many payers are in the batch so far.
+    pub orders: u8,
+    pub leaves_in_s: u8,
     pub is_last: bool,
     pub taken: Vec<MemberId>,
     /// A payer who is to be the clerk from now on.
     pub successor: Option<MemberId>,
 }
 
-impl RollCall {
-    /// The nearest second to `now` that has those low bits.
-    pub fn closing_time(&self, now: Time) -> Time {
-        let ahead_s = self.closes_at_s.wrapping_sub(now.as_secs() as u8).cast_signed();
-        Time::from_secs(now.as_secs().saturating_add_signed(ahead_s.into()))
-    }
-}
-
 impl Wire for RollCall {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.ward.emit(to, charter);
-        to.bytes(&[self.clerk, self.closes_at_s]);
+        to.bytes(&[self.clerk, self.orders, self.leaves_in_s]);
         to.flag(self.is_last);
         self.taken.emit(to, charter);
         self.successor.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (ward, [clerk, closes_at_s], is_last) =
+        let (ward, [clerk, orders, leaves_in_s], is_last) =
             (Wire::parse(from, charter)?, from.array()?, from.flag()?);
         let (taken, successor) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { ward, clerk, closes_at_s, is_last, taken, successor })
+        Ok(Self { ward, clerk, orders, leaves_in_s, is_last, taken, successor })
+    }
+}
+
+/// What bystanders know a batch by. It takes no hashing, and a clash only upsets their count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub ward: WardId,
+    pub stamp: Stamp,
+    pub orders: u8,
+}
+
+impl Ticket {
+    pub fn of(batch: &Batch) -> Self {
+        Self { ward: batch.ward, stamp: batch.stamp, orders: batch.orders.len() as u8 }
+    }
+}
+
+impl Wire for Ticket {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.ward.emit(to, charter);
+        self.stamp.emit(to, charter);
+        to.index(self.orders.into(), Batch::ORDERS_MAX + 1);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, stamp) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { ward, stamp, orders: from.index(Batch::ORDERS_MAX + 1)? as u8 })
     }
 }
 

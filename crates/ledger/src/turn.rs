@@ -35,6 +35,10 @@ pub trait Carrier {
     fn is_in_crowd(&self) -> bool {
         false
     }
+    /// When this handset last spoke in a room, or the present while it has yet to find the channel clear.
+    fn spoke_in_room_at(&self) -> Time {
+        Time::ZERO
+    }
     /// The airtime that this node could spend on payments at once.
     fn reserve(&self) -> Duration;
     /// An address by which any relay can answer a device that this one has just heard from.

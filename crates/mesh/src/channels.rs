@@ -28,7 +28,7 @@ impl Channels {
             _ => {
                 let quarter = count / 4;
                 let (uplinks, trunks) = (count - 2 * quarter, count - quarter);
-                Self { rooms: 1..uplinks, uplinks: uplinks..trunks, trunks: trunks..count }
+                Self { rooms: 1..trunks, uplinks: uplinks..trunks, trunks: trunks..count }
             }
         }
     }
@@ -52,7 +52,7 @@ impl Channels {
 
     /// An echo is long and loud, so it needs channels on which relays are not spoken to.
     pub fn echoes(&self) -> Option<Range<u8>> {
-        (self.rooms.start != COMMON).then(|| self.rooms.clone())
+        (self.rooms.start != COMMON).then(|| self.rooms.start..self.rooms.end.min(self.uplinks.start))
     }
 
     pub fn is_uplink(&self, channel: u8) -> bool {

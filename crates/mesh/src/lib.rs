@@ -189,6 +189,11 @@ impl Mesh {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
     }
 
+    /// When this handset last spoke in a room, or `now` while it is waiting to.
+    pub fn spoke_in_room_at(&self, now: Time) -> Time {
+        if let Kind::Handset(handset) = &self.0 { handset.spoke_in_room_at(now) } else { Time::ZERO }
+    }
+
     /// The airtime that this node could spend on payments at once.
     pub fn reserve(&self, now: Time) -> Duration {
         self.core().shares.allowance(now, false).of(Urgency::Payment)

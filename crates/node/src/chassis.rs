@@ -49,6 +49,10 @@ impl Carrier for MeshAt<'_> {
         self.0.is_in_crowd(self.1)
     }
 
+    fn spoke_in_room_at(&self) -> Time {
+        self.0.spoke_in_room_at(self.1)
+    }
+
     fn locate(&self, device: Address) -> Address {
         self.0.locate(self.1, device)
     }
@@ -101,8 +105,13 @@ impl Chassis {
         self.writes.0.append(&mut writes.0);
         self.notices.extend(notices.into_iter().map(Into::into));
         for parcel in parcels {
-            if Some(parcel.to) == self.own_address {
-                self.looped.push_back((port, parcel));
+            let to = if let Address::InEarshot(handset) = parcel.to {
+                Address::Handset(handset)
+            } else {
+                parcel.to
+            };
+            if Some(to) == self.own_address {
+                self.looped.push_back((port, Parcel { to, ..parcel }));
             } else {
                 self.meet(parcel.to, &parcel.bytes, port);
                 self.mesh.send(now, port, parcel);

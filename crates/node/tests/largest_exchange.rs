@@ -13,7 +13,7 @@ use harrow_charter::{
     Address, Amount, Charter, Handset, HandsetId, Link, Member, MemberId, Relay, RelayId, Site, SiteId,
     Survey, Urgency, Ward, WardId,
 };
-use harrow_ledger::message::{Holding, LOG_END, Lacks, Message, Nonce, Question, RollCall, Step, Trip, Want};
+use harrow_ledger::message::{Holding, LOG_END, Lacks, Message, Nonce, Question, RollCall, Step, Ticket, Trip, Want};
 use harrow_ledger::papers::{
     Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
     Submission, Tally, Wire,
@@ -118,7 +118,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let call = RollCall {
         ward,
         clerk: 1,
-        closes_at_s: 1,
+        orders: 1,
+        leaves_in_s: 1,
         is_last: true,
         taken: vec![member],
         successor: Some(member),
@@ -127,11 +128,11 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
         Message::Roll { call },
-        Message::Offer { order },
-        Message::Departed { ward, stamp: until },
+        Message::Offer { order, is_reluctant: true },
+        Message::Departed { ticket: Ticket::of(&certificate.batch) },
         Message::Missed { payer, seq },
-        Message::WantReceipt { payer, seq, payee: payer },
-        Message::Cry { certificate: certificate.clone() },
+        Message::WantReceipt { payer, seq, payee: payer, is_near: true },
+        Message::Delayed {},
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },

@@ -8,24 +8,23 @@ use harrow_charter::{Address, SEATS, Urgency};
 use rand::Rng;
 
 use super::Heard;
-use super::bustle::{Bustle, to_scale};
-use super::clerk::{Handover, Manner};
+use super::bustle::Bustle;
+use super::clerk::{ASSURANCE_GAP, Assurance, Handover, Manner};
 use super::purse::Purse;
 use crate::message::Message;
 use crate::papers::{Batch, Grounds, Opening, Order, Reports, Stamp, Submission};
 use crate::rules::{self, Objection, Round, Thresholds};
 use crate::turn::{Backoff, Turn};
 
-/// From a batch's leaving to the next try, beside three round trips. The clerk has sent it again by then.
-const ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// A clerk that has missed so many turns to say that a batch is in hand has gone.
+const ASSURANCES_MISSED: f32 = 2.3;
+/// A clerk's word is taken for this long. After that it is taken only while the ward is seen to be slow.
+const TRUST: Duration = Duration::from_secs(300);
+/// How long the payee has to answer that the certificate was called out and missed.
+const PAYEE_WAIT: Duration = Duration::from_secs(3);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
-const RETRY_GRID: Backoff = Backoff::secs(16, 256);
-
-/// How often a payer who has gone home asks its ward before it orders again, and how long it first waits.
-const QUESTIONS_MAX: u32 = 2;
-const QUESTION_WAIT: Duration = Duration::from_secs(600);
-const QUEUE_LOOK: Duration = Duration::from_secs(10);
-const RETRY_SPREAD: Duration = Duration::from_secs(8);
+const RETRY_GRID: Backoff = Backoff::secs(8, 256);
+const RETRY_SPREAD: Duration = Duration::from_secs(6);
 /// Once the ward has been silent for this many tries, it is asked only rarely.
 const PROMPT_TRIES: u32 = 16;
 const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
@@ -45,15 +44,13 @@ pub struct Attempt {
     tries: u32,
     /// When the latest try began. `None` once the witnesses have answered it.
     began: Option<Time>,
-    left_at: Option<Time>,
-    /// The most that was called for since, which outlasts a move to where all is quiet.
-    patience: Duration,
-
+    /// Whether the payee has been asked since then.
+    has_asked: bool,
+    /// When the ward was last seen to be silent, which excuses a clerk.
+    stalled_at: Time,
     objections: u32,
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
-    /// How often the ward has been asked since the last try whether it is.
-    questions: u32,
     is_unlocking: bool,
     /// The round that was opened, while the device has yet to sign anything in it.
     opened: Option<Round>,
@@ -65,12 +62,11 @@ impl Attempt {
             due: now,
             tries: 0,
             began: None,
-            left_at: None,
-            patience: Duration::ZERO,
-
+            has_asked: false,
+            stalled_at: now,
             objections: 0,
             told_settled: 0,
-            questions: 0,
+
             is_unlocking,
             opened: None,
         }
@@ -82,11 +78,6 @@ impl Attempt {
 
     pub fn due(&self) -> Time {
         self.due
-    }
-
-    /// Whether the order may still be on this device, waiting for its batch.
-    pub fn is_at_home(&self) -> bool {
-        !self.is_unlocking && self.left_at.is_none()
     }
 
     pub fn is_unlocking(&self) -> bool {
@@ -111,36 +102,13 @@ impl Purse {
         if turn.now < attempt.due {
             return;
         }
-        if let Some(left_at) = attempt.left_at.filter(|_| attempt.began.is_some()) {
-            attempt.patience = attempt.patience.max(bustle.patience(turn, self.ward));
-            if turn.now < left_at + attempt.patience && !bustle.is_overtaken(turn, self.ward, left_at) {
-                attempt.due = turn.after_about(QUEUE_LOOK);
-                return;
-            }
-        }
-        // Away from the market, an order that seems lost has most likely been certified behind the payer's back.
         let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
-        if is_doubtful
-            && !attempt.is_unlocking
-            && bustle.is_home_from_jam(turn)
-            && attempt.questions < QUESTIONS_MAX + attempt.told_settled
-        {
-            turn.send(
-                Address::Ward(self.ward),
-                Urgency::Payment,
-                &Message::Missed { payer: order.payer, seq: order.seq },
-            );
-            attempt.questions += 1;
-            attempt.due = turn.after_about(to_scale(turn, QUESTION_WAIT) * attempt.questions);
-            return;
+        if is_doubtful && !attempt.has_asked && bustle.is_thronged(turn) {
+            (attempt.has_asked, attempt.due) = (true, turn.after_about(PAYEE_WAIT));
+            return ask_payee(turn, &order);
         }
-        attempt.questions = 0;
-        if attempt.tries > 0 && bustle.is_thronged(turn) {
-            ask_payee(turn, &order);
-        }
-        attempt.patience = Duration::ZERO;
-        (attempt.tries, attempt.began, attempt.left_at) = (attempt.tries + 1, Some(turn.now), None);
-        let (tries, objections) = (attempt.tries, attempt.objections);
+        (attempt.tries, attempt.began, attempt.has_asked) = (attempt.tries + 1, Some(turn.now), false);
+        let Attempt { tries, objections, told_settled, .. } = *attempt;
         if attempt.is_unlocking {
             return self.open_round(turn);
         }
@@ -148,43 +116,38 @@ impl Purse {
         if tries > 1 {
             self.prove_funds(turn);
         }
-        let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1;
-        let is_wary = tries > WARY_FROM_TRY
-            && !bustle.is_jammed(turn, self.ward)
-            && !bustle.has_left_jam(turn)
-            && bustle.is_answering(turn.now, self.ward)
-            && turn.dice.random_bool(WARY_CHANCE);
-        let is_wary = is_wary || self.attempt.as_ref().is_some_and(|attempt| attempt.told_settled > 1);
-        let manner = if is_owed_haste && bustle.headway(turn, self.ward).is_none_or(|_| self.is_walking())
-            || is_wary
-        {
+        self.sign_ahead(turn);
+        let is_thronged = bustle.is_thronged(turn);
+        let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1 && !is_thronged;
+        let is_answering = !bustle.lane(self.ward).is_silent(turn.now);
+        let is_wary = tries > WARY_FROM_TRY && is_answering && turn.dice.random_bool(WARY_CHANCE);
+        let manner = if is_owed_haste || is_wary || told_settled > 1 {
             Manner::Alone
         } else if self.till.is_trading(turn.now) {
             Manner::Stallholder
         } else {
             Manner::Sociable
         };
-        self.handover = Some(Handover::Order {
-            order: order.sign_with(&self.account.ahead, &self.secret, turn.charter),
-            manner,
-            is_first_try: tries == 1,
-        });
+        let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
+        self.handover = Some(Handover::Order { order, manner, is_first_try: tries == 1 });
     }
 
-    /// The wait for an answer runs from when the order leaves.
-    pub(super) fn follow_departure(&mut self, turn: &mut Turn, leaves_at: Time, bustle: &Bustle) {
-        if let Some(attempt) = &mut self.attempt
-            && attempt.began.is_some()
-        {
-            (attempt.left_at, attempt.patience) = (Some(leaves_at), bustle.patience(turn, self.ward));
-            let grid_s = attempt.wait(RETRY_GRID).as_secs();
-            let on_grid = Time::from_secs(
-                (leaves_at + ANSWER_WAIT + bustle.round_trip(turn.now, self.ward).min(ANSWER_WAIT) * 3)
-                    .as_secs()
-                    .next_multiple_of(grid_s),
-            );
-            attempt.due = on_grid + RETRY_SPREAD.mul_f32(turn.dice.random());
+    /// The order is not tried again for as long as its clerk is seeing to it.
+    pub(super) fn hear_assurance(&mut self, turn: &mut Turn, assurance: &Assurance, bustle: &Bustle) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let Some(began) = attempt.began else { return };
+        let lane = bustle.lane(self.ward);
+        if lane.is_silent(turn.now) || lane.patience(turn.now) > TRUST / 4 {
+            attempt.stalled_at = turn.now;
         }
+        if assurance.is_hearsay && turn.now.since(began.max(attempt.stalled_at)) > TRUST {
+            return;
+        }
+        let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
+        let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
+        let on_grid = (assurance.at + ASSURANCE_GAP.mul_f32(missed)).as_secs().next_multiple_of(grid_s) + 1;
+        attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
+        attempt.has_asked = false;
     }
 
     /// A batch came back in which the member's order did not get five votes.

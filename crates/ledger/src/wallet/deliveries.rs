@@ -9,7 +9,7 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Urgency};
 
-use super::bustle::{Bustle, MARKET_ORDERS, to_scale};
+use super::bustle::{Bustle, MARKET_ORDERS};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -17,20 +17,18 @@ use crate::turn::{Backoff, Turn};
 
 const DELIVERIES: Table<(MemberId, Seq), (Order, Certificate, Option<RequestId>)> = Table::new(0x22);
 
-/// In a market the clerk calls the certificate out, and the payer steps in only if no receipt follows.
-const CLERKS_CALLS: Duration = Duration::from_secs(10);
+/// Where a clerk calls the certificate out, the payer steps in only if no receipt follows within this.
+const CLERKS_CALLS: Duration = Duration::from_secs(7);
 const AGAIN: Backoff = Backoff::secs(8, 90);
 /// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
-/// A certificate that is younger than this is not one that was left behind at the market.
-const FRESH: Duration = Duration::from_secs(1200);
-const THRONG_AGAIN: Backoff = Backoff::secs(20, 600);
-const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 3 * 3600);
-/// The way back to a market that was jammed is a long queue.
-const AFTER_MARKET_AGAIN: Backoff = Backoff::secs(1800, 2 * 3600);
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
-/// In a market the payee is almost surely in earshot, so only one try in this many troubles the relays.
-const TRIES_PER_SEARCH: u32 = 4;
+/// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
+/// relays. In a throng it is fewer still.
+const TRIES_PER_SEARCH: u32 = 2;
+const THRONG_TRIES_PER_SEARCH: u32 = 8;
+/// Between two questions that go back to a market by way of the relays.
+const SEARCH_AGAIN: Backoff = Backoff::secs(120, 3600);
 
 /// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
 pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
@@ -52,8 +50,6 @@ struct Delivery {
     searches: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
-    /// Certified after the payer went home, so that the payee may well not have heard it called.
-    is_from_home: bool,
 }
 
 impl Delivery {
@@ -61,36 +57,31 @@ impl Delivery {
         Message::Show { record: Record::Certificate(self.certificate.clone()) }
     }
 
-    /// Where to show the certificate now, and how long to wait for the receipt.
-    fn next_try(&self, turn: &Turn, bustle: &Bustle) -> (Address, Urgency, Duration) {
-        let payee = Address::Handset(turn.charter.member(self.payee).handset);
-        let is_search = self.tries % TRIES_PER_SEARCH == 1;
+    /// Shows the certificate or asks for the receipt, and says how long to wait for that.
+    fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+        let (payee, handset) = (self.payee, turn.charter.member(self.payee).handset);
+        let is_thronged = bustle.is_thronged(turn);
+        let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
+        let is_near = (is_thronged || bustle.is_brisk(turn.now)) && (self.tries + 1) % per_search > 0;
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
-        // Payers who go on showing certificates take each other for a throng long after the payee has left.
-        let is_over = was_called && self.tries >= TRIES_PER_SEARCH && !bustle.is_busy(turn);
-        let is_at_home = bustle.is_home_from_jam(turn);
-        if bustle.is_thronged(turn)
-            && !is_at_home
-            && !is_over
-            && self.tries < PROMPT_TRIES
-            && (was_called || !is_search)
-        {
-            (Address::Nearby, Urgency::Payment, THRONG_AGAIN.after(self.tries))
-        } else if self.is_from_home && self.searches == 1 {
-            // The question may lie behind hours of texts, and a payment should not.
-            (payee, Urgency::Payment, to_scale(turn, SEARCH_AGAIN.after(self.searches)))
-        } else if was_called {
-            (payee, Urgency::Text, to_scale(turn, SEARCH_AGAIN.after(self.searches)))
-        } else if self.tries >= PROMPT_TRIES {
-            (payee, Urgency::Text, SLOW_AGAIN)
-        } else if bustle.is_brisk(turn.now) && !is_at_home && !is_search {
-            (Address::Nearby, Urgency::Payment, AGAIN.after(self.tries))
-        } else if bustle.was_jammed(turn.now) {
-            (payee, Urgency::Text, to_scale(turn, AFTER_MARKET_AGAIN.after(self.searches)))
+        let is_overdue = self.tries >= PROMPT_TRIES;
+        self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
+        let message =
+            if self.has_asked { Message::WantReceipt { payer, seq, payee, is_near } } else { self.show() };
+        let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
+        turn.send(to, if is_overdue && !is_near { Urgency::Text } else { Urgency::Payment }, &message);
+        let wait = if is_overdue {
+            SLOW_AGAIN
+        } else if is_near {
+            AGAIN.after(self.tries)
+        } else if was_called && !is_thronged {
+            SEARCH_AGAIN.after(self.searches)
         } else {
-            (payee, Urgency::Payment, AGAIN.after(self.tries))
-        }
+            turn.allow_for_queues(AGAIN.after(self.tries))
+        };
+        (self.tries, self.searches) = (self.tries + 1, self.searches + u32::from(!is_near));
+        wait
     }
 }
 
@@ -117,18 +108,14 @@ impl Deliveries {
         request: Option<RequestId>,
         bustle: &Bustle,
     ) {
-        let is_called = certificate.batch.orders.len() > 1 || bustle.is_brisk(turn.now);
-        let due = if is_called {
+        let due = if bustle.is_called_out(turn, &certificate) {
             turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now))
         } else {
             turn.now
         };
-        let is_from_home =
-            bustle.is_home_from_jam(turn) && turn.now.since(certificate.batch.stamp.time()) < FRESH;
         let row = (order, certificate, request);
         DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
         self.open(turn, secret, row, due);
-        self.open.entry(order.seq).and_modify(|delivery| delivery.is_from_home = is_from_home);
     }
 
     fn open(
@@ -153,7 +140,6 @@ impl Deliveries {
                     tries: 0,
                     searches: 0,
                     has_asked: false,
-                    is_from_home: false,
                 },
             );
         }
@@ -187,16 +173,8 @@ impl Deliveries {
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
         for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
-            let (to, urgency, wait) = delivery.next_try(turn, bustle);
-            delivery.has_asked = urgency == Urgency::Text && !delivery.is_from_guest;
-            let message = if delivery.has_asked {
-                Message::WantReceipt { payer: self.payer, seq, payee: delivery.payee }
-            } else {
-                delivery.show()
-            };
-            turn.send(to, urgency, &message);
-            delivery.searches += u32::from(to != Address::Nearby);
-            (delivery.due, delivery.tries) = (turn.after_about(wait), delivery.tries + 1);
+            let wait = delivery.try_again(turn, self.payer, seq, bustle);
+            delivery.due = turn.after_about(wait);
         }
     }
 

@@ -7,12 +7,12 @@ mod client;
 mod closed;
 mod deliveries;
 mod evidence;
+mod lane;
 mod payments;
 mod purse;
 mod room;
 mod terms;
 mod till;
-mod turnstile;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -27,7 +27,7 @@ use self::bustle::Bustle;
 use self::clerk::Clerk;
 pub use self::client::{NOTE_BYTES_MAX, Notice, Outcome, PayError, Payment, Purchase, Taking, Waiting};
 use self::purse::Purse;
-use crate::message::Message;
+use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, Record};
 use crate::turn::Turn;
 
@@ -66,8 +66,11 @@ impl Wallet {
         };
         let purses: Vec<_> = members.iter().map(purse).collect::<Result<_, _>>()?;
         let wards: BTreeSet<_> = purses.iter().map(|purse| purse.ward).collect();
-        let mut wallet =
-            Self { purses, clerks: wards.into_iter().map(Clerk::new).collect(), bustle: Bustle::default() };
+        let mut wallet = Self {
+            purses,
+            clerks: wards.into_iter().map(Clerk::new).collect(),
+            bustle: Bustle::new(turn.charter),
+        };
         wallet.handle_timeout(turn);
         Ok(wallet)
     }
@@ -100,11 +103,8 @@ impl Wallet {
     /// Says whether anything came of it. In a market most messages concern somebody else.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         let mut mattered = false;
-        for index in 0..self.clerks.len() {
-            mattered |= self.clerks[index].due().is_some();
-            if let Some(certificate) = self.clerks[index].handle_message(turn, from, message, &self.bustle) {
-                self.hear_certificate(turn, from, &certificate);
-            }
+        for clerk in &mut self.clerks {
+            mattered |= clerk.handle_message(turn, from, message);
         }
         for purse in &mut self.purses {
             mattered |= purse.handle_message(turn, from, message);
@@ -113,9 +113,12 @@ impl Wallet {
             Message::Show { record: Record::Certificate(certificate) } => {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
-            Message::Cry { certificate } if self.hear_certificate(turn, from, certificate) => {
-                self.clerks.iter_mut().take(1).for_each(|clerk| clerk.call_out(turn, certificate));
-                mattered = true;
+            Message::Seal { batch, tally, .. } => {
+                let seal = |clerk: &mut Clerk| clerk.hear_seal(turn, *batch, tally, &self.bustle);
+                if let Some(certificate) = self.clerks.iter_mut().find_map(seal) {
+                    self.hear_certificate(turn, from, &certificate);
+                    mattered = true;
+                }
             }
             Message::Missed { payer, seq } => {
                 for purse in &mut self.purses {
@@ -123,14 +126,14 @@ impl Wallet {
                     purse.deliveries.hear_missed(turn, from, *payer, *seq);
                 }
             }
-            Message::WantReceipt { payer, seq, payee } => {
+            Message::WantReceipt { payer, seq, payee, is_near } => {
                 for purse in self.purses.iter_mut().filter(|purse| purse.member == *payee && !purse.is_guest)
                 {
-                    purse.till.hear_want_receipt(turn, *payer, *seq, &self.bustle);
+                    purse.till.hear_want_receipt(turn, *payer, *seq, *is_near);
                     mattered = true;
                 }
             }
-            Message::Departed { ward, stamp } => self.bustle.hear_departure(turn, *ward, *stamp),
+            Message::Departed { ticket } => self.bustle.hear_departure(turn.now, *ticket),
             _ => {}
         }
         if mattered {
@@ -140,7 +143,7 @@ impl Wallet {
     }
 
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
-        self.bustle.hear_batch(turn.now, &certificate.batch);
+        self.bustle.hear_return(turn.now, Ticket::of(&certificate.batch));
         let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
         let hear =
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
@@ -153,18 +156,15 @@ impl Wallet {
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
                 purse.advance(turn, &self.bustle);
                 if let Some(handover) = purse.handover.take() {
-                    clerk.take(turn, handover, &self.bustle);
+                    clerk.take(turn, handover, &mut self.bustle);
                 } else if purse.attempt.is_none() {
                     clerk.withdraw(purse.member);
                 }
             }
-            clerk.handle_timeout(turn, &self.bustle);
-            if let Some(stamp) = clerk.departed.take() {
-                self.bustle.turnstile.hear_departure(turn, ward, stamp);
-            }
-            for (payer, leaves_at) in clerk.take_departures() {
-                if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == payer) {
-                    purse.follow_departure(turn, leaves_at, &self.bustle);
+            clerk.handle_timeout(turn, &mut self.bustle);
+            for assurance in clerk.assurances.drain(..) {
+                if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == assurance.payer) {
+                    purse.hear_assurance(turn, &assurance, &self.bustle);
                 }
             }
         }

@@ -164,15 +164,9 @@ impl Purse {
             self.sign_next(turn);
         }
         self.release_if_curbed(turn);
-        let is_longer = self.sign_ahead(turn);
         self.tend_attempt(turn, bustle);
-        if let Some(order) = self.account.signed.filter(|_| is_longer && self.handover.is_none()) {
-            self.handover =
-                Some(Handover::Longer(order.sign_with(&self.account.ahead, &self.secret, turn.charter)));
-        }
-
         self.deliveries.handle_timeout(turn, bustle);
-        self.till.handle_timeout(turn, &self.secret, bustle);
+        self.till.handle_timeout(turn, &self.secret);
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -217,13 +211,10 @@ impl Purse {
         self.save(turn);
     }
 
-    /// Chains on the payments that are next in line, as far as they are plainly affordable. Says whether it did.
-    fn sign_ahead(&mut self, turn: &mut Turn) -> bool {
-        let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return false };
-        let before = self.account.ahead.len();
-        while self.account.ahead.len() < SignedOrder::AHEAD_MAX
-            && self.attempt.as_ref().is_none_or(Attempt::is_at_home)
-        {
+    /// Chains on the payments that are next in line, as far as they are plainly affordable.
+    pub(super) fn sign_ahead(&mut self, turn: &mut Turn) {
+        let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
+        while self.account.ahead.len() < SignedOrder::AHEAD_MAX {
             let place = 1 + self.account.ahead.len();
             let Some((request, keyed)) =
                 self.payments.line().nth(place).filter(|(_, keyed)| !keyed.wants_release)
@@ -250,7 +241,6 @@ impl Purse {
             turn.effects.notices.push(Notice::Signed { request, seq });
             self.save(turn);
         }
-        self.account.ahead.len() > before
     }
 
     fn signed_cost(&self, turn: &Turn) -> i128 {

@@ -1,12 +1,12 @@
 //! Gathering orders into a batch, on handsets' airtime.
 //!
-//! Shortly before a batch is due, a payer goes to its ward's room. A clerk there calls the roll every second: who it
-//! is, when it will close, and whose orders it has lately taken. The payer offers its order after a roll
-//! call, and leaves when it hears its name. If the room is silent, the payer becomes the clerk.
+//! A payer steps into its ward's room, offers its order, and leaves when a clerk's roll call names it. If
+//! nobody answers, the payer stays and is the clerk of the next batch. So a batch has one handset in the room
+//! for its whole headway, and the others for a second each.
 //!
-//! Offers answer roll calls and never a timer, so a crowded room slows down rather than fills with repeats.
 //! A clerk is not trusted. It can only make a payer try again.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
@@ -17,34 +17,61 @@ use crate::message::{Message, RollCall};
 use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::turn::Turn;
 
-/// And up to half as much again, so that two clerks who cannot hear each other do not stay in step.
-const CALL_GAP: Duration = Duration::from_millis(800);
-/// After an offer the next roll call comes sooner, and answers all that arrive meanwhile.
-const ANSWER_GAP: Duration = Duration::from_millis(600);
-/// A room that has been silent for three roll calls has no clerk.
-const SILENCE: Duration = Duration::from_millis(3000);
-/// A clerk does not close while offers are still coming.
-const LINGER: Duration = Duration::from_millis(1500);
-/// A stallholder waits this much longer for somebody else to be the clerk.
-const RELUCTANCE: Duration = Duration::from_secs(3);
-/// Those who wait for a roll call must not all answer it at once.
-const OFFER_SPREAD: Duration = Duration::from_millis(700);
-/// An offer may still be waiting for a clear channel, and more so the more there have been.
-const OFFER_AGAIN: Duration = Duration::from_millis(1800);
+/// The least time between two roll calls, each of which answers all the offers since the last.
+const CALL_GAP: Duration = Duration::from_millis(600);
+const NAMINGS: u8 = 3;
+/// From an offer's leaving to giving up on an answer.
+const ANSWER_WAIT: Duration = Duration::from_millis(1000);
+/// The next offer is put off by up to this much for each that others were heard to make, so that a crowded
+/// room slows down rather than fills with repeats.
+const WAIT_PER_RIVAL: Duration = Duration::from_millis(400);
+const PAUSE_MAX: Duration = Duration::from_secs(40);
+/// A room in which so many offers draw no roll call has no clerk. One does that in eight by chance.
+const SILENT_OFFERS: u32 = 2;
 /// A clerk that has not taken an order after so many offers is given up on.
-const OFFERS_MAX: u32 = 8;
-/// A payer leaves a crush, and comes back later, after hearing so many others offer or after so many offers of its own.
-const RIVALS_MAX: u32 = 24;
-const CRUSH_OFFERS: u32 = 3;
-pub const CRUSHES_MAX: u32 = 12;
+const OFFERS_MAX: u32 = 10;
+/// How long a stallholder who found no clerk goes back to its customers for.
+const LOOK_AGAIN: Duration = Duration::from_millis(2500);
+/// A new clerk stays at least this long, in case the room has one already.
+const STAY_MIN: Duration = Duration::from_millis(1500);
 /// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
 const SPARE_BYTES: usize = 8;
 
-#[derive(Clone)]
 enum Duty {
     Away,
-    Waiting { take_over_at: Time, offer_at: Option<Time>, offers: u32, rested_at: Time },
-    Clerk { name: u8, closes_at: Time, call_at: Time, taken: [Vec<MemberId>; 2], is_stubborn: bool },
+    /// A stallholder between two looks into the room.
+    Outside {
+        until: Time,
+    },
+    Offering(Offers),
+    Clerk(Desk),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Offers {
+    made: u32,
+    /// Those since a clerk was last heard.
+    in_silence: u32,
+    /// The offers that others were heard to make.
+    rivals: u32,
+    /// When the last was made, while its answer may still come.
+    made_at: Option<Time>,
+    due: Time,
+}
+
+struct Desk {
+    name: u8,
+    called_at: Time,
+    call_at: Option<Time>,
+    /// The payers who have offered lately, and in how many more calls to name each, since one may be missed.
+    taken: BTreeMap<MemberId, u8>,
+}
+
+/// An order that another handset has taken into its batch.
+pub struct Entrusted {
+    pub payer: MemberId,
+    pub clerk: Address,
+    pub leaves_at: Time,
 }
 
 pub struct Room {
@@ -52,240 +79,221 @@ pub struct Room {
     duty: Duty,
     /// The orders that this handset answers for: its members' own, and as a clerk other people's.
     tray: Vec<SignedOrder>,
-    /// When the batch is due to leave.
+    /// When the batch leaves, if this handset has to be its clerk.
     leaves_at: Time,
-    /// In the room a stallholder is deaf to its customers, so it hands the clerk's duty on.
+    /// In the room a stallholder is deaf to its customers, so it leaves being the clerk to others.
     is_reluctant: bool,
-    /// When orders will leave that were handed to another clerk.
-    pub departures: Vec<(MemberId, Time)>,
-    /// Orders that came too late for the batch.
-    pub left_behind: Vec<SignedOrder>,
-    /// How many times in a row the room was too crowded to get an order taken.
-    pub crushes: u32,
-    /// The offers that were heard from others while waiting.
-    rivals: u32,
     /// A tray that is ready to go to the ward.
     pub closed: Option<Vec<SignedOrder>>,
 }
 
 impl Room {
     pub fn new(ward: WardId) -> Self {
-        let (tray, departures) = Default::default();
         Self {
             ward,
             duty: Duty::Away,
-            tray,
+            tray: Vec::new(),
             leaves_at: Time::ZERO,
-            left_behind: Vec::new(),
-            crushes: 0,
-            rivals: 0,
             is_reluctant: false,
-            departures,
             closed: None,
         }
     }
 
     pub fn is_inside(&self) -> bool {
-        !matches!(self.duty, Duty::Away)
+        matches!(self.duty, Duty::Offering(_) | Duty::Clerk(_))
     }
 
     pub fn due(&self) -> Option<Time> {
-        match self.duty {
+        match &self.duty {
             Duty::Away => None,
-            Duty::Waiting { take_over_at, offer_at, .. } => {
-                Some(offer_at.map_or(take_over_at, |at| at.min(take_over_at)))
-            }
-            Duty::Clerk { closes_at, call_at, .. } => Some(closes_at.min(call_at)),
+            Duty::Outside { until: due } | Duty::Offering(Offers { due, .. }) => Some(*due),
+            Duty::Clerk(desk) => Some(desk.call_at.map_or(self.leaves_at, |at| at.min(self.leaves_at))),
         }
     }
 
     pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, leaves_at: Time, is_reluctant: bool) {
         self.withdraw(order.order.payer);
         self.tray.push(order);
-        (self.leaves_at, self.is_reluctant) = (leaves_at, is_reluctant);
-        if !self.is_inside() {
-            self.rivals = 0;
-            self.wait(turn);
+        match self.duty {
+            Duty::Clerk(_) if Self::is_full(&self.tray, turn) => self.close(turn, None),
+            Duty::Clerk(_) => {}
+            _ => {
+                (self.leaves_at, self.is_reluctant) = (leaves_at, is_reluctant);
+                self.offer(turn, Offers::default());
+            }
         }
     }
 
     /// Takes an order off the tray, because its number is settled or it is being replaced.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.tray.retain(|held| held.order.payer != payer);
-        if self.tray.is_empty() && matches!(self.duty, Duty::Waiting { .. }) {
+        if self.tray.is_empty() {
             self.duty = Duty::Away;
         }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let now = turn.now;
-        match self.duty {
-            // Frames that collide sound like silence, and a crush must not turn all who are in it into clerks.
-            Duty::Waiting { take_over_at, .. } if take_over_at <= now => {
-                if self.crushes < CRUSHES_MAX && turn.dice.random_range(0..=self.rivals / 3) > 0 {
-                    self.give_way();
-                } else {
-                    self.take_over(turn, self.leaves_at, false);
-                }
-            }
-            Duty::Waiting { offers: CRUSH_OFFERS.., offer_at: Some(_), .. }
-                if self.rivals > CRUSH_OFFERS && self.crushes < CRUSHES_MAX =>
-            {
-                self.give_way()
-            }
-            Duty::Waiting { offers: OFFERS_MAX.., offer_at: Some(_), .. } => self.take_over(turn, now, true),
-            Duty::Waiting { take_over_at, offer_at: Some(at), offers, .. } if at <= now => {
-                for &order in &self.tray {
-                    turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Offer { order });
-                }
-                let rested_at = now + OFFER_AGAIN * (offers + 1);
-                self.duty = Duty::Waiting { take_over_at, offer_at: None, offers: offers + 1, rested_at };
-            }
-            _ => {}
+        if self.due().is_none_or(|due| due > turn.now) {
+            return;
         }
         match self.duty {
-            Duty::Clerk { closes_at, .. } if closes_at <= now => self.close(turn, None),
-            Duty::Clerk { call_at, .. } if call_at <= now => self.call_roll(turn, None),
-            _ => {}
+            Duty::Away => {}
+            Duty::Outside { .. } => {
+                self.offer(turn, Offers { in_silence: SILENT_OFFERS - 1, ..Offers::default() })
+            }
+            Duty::Offering(offers) => self.miss_answer(turn, offers),
+            Duty::Clerk(_) if self.leaves_at <= turn.now => self.close(turn, None),
+            Duty::Clerk(_) => self.call_roll(turn, None, false),
         }
     }
 
-    pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder) {
+    fn offer(&mut self, turn: &mut Turn, before: Offers) {
+        for &order in &self.tray {
+            turn.send(
+                Address::Room(self.ward),
+                Urgency::Payment,
+                &Message::Offer { order, is_reluctant: self.is_reluctant },
+            );
+        }
+        let (made, in_silence) = (before.made + 1, before.in_silence + 1);
+        let (made_at, due) = (Some(turn.now), turn.now + ANSWER_WAIT);
+        self.duty = Duty::Offering(Offers { made, in_silence, made_at, due, ..before });
+    }
+
+    fn miss_answer(&mut self, turn: &mut Turn, offers: Offers) {
+        if let Some(made_at) = offers.made_at {
+            // In a rush an offer can wait for seconds for a clear channel.
+            let due = made_at.max(turn.carrier.spoke_in_room_at()) + ANSWER_WAIT;
+            self.duty = if due > turn.now {
+                Duty::Offering(Offers { due, ..offers })
+            } else {
+                Self::pause(turn, offers)
+            };
+        } else if offers.made >= OFFERS_MAX {
+            self.leave_with_tray();
+        } else if offers.in_silence < SILENT_OFFERS {
+            self.offer(turn, offers);
+        } else if self.is_reluctant && turn.now < self.leaves_at {
+            self.duty = Duty::Outside { until: turn.after_about(LOOK_AGAIN) };
+        } else {
+            self.take_over(turn);
+        }
+    }
+
+    fn pause(turn: &mut Turn, offers: Offers) -> Duty {
+        let longest = (WAIT_PER_RIVAL * (1 + offers.rivals * offers.made)).min(PAUSE_MAX);
+        Duty::Offering(Offers {
+            made_at: None,
+            due: turn.now + longest.mul_f32(turn.dice.random()),
+            ..offers
+        })
+    }
+
+    pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder, is_reluctant: bool) {
         let payer = offer.order.payer;
-        let is_for_us =
-            matches!(self.duty, Duty::Clerk { .. }) && turn.charter.member(payer).ward == self.ward;
-        // Somebody else has heard a clerk.
-        if let Duty::Waiting { take_over_at, .. } = &mut self.duty
-            && turn.charter.member(payer).ward == self.ward
-        {
-            *take_over_at = (*take_over_at).max(turn.now + SILENCE / 2);
+        if let Duty::Offering(offers) = &mut self.duty {
+            offers.rivals += 1;
         }
-        self.rivals += 1;
-        if matches!(self.duty, Duty::Waiting { .. })
-            && self.rivals > RIVALS_MAX + 2 * self.tray.len() as u32
-            && self.crushes < CRUSHES_MAX
-        {
-            return self.give_way();
-        }
-        if !is_for_us || !offer.signature.is_point() {
+        let Duty::Clerk(desk) = &mut self.duty else { return };
+        if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
             return;
         }
         match self.tray.iter().find(|held| held.order.payer == payer) {
             // Signatures are not checked here, so a forged offer must not be able to push out a true one.
             Some(held) if *held != offer => return,
             Some(_) => {}
-            None if self.is_reluctant && self.tray.len() == 1 => {
-                self.call_roll(turn, Some(payer));
-                return self.wait(turn);
-            }
+            None if Self::is_full(&self.tray, turn) && is_reluctant => return,
             None if Self::is_full(&self.tray, turn) => return self.close(turn, Some(payer)),
             None => self.tray.push(offer),
         }
-        if let Duty::Clerk { call_at, closes_at, taken: [latest, _], .. } = &mut self.duty {
-            if !latest.contains(&payer) {
-                *closes_at = (*closes_at).max(turn.now + LINGER);
-            }
-            latest.retain(|other| *other != payer);
-            latest.push(payer);
-            *call_at = (*call_at).min(turn.now + ANSWER_GAP);
-        }
+        desk.taken.insert(payer, NAMINGS);
+        desk.call_soon();
     }
 
-    pub fn hear_roll_call(&mut self, turn: &mut Turn, call: &RollCall) {
+    /// Returns those of this handset's orders that the caller has taken.
+    pub fn hear_roll_call(&mut self, turn: &mut Turn, clerk: Address, call: &RollCall) -> Vec<Entrusted> {
         if call.ward != self.ward || !self.is_inside() {
-            return;
+            return Vec::new();
         }
-        let other_closes_at = call.closing_time(turn.now);
-        for held in self.tray.extract_if(.., |held| {
-            call.taken.contains(&held.order.payer) && matches!(self.duty, Duty::Waiting { .. })
-        }) {
-            self.departures.push((held.order.payer, other_closes_at));
-        }
-
-        match self.duty {
-            Duty::Waiting { .. } if self.tray.is_empty() => (self.duty, self.crushes) = (Duty::Away, 0),
-            Duty::Waiting { .. } if self.tray.iter().any(|held| Some(held.order.payer) == call.successor) => {
-                self.take_over(turn, self.leaves_at, false);
+        // Of two clerks in one room, the one with fewer orders hands them over.
+        if let Duty::Clerk(desk) = &mut self.duty
+            && (call.is_last || (usize::from(call.orders), call.clerk) <= (self.tray.len(), desk.name))
+        {
+            if !call.is_last {
+                desk.call_at = Some(turn.now);
             }
-            Duty::Waiting { offers: 0, .. }
-                if call.is_last && call.successor.is_none() && self.leaves_at < turn.now + SILENCE * 2 =>
-            {
-                (self.duty, self.left_behind) = (Duty::Away, core::mem::take(&mut self.tray));
-            }
-            Duty::Waiting { offer_at, offers, rested_at, .. } => {
-                let may_offer = rested_at <= turn.now && !call.is_last;
-                let offer_at =
-                    offer_at.or(may_offer.then(|| turn.now + OFFER_SPREAD.mul_f32(turn.dice.random())));
-                let take_over_at = self.after_silence(turn);
-                self.duty = Duty::Waiting { take_over_at, offer_at, offers, rested_at };
-            }
-            // Of two clerks in one room, the one with the higher number hands its orders over.
-            Duty::Clerk { name, is_stubborn: false, .. } if !call.is_last && call.clerk < name => {
-                self.wait(turn);
-                self.hear_roll_call(turn, call);
-            }
-            _ => {}
+            return Vec::new();
         }
-    }
-
-    fn after_silence(&self, turn: &mut Turn) -> Time {
-        turn.after_about(SILENCE) + if self.is_reluctant { RELUCTANCE } else { Duration::ZERO }
-    }
-
-    fn wait(&mut self, turn: &mut Turn) {
-        let take_over_at = self.after_silence(turn);
-        self.duty = Duty::Waiting { take_over_at, offer_at: None, offers: 0, rested_at: turn.now };
-    }
-
-    fn give_way(&mut self) {
-        (self.duty, self.left_behind) = (Duty::Away, core::mem::take(&mut self.tray));
-        self.crushes += 1;
-    }
-
-    fn take_over(&mut self, turn: &mut Turn, closes_at: Time, is_stubborn: bool) {
-        // A clerk that starts later gets a higher number, and so is the one to give way.
-        let lateness = 63u64.saturating_sub(closes_at.since(turn.now).as_secs()) as u8;
-        let (name, call_at) = (lateness << 2 | turn.dice.random_range(0..4), turn.now);
-        let closes_at = closes_at.max(turn.now + if is_stubborn { Duration::ZERO } else { LINGER * 2 });
-        self.duty = Duty::Clerk { name, closes_at, call_at, taken: Default::default(), is_stubborn };
-    }
-
-    fn roll_call(&self, successor: Option<MemberId>, is_last: bool) -> Option<Message> {
-        let Duty::Clerk { name, closes_at, taken: [latest, before], .. } = &self.duty else { return None };
-        // Each name is in two calls, since one may be missed.
-        let taken =
-            latest.iter().chain(before.iter().filter(|payer| !latest.contains(payer))).copied().collect();
-        let closes_at_s = closes_at.as_secs() as u8;
-        Some(Message::Roll {
-            call: RollCall { ward: self.ward, clerk: *name, closes_at_s, is_last, taken, successor },
-        })
-    }
-
-    fn call_roll(&mut self, turn: &mut Turn, successor: Option<MemberId>) {
-        if let Some(call) = self.roll_call(successor, false) {
-            turn.send(Address::Room(self.ward), Urgency::Payment, &call);
+        let leaves_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
+        let taken = self.tray.extract_if(.., |held| call.taken.contains(&held.order.payer));
+        let entrusted = taken.map(|held| Entrusted { payer: held.order.payer, clerk, leaves_at }).collect();
+        let is_successor = self.tray.iter().any(|held| Some(held.order.payer) == call.successor);
+        match &mut self.duty {
+            _ if self.tray.is_empty() => self.duty = Duty::Away,
+            _ if is_successor => self.take_over(turn),
+            Duty::Offering(offers) => {
+                offers.in_silence =
+                    if call.is_last && call.successor.is_none() { SILENT_OFFERS - 1 } else { 0 }
+            }
+            _ => {
+                self.duty = Self::pause(turn, Offers { made: 1, rivals: self.tray.len() as u32, ..Offers::default() })
+            }
         }
-        if let Duty::Clerk { call_at, taken: [latest, before], .. } = &mut self.duty {
-            (*call_at, *before) = (turn.after_about(CALL_GAP), core::mem::take(latest));
+        entrusted
+    }
+
+    fn take_over(&mut self, turn: &mut Turn) {
+        self.leaves_at = self.leaves_at.max(turn.now + STAY_MIN);
+        let (name, called_at) = (turn.dice.random(), turn.now);
+        self.duty = Duty::Clerk(Desk { name, called_at, call_at: None, taken: Default::default() });
+        self.call_roll(turn, None, false);
+    }
+
+    fn call_roll(&mut self, turn: &mut Turn, successor: Option<MemberId>, is_last: bool) {
+        let Duty::Clerk(desk) = &mut self.duty else { return };
+
+        let call = RollCall {
+            ward: self.ward,
+            clerk: desk.name,
+            orders: self.tray.len() as u8,
+            leaves_in_s: self.leaves_at.since(turn.now).as_secs().try_into().unwrap_or(u8::MAX),
+            is_last,
+            taken: desk.taken.keys().copied().collect(),
+            successor,
+        };
+        // Whoever misses the last goes on to be in two batches, so it is said twice.
+        for _ in 0..=usize::from(is_last) {
+            turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Roll { call: call.clone() });
         }
+        desk.taken.retain(|_, namings| {
+            *namings -= 1;
+            *namings > 0
+        });
+        (desk.called_at, desk.call_at) = (turn.now, None);
     }
 
     fn close(&mut self, turn: &mut Turn, successor: Option<MemberId>) {
-        if let Duty::Clerk { closes_at, .. } = &mut self.duty {
-            *closes_at = turn.now;
-        }
-        // Whoever misses this goes on to make a batch of their own, so it is said twice.
-        for call in core::iter::repeat_n(self.roll_call(successor, true), 2).flatten() {
-            turn.send(Address::Room(self.ward), Urgency::Payment, &call);
-        }
-        (self.duty, self.closed) = (Duty::Away, Some(core::mem::take(&mut self.tray)));
+        self.leaves_at = turn.now;
+        self.call_roll(turn, successor, true);
+        self.leave_with_tray();
     }
 
-    pub fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
+    fn leave_with_tray(&mut self) {
+        self.duty = Duty::Away;
+        self.closed.get_or_insert_default().append(&mut self.tray);
+    }
+
+    fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
         let submission = Submission::unsigned(tray, Stamp::at(turn.now), turn.charter);
         let bytes =
             submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
         bytes + SPARE_BYTES > turn.carrier.piece_bytes()
             || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
+    }
+}
+
+impl Desk {
+    fn call_soon(&mut self) {
+        self.call_at = Some(self.called_at + CALL_GAP);
     }
 }

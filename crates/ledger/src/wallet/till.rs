@@ -27,7 +27,7 @@ const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
 const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
 /// A clerk calls each certificate several times, and one receipt answers them all.
-const RECEIPT_GAP: Duration = Duration::from_secs(10);
+const RECEIPT_GAP: Duration = Duration::from_secs(5);
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
@@ -95,6 +95,18 @@ impl Drawer {
             put_offs: 0,
             is_urgent: false,
         })
+    }
+}
+
+/// Where the receipt goes, for an order whose certificate came `from` there.
+fn receipt_address(turn: &Turn, order: &Order, from: Address, is_near: bool) -> Option<Address> {
+    let handset = turn.charter.member(order.payer).handset;
+    match from {
+        Address::Guest { .. } if order.is_from_guest() => Some(from),
+        // Nobody can tell where a guest is until it shows the certificate itself.
+        _ if order.is_from_guest() && from != Address::Handset(handset) => None,
+        _ if is_near => Some(Address::InEarshot(handset)),
+        _ => Some(Address::Handset(handset)),
     }
 }
 
@@ -212,7 +224,14 @@ impl Till {
             let is_asking = matches!(heard.from, Address::Guest { .. })
                 || heard.from == Address::Handset(turn.charter.member(order.payer).handset);
             if is_new || is_asking {
-                self.owe_receipt(turn, *order, heard.from, bustle);
+                // A payer who did not show it is most likely in earshot of whoever did, and asks if not.
+                let is_near = !is_asking && bustle.is_called_out(turn, certificate);
+                let wait = if is_asking {
+                    Duration::ZERO
+                } else {
+                    bustle.receipt_spread(turn.now).mul_f32(turn.dice.random())
+                };
+                self.owe_receipt(turn.now, *order, receipt_address(turn, order, heard.from, is_near), wait);
             }
             is_paid = true;
         }
@@ -220,14 +239,16 @@ impl Till {
     }
 
     /// Sends a receipt again, or says that the certificate never came.
-    pub fn hear_want_receipt(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) {
+    pub fn hear_want_receipt(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, is_near: bool) {
         let member = turn.charter.member(payer);
-        let (home, held) = (Address::Handset(member.handset), &self.drawers[member.ward.index()].held);
+        let home =
+            if is_near { Address::InEarshot(member.handset) } else { Address::Handset(member.handset) };
+        let held = &self.drawers[member.ward.index()].held;
         let certificate = held
             .get(&(payer, seq))
             .and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
         match certificate.as_ref().and_then(|certificate| certificate.order_of(payer, seq)) {
-            Some((_, order)) => self.owe_receipt(turn, *order, home, bustle),
+            Some((_, order)) => self.owe_receipt(turn.now, *order, Some(home), Duration::ZERO),
             None => turn.send(home, Urgency::Payment, &Message::Missed { payer, seq }),
         }
     }
@@ -267,18 +288,13 @@ impl Till {
         self.paid_at = Some(turn.now);
     }
 
-    fn owe_receipt(&mut self, turn: &mut Turn, order: Order, from: Address, bustle: &Bustle) {
-        let home = Address::Handset(turn.charter.member(order.payer).handset);
-        let to = match from {
-            Address::Guest { .. } if order.is_from_guest() => from,
-            // Nobody can tell where a guest is until it shows the certificate itself.
-            _ if order.is_from_guest() && from != home => return,
-            _ => home,
-        };
-        let now = turn.now;
+    fn owe_receipt(&mut self, now: Time, order: Order, to: Option<Address>, wait: Duration) {
+        let Some(to) = to else { return };
         self.receipts.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < RECEIPT_GAP);
-        let due = now + bustle.receipt_spread(now).mul_f32(turn.dice.random());
-        self.receipts.entry((order, to)).or_insert((due, false));
+        let (due, is_sent) = self.receipts.entry((order, to)).or_insert((now + wait, false));
+        if !*is_sent {
+            *due = (*due).min(now + wait);
+        }
     }
 
     /// Says whether the statement answers a question of this till's.
@@ -309,16 +325,14 @@ impl Till {
         true
     }
 
-    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, bustle: &Bustle) {
-        // The thousands that a jam leaves owing cost less if they may share frames.
-        let receipt_urgency = if bustle.is_home_from_jam(turn) { Urgency::Text } else { Urgency::Payment };
+    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let now = turn.now;
         for ((order, to), sending) in
             self.receipts.iter_mut().filter(|(_, (at, is_sent))| !is_sent && *at <= now)
         {
             turn.send(
                 *to,
-                receipt_urgency,
+                Urgency::Payment,
                 &Message::Receipt { tag: receipt(order, secret, order.payer, turn.charter) },
             );
             *sending = (now, true);

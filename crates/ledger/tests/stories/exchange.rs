@@ -332,7 +332,7 @@ impl Exchange {
         };
         let to = match to {
             Address::Ward(ward) => entry(ward).unwrap_or(to),
-            Address::HandsetAt { handset, .. } => Address::Handset(handset),
+            Address::HandsetAt { handset, .. } | Address::InEarshot(handset) => Address::Handset(handset),
             _ => to,
         };
         if is_relay(from) && is_relay(to) && !nodes.contains(&to) {

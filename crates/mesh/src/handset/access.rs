@@ -5,8 +5,19 @@ use harrow_base::{Duration, Time};
 
 use crate::hop::Core;
 
-/// Carrier sense with backoff. After any frame, relays may start first, then handsets with a payment
-/// for all to hear, then the rest.
+/// Who may start first after a frame, once relays have had their chance.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    /// A clerk's answer in a room. It follows the next frame at once, as a relay does.
+    Answer,
+    /// A payment's word for all to hear, or for a ward.
+    First,
+    /// One of the hundreds that a rush brings to a room.
+    Offer,
+    Rest,
+}
+
+/// Carrier sense with backoff.
 #[derive(Default)]
 pub struct Access {
     last_end: Time,
@@ -17,8 +28,8 @@ pub struct Access {
     /// Busy answers in a row.
     busy: u8,
     not_before: Time,
-    /// What is being sensed for, and whether it goes first.
-    sensing: Option<(Tuning, bool)>,
+    awaits_gap: bool,
+    sensing: Option<(Tuning, Rank)>,
     clear: Option<(Tuning, Time)>,
 }
 
@@ -30,14 +41,21 @@ impl Access {
     const GAP: Duration = Duration::from_millis(50);
     const FIRST_BACKOFF: Duration = Duration::from_millis(60);
     const BACKOFF: Duration = Duration::from_millis(120);
+    const OFFER_BACKOFF: Duration = Duration::from_millis(250);
+    const OFFER_DOUBLINGS_MAX: u8 = 6;
     const DOUBLINGS_MAX: u8 = 6;
     /// A clear channel is no longer known to be clear after this.
     const CLEAR_LIFE: Duration = Duration::from_millis(100);
 
-    pub fn heard(&mut self, now: Time, heard: Heard) {
+    /// Says whether the handset was waiting for this frame to end.
+    pub fn heard(&mut self, now: Time, heard: Heard) -> bool {
         self.load =
             self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
         self.last_end = now;
+        if self.awaits_gap {
+            self.not_before = now;
+        }
+        core::mem::take(&mut self.awaits_gap)
     }
 
     /// The last frame came from a market.
@@ -57,8 +75,12 @@ impl Access {
     }
 
     /// Asks the radio, or wakes the handset when its backoff is over.
-    pub fn sense(&mut self, core: &mut Core, now: Time, tuning: Tuning, goes_first: bool) -> Option<Command> {
-        let gap = if goes_first { Self::FIRST_GAP } else { Self::GAP };
+    pub fn sense(&mut self, core: &mut Core, now: Time, tuning: Tuning, rank: Rank) -> Option<Command> {
+        let gap = match rank {
+            Rank::Answer => Duration::ZERO,
+            Rank::First | Rank::Offer => Self::FIRST_GAP,
+            Rank::Rest => Self::GAP,
+        };
         if now < self.last_end + gap {
             // All who were put off by the gap must not come back at its end together.
             let after = self.last_end + gap + core.jitter(gap * 2);
@@ -68,7 +90,7 @@ impl Access {
             core.wake_at(self.not_before);
             return None;
         }
-        self.sensing = Some((tuning, goes_first));
+        self.sensing = Some((tuning, rank));
         core.await_answer();
         Some(Command::Sense(tuning))
     }
@@ -76,13 +98,17 @@ impl Access {
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
         match (answer, self.sensing.take()) {
             (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
-            (Answer::Busy, Some((tuning, goes_first))) => {
-                let span = match goes_first {
-                    true => Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4),
-                    false => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
+            (Answer::Busy, Some((tuning, rank))) => {
+                let span = match rank {
+                    Rank::Offer => Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX)),
+                    Rank::Answer | Rank::First => {
+                        Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
+                    }
+                    Rank::Rest => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
                 };
                 self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 self.busy = self.busy.saturating_add(1);
+                self.awaits_gap = rank == Rank::Answer;
             }
             _ => self.last_end = now,
         }

@@ -24,7 +24,9 @@ const RELAYED_AGE: Duration = Duration::from_secs(60);
 
 impl Handset {
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        self.access.heard(now, heard);
+        if self.access.heard(now, heard) {
+            self.core.wake_at(now);
+        }
         let atlas = &self.core.atlas;
         let Ok((header, _)) = Header::parse(atlas, heard.bytes) else { return false };
         if atlas.markets.contains(&header.speaker.site()) {
@@ -141,6 +143,7 @@ impl Handset {
                 }
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
                 (Hop::Pocket, _) => turn += 1,
+                (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => self.core.arrive(now, piece),
                 (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
                 _ => {}

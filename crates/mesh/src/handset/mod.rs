@@ -13,7 +13,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::{Answer, Purpose, Tuning};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use rand::Rng;
 
 use self::access::Access;
@@ -47,6 +47,7 @@ pub struct Handset {
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
+    spoke_in_room_at: Time,
     /// What the radio was last told to listen to.
     listening: Option<Tuning>,
     /// Where the prompt ack of the last frame will come.
@@ -90,6 +91,7 @@ impl Handset {
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
+            spoke_in_room_at: Time::ZERO,
             listening: None,
             ack_tuning: None,
             answer_due: Time::ZERO,
@@ -122,15 +124,25 @@ impl Handset {
         }
         let due = now + self.first_wait(now, to, parcel.urgency);
         for held in self.core.cut(now, port, self.end(), to, &parcel) {
-            self.core.hold(now, Held { due, ..held });
+            self.core
+                .hold(now, Held { due, is_for_earshot: matches!(parcel.to, Address::InEarshot(_)), ..held });
         }
     }
 
     pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {
         if self.room != room {
             self.room = room;
+            self.core
+                .custody
+                .waiting
+                .retain(|held| !held.piece.is_offer() || Some(held.piece.to) == room.map(End::Room));
             self.core.wake_at(now);
         }
+    }
+
+    pub fn spoke_in_room_at(&self, now: Time) -> Time {
+        let is_waiting = self.core.custody.waiting.iter().any(|held| matches!(held.piece.to, End::Room(_)));
+        if is_waiting { now } else { self.spoke_in_room_at }
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {

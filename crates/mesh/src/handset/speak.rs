@@ -5,6 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Handset;
+use super::access::Rank;
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
 use crate::route::Route;
@@ -93,7 +94,7 @@ impl Handset {
             let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
             if self.can_pay(now, urgency, draft.airtime(&self.core.atlas)).is_some() {
                 if clear != Some(draft.tuning) {
-                    return self.access.sense(&mut self.core, now, draft.tuning, false);
+                    return self.access.sense(&mut self.core, now, draft.tuning, Rank::Rest);
                 }
                 self.locator.hailed(&mut self.core, now, sf);
                 return Some(draft.send(&mut self.core, now).0);
@@ -101,7 +102,14 @@ impl Handset {
         }
         let (index, route, allowed) = self.first_due(now)?;
         let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
-        let (to, goes_first) = (piece.to, *urgency == Urgency::Payment && route.hop != Hop::Pocket);
+        let to = piece.to;
+        let rank = match (to, route.hop) {
+            _ if piece.is_offer() => Rank::Offer,
+            (End::Room(_), _) => Rank::Answer,
+            (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
+            _ if *urgency == Urgency::Payment => Rank::First,
+            _ => Rank::Rest,
+        };
         let channel = match (route.hop, to, clear) {
             (Hop::Relay { .. } | Hop::Any(_), _, Some(tuning))
                 if self.core.atlas.channels.is_uplink(tuning.channel) =>
@@ -114,7 +122,7 @@ impl Handset {
         };
         let tuning = Tuning { channel, sf: route.sf };
         if clear != Some(tuning) {
-            return self.access.sense(&mut self.core, now, tuning, goes_first);
+            return self.access.sense(&mut self.core, now, tuning, rank);
         }
         self.send_pieces(now, tuning, index, route, allowed)
     }
@@ -177,10 +185,13 @@ impl Handset {
         }
         let mut index = 0;
         while let Some(held) = self.core.custody.waiting.get(index)
-            && route.hop != Hop::All
+            && (route.hop != Hop::All || to.pocket().is_some())
             && draft.body.pieces.len() < POCKETS_MAX
         {
-            let is_ready = held.ready <= now && held.piece.urgency >= urgency && index < 4 * POCKETS_MAX;
+            let is_ready = held.ready <= now
+                && (route.hop != Hop::All || held.is_for_earshot)
+                && held.piece.urgency >= urgency
+                && index < 4 * POCKETS_MAX;
             let is_same_way = |other: Route| (other.hop, other.sf) == (route.hop, route.sf);
             let goes_along = is_ready && self.route_at(now, index).is_some_and(is_same_way);
             if !(goes_along && draft.add_piece(&mut self.core, index, route, allowed)) {
@@ -190,8 +201,8 @@ impl Handset {
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
-            (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
-            (Hop::Pocket, Some(pocket)) if is_for_one => Hint::of(pocket),
+(Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
+(Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
         });
         let ticks = Header::new(draft.speaker, now).ticks(now);
@@ -202,6 +213,9 @@ impl Handset {
                 ticks,
                 &draft.body.pieces,
             );
+        }
+        if let End::Room(_) = to {
+            self.spoke_in_room_at = now + draft.airtime(&self.core.atlas);
         }
         let (command, receipt) = draft.send(&mut self.core, now);
         if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {

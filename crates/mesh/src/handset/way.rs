@@ -104,12 +104,14 @@ impl Handset {
         match held.piece.to {
             End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             End::Room(_) => return Some(Route::direct(Hop::All, Sf7)),
+            _ if held.is_for_earshot => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             _ => {}
         }
         match self.direct_way(now, held) {
             Some((place, tries)) if held.pocket_misses < tries => {
                 return Some(Route::direct(Hop::Pocket, place.sf));
             }
+
             // A rush must not push a market's receipts onto the relays ahead of its payments.
             Some(_) if self.in_crowd(now) => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
             _ => {}

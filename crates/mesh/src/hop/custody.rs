@@ -29,6 +29,8 @@ pub struct Held {
     pub gist: u64,
     pub purpose: Purpose,
     pub own: bool,
+    /// It is said once to a handset nearby, and not acked.
+    pub is_for_earshot: bool,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
     pub since: Time,
@@ -53,6 +55,7 @@ impl Held {
             gist: piece.gist(),
             purpose: piece.purpose(),
             own: false,
+            is_for_earshot: false,
             urgency: piece.urgency,
             since: now,
             stale: now + patience::life_of(&piece),

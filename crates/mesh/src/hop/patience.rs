@@ -85,7 +85,7 @@ pub fn life_of(piece: &Piece) -> Duration {
         (Urgency::Payment, End::Pocket(..)) => Duration::from_secs(1800),
         (Urgency::Payment, End::Nearby) => Duration::from_secs(120),
         // In a room, what is late is wrong.
-        (_, End::Room(_)) => Duration::from_secs(3),
+        (_, End::Room(_)) => Duration::from_secs(if piece.is_offer() { 40 } else { 3 }),
         (urgency, _) => life(urgency),
     }
 }

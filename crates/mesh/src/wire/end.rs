@@ -94,7 +94,7 @@ impl End {
     pub fn of(atlas: &Atlas, address: Address) -> Option<Self> {
         let charter = atlas.charter();
         match address {
-            Address::Handset(id) => (id.index() < charter.handsets.len())
+            Address::Handset(id) | Address::InEarshot(id) => (id.index() < charter.handsets.len())
                 .then(|| Self::Pocket(Pocket::Handset(id), atlas.home(id))),
             Address::HandsetAt { handset, near } => (handset.index() < charter.handsets.len()
                 && near.index() < charter.survey.sites.len())

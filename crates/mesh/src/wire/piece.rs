@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
+use harrow_charter::signature::Signature;
 use harrow_charter::{Parcel, RelayId, Urgency};
 
 use super::End;
@@ -100,6 +101,11 @@ impl Piece {
         let spot = if let End::Pocket(_, place) = self.to { u64::from(place.spot.0) } else { 0 };
         let avoided = self.avoid.iter().fold(0, |all, relay| all * 4099 + u64::from(relay.0) + 1);
         gist ^ u64::from(self.serial) ^ as_of << SERIAL_BITS ^ spot << 48 ^ avoided << 20
+    }
+
+    /// Whether it is said in a room, and is long enough to hold a signature. What is shorter answers such pieces.
+    pub fn is_offer(&self) -> bool {
+        matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
     }
 
     /// A guess from what is on the air anyway.

@@ -1,117 +1,147 @@
-//! Seeing a batch to its ward and back. The clerk keeps the batch, so only the votes need return, and it
-//! calls out the certificate for the payers and payees in earshot.
+//! Seeing a batch to its ward and back. The clerk keeps the batch, so only the votes need return.
+//!
+//! While a ward is silent its batches queue on their clerks' handsets, and not in the relays. One at a time is
+//! sent to try the way, and the rest follow when it is answered.
 
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency};
+use harrow_charter::{Address, SEATS, Urgency, WardId};
 use rand::Rng;
 
-use super::Clerk;
-use crate::message::Message;
+use super::{Assurance, Clerk};
+use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
-use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
+use crate::wallet::bustle::Bustle;
 
-/// Added to twice the usual round trip, before a batch is taken to be lost.
-const RESEND_MARGIN: Duration = Duration::from_secs(6);
-/// The same wait in a jam.
-const JAM_RESEND: Duration = Duration::from_secs(150);
-/// How often a market's batch is sent. Any other is sent twice at most.
-const MARKET_SENDINGS: u32 = 4;
-/// How long a batch is remembered after its last sending.
-const SEAL_WAIT: Duration = Duration::from_secs(7200);
+/// How far apart batches are sent to a ward that is silent,
+const PROBE_GAP: Duration = Duration::from_secs(40);
+/// and how far apart those that were held up follow, so that their tours do not collide.
+const FOLLOW_GAP: Duration = Duration::from_secs(4);
+/// How often a clerk that is held up looks whether its turn has come.
+const LOOK: Duration = Duration::from_secs(3);
+/// How often a clerk tells its payers that their batch is still in hand.
+pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
+/// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
+const MARKET_LIFE: Duration = Duration::from_secs(1800);
+const VILLAGE_SENDINGS: u32 = 2;
+/// The wait for an answer doubles so many times.
+const DOUBLINGS_MAX: u32 = 2;
+/// How long a batch is remembered after that, in case its seal comes late.
+const SEAL_WAIT: Duration = Duration::from_secs(3600);
 const SENT_MAX: usize = 8;
-/// How often a waiting clerk looks whether its turn has come, and over how long those who see so go.
-const TURNSTILE_LOOK: Duration = Duration::from_secs(3);
-const TURNSTILE_SPREAD: Duration = Duration::from_millis(1500);
-/// A seal that is this late may find its clerk at home.
-const LONG_GONE: Duration = Duration::from_secs(120);
 
 pub(super) struct Sent {
     submission: Submission,
     reference: Reference,
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
-    pub due: Time,
     sendings: u32,
-    /// It will not be sent again, and is kept only in case its seal comes late.
-    is_done: bool,
+    was_held_up: bool,
+    /// When to send it, or once it is given up, to forget it.
+    send_at: Time,
+    /// `None` once it is given up.
+    assure_at: Option<Time>,
+}
+
+impl Sent {
+    pub fn due(&self) -> Time {
+        self.assure_at.map_or(self.send_at, |at| at.min(self.send_at))
+    }
+
+    fn is_shared(&self) -> bool {
+        self.orders.len() > 1
+    }
+
+    fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        if self.is_shared() && bustle.is_thronged(turn) {
+            turn.now.since(self.submission.batch.stamp.time()) < MARKET_LIFE
+        } else {
+            self.sendings < VILLAGE_SENDINGS
+        }
+    }
+
+    fn is_held_up(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        let lane = bustle.lane(self.submission.batch.ward);
+        let gap = match lane.is_silent(turn.now) {
+            true if bustle.is_thronged(turn) => PROBE_GAP.max(lane.patience(turn.now)),
+            _ if self.was_held_up => FOLLOW_GAP,
+            _ => Duration::ZERO,
+        };
+        lane.left_at.is_some_and(|at| turn.now < at + gap)
+    }
+
+    fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
+        let ticket = Ticket::of(&self.submission.batch);
+        for _ in 0..=usize::from(bustle.is_thronged(turn)) {
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ticket });
+        }
+        turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });
+        bustle.hear_departure(turn.now, ticket);
+        let patience = bustle.lane(ticket.ward).patience(turn.now);
+        let patience = if bustle.is_thronged(turn) { patience } else { turn.allow_for_queues(patience) };
+        self.send_at = turn.now + patience * (1 << self.sendings.min(DOUBLINGS_MAX));
+        (self.sendings, self.was_held_up) = (self.sendings + 1, false);
+    }
+}
+
+/// If earlier tries have failed, the nearest seat may be the trouble.
+fn any_seat(turn: &mut Turn, ward: WardId) -> Address {
+    Address::Relay(turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)])
 }
 
 impl Clerk {
-    pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>, bustle: &Bustle) {
+    pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>) {
         if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.now), turn.charter) {
-            self.dispatch(turn, submission, orders, bustle);
+            self.dispatch(turn, submission, orders);
         }
     }
 
-    pub(super) fn dispatch(
-        &mut self,
-        turn: &mut Turn,
-        submission: Submission,
-        orders: Vec<SignedOrder>,
-        bustle: &Bustle,
-    ) {
-        self.room.departures.extend(submission.batch.orders.iter().map(|order| (order.payer, turn.now)));
+    pub(super) fn dispatch(&mut self, turn: &mut Turn, submission: Submission, orders: Vec<SignedOrder>) {
         if self.sent.len() >= SENT_MAX {
             self.sent.remove(0);
         }
-        let reference = submission.batch.reference();
-        self.sent.push(Sent { reference, submission, orders, due: turn.now, sendings: 0, is_done: false });
-        self.send_due(turn, bustle);
+        let (reference, send_at, assure_at) = (submission.batch.reference(), turn.now, Some(turn.now));
+        self.sent.push(Sent {
+            reference,
+            submission,
+            orders,
+            sendings: 0,
+            was_held_up: false,
+            send_at,
+            assure_at,
+        });
     }
 
-    /// Sends each batch whose turn has come. One that seems lost is sent again, but when the ward is silent
-    /// altogether it is left to the payers to try again, at their slower pace.
-    pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let (now, ward, is_thronged) = (turn.now, self.ward, bustle.is_thronged(turn));
-        self.sent.retain(|sent| sent.due > now || !sent.is_done);
-        for sent in self.sent.iter_mut().filter(|sent| sent.due <= now) {
-            let stamp = sent.submission.batch.stamp;
-            let opens_at = bustle.turnstile.opens_at(turn, ward, stamp, self.listening_since);
-            if (is_thronged || bustle.has_left_jam(turn))
-                && (opens_at > now || self.room.is_inside() || self.departed.is_some())
-            {
-                let opens_at = opens_at.max(now) + TURNSTILE_SPREAD.mul_f32(turn.dice.random_range(0.1..1.0));
-                sent.due = opens_at.min(turn.after_about(TURNSTILE_LOOK));
+    pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
+        let now = turn.now;
+        self.sent.retain(|sent| sent.send_at > now || sent.assure_at.is_some());
+        for sent in self.sent.iter_mut().filter(|sent| sent.due() <= now) {
+            let sendings = sent.sendings;
+            if sent.send_at <= now && !sent.is_worth_sending(turn, bustle) {
+                (sent.send_at, sent.assure_at) = (now + SEAL_WAIT, None);
                 continue;
+            } else if sent.send_at <= now && sent.is_held_up(turn, bustle) {
+                (sent.send_at, sent.was_held_up) = (turn.after_about(LOOK), true);
+            } else if sent.send_at <= now {
+                let is_doubtful = sendings + u32::from(!self.is_first_try) >= 2 && sendings % 2 == 1;
+                let to = if is_doubtful { any_seat(turn, self.ward) } else { Address::Ward(self.ward) };
+                sent.send(turn, to, bustle);
             }
-            let is_slow = is_thronged && bustle.is_jammed(turn, ward) || bustle.was_jammed(now);
-            if sent.sendings == 0 || is_slow || self.is_first_try || bustle.is_answering(now, ward) {
-                let sayings = if is_thronged || bustle.has_left_jam(turn) {
-                    2
-                } else {
-                    usize::from(!bustle.is_brisk(now) && sent.sendings == 0)
-                };
-                for _ in 0..sayings {
-                    turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ward, stamp });
-                }
-                self.departed = Some(stamp);
-                // If earlier tries have failed too, the nearest seat may be the trouble.
-                let any_seat =
-                    Address::Relay(turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)]);
-                let to = if sent.sendings == 0 || self.is_first_try || is_slow {
-                    Address::Ward(ward)
-                } else {
-                    any_seat
-                };
-                turn.send(to, Urgency::Payment, &Message::Submit { submission: sent.submission.clone() });
+            if sent.sendings == sendings && sent.assure_at.is_some_and(|at| at > now) {
+                continue;
+            } else if sent.sendings == sendings && sent.is_shared() {
+                turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
             }
-            sent.sendings += 1;
-            let most = if sent.orders.len() >= MARKET_ORDERS { MARKET_SENDINGS } else { 2 };
-            sent.is_done = sent.sendings >= most || bustle.is_home_from_jam(turn);
-            sent.due = match sent.is_done {
-                true => now + SEAL_WAIT,
-                false if is_slow => {
-                    turn.after_about(JAM_RESEND * sent.sendings * if is_thronged { 1 } else { 4 })
-                }
-                false => turn.after_about((bustle.round_trip(now, ward) * 2 + RESEND_MARGIN) * sent.sendings),
-            };
+            sent.assure_at = Some(now + ASSURANCE_GAP);
+            let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
+            self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
         }
     }
 
-    pub(super) fn hear_seal(
+    /// Returns the certificate when a seal completes one.
+    pub fn hear_seal(
         &mut self,
         turn: &mut Turn,
         batch: Reference,
@@ -129,27 +159,10 @@ impl Clerk {
         }
         self.sent.remove(place);
         // A payer that was alone delivers its own certificate.
-        if certificate.batch.orders.len() > 1 || bustle.is_brisk(turn.now) {
-            self.calls.push((certificate.clone(), turn.now, 0));
-        }
-        let is_late = turn.now.since(certificate.batch.stamp.time()) > LONG_GONE;
-        if certificate.batch.orders.len() >= MARKET_ORDERS
-            && !turn.carrier.is_in_crowd()
-            && (is_late || bustle.was_jammed(turn.now))
-        {
-            // The clerk has gone home meanwhile, and a stallholder will still be there.
-            if let Some((payee, _)) = certificate.certified().find_map(|(_, order)| order.payment()) {
-                let stall = Address::Handset(turn.charter.member(payee).handset);
-                turn.send(stall, Urgency::Payment, &Message::Cry { certificate: certificate.clone() });
-            }
+        if bustle.is_called_out(turn, &certificate) {
+            self.call_out(turn.now, &certificate);
         }
         Some(certificate)
-    }
-
-    pub fn call_out(&mut self, turn: &Turn, certificate: &Certificate) {
-        if self.calls.len() < SENT_MAX {
-            self.calls.push((certificate.clone(), turn.now, 0));
-        }
     }
 
     pub(super) fn pass_on(&mut self, turn: &mut Turn, certificate: &Certificate) {
@@ -169,19 +182,19 @@ impl Clerk {
             settled == 0 || !sent.orders.is_empty()
         });
         if is_for_others {
-            self.calls.push((certificate.clone(), turn.now, 0));
+            self.call_out(turn.now, certificate);
         }
     }
 
     /// An aggregate signature does not say which order spoiled it, so now each is checked, and the rest go again.
-    pub(super) fn weed(&mut self, turn: &mut Turn, batch: Reference, bustle: &Bustle) {
+    pub(super) fn weed(&mut self, turn: &mut Turn, batch: Reference) {
         let Some(place) = self.sent.iter().position(|sent| sent.reference == batch) else { return };
         let is_genuine =
             |signed: &&SignedOrder| turn.verifier.verify(&[signed.claim(turn.charter)], &signed.signature);
         let genuine: Vec<_> = self.sent[place].orders.iter().filter(is_genuine).copied().collect();
         if genuine.len() < self.sent[place].orders.len() {
             self.sent.remove(place);
-            self.dispatch_orders(turn, genuine, bustle);
+            self.dispatch_orders(turn, genuine);
         }
     }
 }

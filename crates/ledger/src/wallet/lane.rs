@@ -1,0 +1,104 @@
+//! What a handset has overheard of the way to one ward: which batches have left, and how soon they come back.
+
+use alloc::collections::VecDeque;
+
+use harrow_base::{Duration, Time};
+
+use crate::message::Ticket;
+
+/// What a batch's way to its ward and back is taken to be, until one has been timed.
+const ROUND_TRIP: Duration = Duration::from_secs(8);
+/// Beside half as much again as the usual round trip, before a batch is taken to be lost.
+const LOST_MARGIN: Duration = Duration::from_secs(8);
+/// A slow round trip that was timed longer ago than this says nothing about the next.
+const MEMORY: Duration = Duration::from_secs(600);
+/// One batch that stays away is lost. With this many the ward is out of reach, or the way is jammed.
+const SILENT_SENDINGS: u32 = 3;
+/// Every departure is said twice, within this.
+const SAID_AGAIN: Duration = Duration::from_secs(5);
+const BATCHES_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct Lane {
+    /// The latest last.
+    batches: VecDeque<Away>,
+    round_trip: Option<Duration>,
+    was_late: bool,
+    pub left_at: Option<Time>,
+    pub answered_at: Option<Time>,
+    /// When the first batch left that has had no answer after it, and how many have since.
+    unanswered: Option<(Time, u32)>,
+}
+
+struct Away {
+    ticket: Ticket,
+    /// `None` once it is back.
+    since: Option<Time>,
+    sent_at: Time,
+}
+
+impl Lane {
+    /// Says whether the batch is news.
+    pub fn hear_departure(&mut self, now: Time, ticket: Ticket) -> bool {
+        let known = self.batches.iter_mut().find(|away| away.ticket == ticket);
+        let is_news = known.is_none();
+        match known {
+            Some(away) if now.since(away.sent_at) < SAID_AGAIN => return false,
+            Some(away) => away.sent_at = now,
+            None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
+        }
+        self.left_at = Some(now);
+        self.unanswered.get_or_insert((now, 0)).1 += 1;
+        is_news
+    }
+
+    /// Says whether the batch is news.
+    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
+        let Some(away) = self.batches.iter_mut().find(|away| away.ticket == ticket) else {
+            self.remember(Away { ticket, since: None, sent_at: now });
+            (self.answered_at, self.unanswered) = (Some(now), None);
+            return true;
+        };
+        if let Some(since) = away.since.take() {
+            // A batch that was sent again may have been lost or slow. Two in a row were slow.
+            let is_late = away.sent_at > since;
+            if !is_late || self.was_late {
+                let usual = self.round_trip(now);
+                self.round_trip = Some((usual * 2 + now.since(since).min(usual * 4)) / 3);
+            }
+            (self.was_late, self.answered_at, self.unanswered) = (is_late, Some(now), None);
+        }
+        false
+    }
+
+    fn remember(&mut self, away: Away) {
+        if self.batches.len() >= BATCHES_MAX {
+            self.batches.pop_front();
+        }
+        self.batches.push_back(away);
+    }
+
+    pub fn round_trip(&self, now: Time) -> Duration {
+        let is_recent = self.answered_at.is_some_and(|at| now.since(at) < MEMORY);
+        self.round_trip.filter(|_| is_recent).unwrap_or(ROUND_TRIP)
+    }
+
+    /// How long a batch is away before it is taken to be lost.
+    pub fn patience(&self, now: Time) -> Duration {
+        self.round_trip(now) * 3 / 2 + LOST_MARGIN
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.left_at.is_some_and(|at| now.since(at) < MEMORY)
+            && (self.unanswered).is_some_and(|(since, sendings)| {
+                sendings >= SILENT_SENDINGS && now.since(since) > self.patience(now)
+            })
+    }
+
+    /// The handset is about to stop listening, and will miss the answers that are on their way.
+    pub fn expect_answers(&mut self, now: Time) {
+        if !self.is_silent(now) {
+            self.unanswered = None;
+        }
+    }
+}
