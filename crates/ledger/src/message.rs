@@ -4,14 +4,15 @@ mod comparing;
 
 use alloc::vec::Vec;
 
+use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 use crate::papers::{
-    Batch, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp, Statement,
-    Submission, Tally, Wire,
+    Batch, Certificate, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp,
+    Statement, Submission, Tally, Wire,
 };
 use crate::rules::Seq;
 
@@ -72,7 +73,9 @@ messages! {
     /// A witness to the next.
     2 Tour Votes { ward: WardId, step: Step }
     /// The last witness to the clerk. The others overhear it.
-    3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally }
+    3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally, spare: Spare }
+    /// A clerk to those nearby.
+    22 Cry Certificates { certificate: Certificate, spare: Spare }
     /// A witness to the clerk: some signature in the batch is false.
     12 Spoiled Retries { batch: Reference }
     /// A certificate or a statement, from anyone to anyone who may lack it.
@@ -185,6 +188,33 @@ impl Wire for Ticket {
     }
 }
 
+/// The airtime that the hardest pressed of a batch's voters had in hand, in whole seconds. Clerks pace
+/// the ward's next batches by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spare(u8);
+
+impl Spare {
+    pub const PLENTY: Self = Self(7);
+
+    pub fn of(reserve: Duration) -> Self {
+        Self(reserve.as_secs().min(Self::PLENTY.0.into()) as u8)
+    }
+
+    pub fn seconds(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl Wire for Spare {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.index(self.seconds(), Self::PLENTY.seconds() + 1);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        Ok(Self(from.index(Self::PLENTY.seconds() + 1)? as u8))
+    }
+}
+
 /// One step of a batch's tour.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {
@@ -194,6 +224,7 @@ pub struct Step {
     pub callers: Seats,
     /// Who is to go on, the first that can. Empty in a step that is sent to one seat.
     pub takers: Vec<Seat>,
+    pub spare: Spare,
     pub tally: Tally,
 }
 
@@ -208,6 +239,7 @@ impl Wire for Step {
         self.callers.emit(to, charter);
         to.index(self.takers.len(), Self::TAKERS_MAX + 1);
         self.takers.iter().for_each(|&seat| to.index(seat, SEATS));
+        self.spare.emit(to, charter);
         self.tally.emit(to, charter);
     }
 
@@ -216,7 +248,8 @@ impl Wire for Step {
             (Wire::parse(from, charter)?, Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let takers =
             (0..from.index(Self::TAKERS_MAX + 1)?).map(|_| from.index(SEATS)).collect::<Result<_, _>>()?;
-        Ok(Self { batch, trip, callers, takers, tally: Wire::parse(from, charter)? })
+        let (spare, tally) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { batch, trip, callers, takers, spare, tally })
     }
 }
 

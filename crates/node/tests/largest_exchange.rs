@@ -13,7 +13,9 @@ use harrow_charter::{
     Address, Amount, Charter, Handset, HandsetId, Link, Member, MemberId, Relay, RelayId, Site, SiteId,
     Survey, Urgency, Ward, WardId,
 };
-use harrow_ledger::message::{Holding, LOG_END, Lacks, Message, Nonce, Question, RollCall, Step, Ticket, Trip, Want};
+use harrow_ledger::message::{
+    Holding, LOG_END, Lacks, Message, Nonce, Question, RollCall, Spare, Step, Ticket, Trip, Want,
+};
 use harrow_ledger::papers::{
     Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
     Submission, Tally, Wire,
@@ -124,7 +126,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         taken: vec![member],
         successor: Some(member),
     };
-    let step = Step { batch, trip, callers: seats, takers: vec![6], tally: tally.clone() };
+    let step =
+        Step { batch, trip, callers: seats, spare: Spare::PLENTY, takers: vec![6], tally: tally.clone() };
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
         Message::Roll { call },
@@ -136,7 +139,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },
-        Message::Seal { ward, batch, tally },
+        Message::Cry { certificate: certificate.clone(), spare: Spare::PLENTY },
+        Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
         Message::Show { record: Record::Certificate(certificate) },
         Message::Show { record: Record::Statement(statement.clone()) },

@@ -7,7 +7,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, WardId};
 
 use super::lane::Lane;
-use crate::message::Ticket;
+use crate::message::{Spare, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;
 
@@ -66,6 +66,10 @@ impl Bustle {
         }
     }
 
+    pub fn hear_spare(&mut self, now: Time, ward: WardId, spare: Spare) {
+        self.lanes[ward.index()].hear_spare(now, spare);
+    }
+
     /// The handset goes into a room, where it hears none of this.
     pub fn stop_listening(&mut self, now: Time) {
         self.lanes.iter_mut().for_each(|lane| lane.expect_answers(now));
@@ -99,13 +103,10 @@ impl Bustle {
         let payments = if self.is_thronged(turn) { f32::MAX } else { self.payments(turn.now) };
         let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
         let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
-        let headway = HEADWAY / 4 * (1 << by_trade.max(by_scarcity));
-        let lane = self.lane(ward);
-        if lane.is_silent(turn.now) {
-            headway * 3
-        } else {
-            headway.max(lane.round_trip(turn.now).min(headway * 3))
-        }
+        let (headway, lane) = (HEADWAY / 4 * (1 << by_trade.max(by_scarcity)), self.lane(ward));
+        let stretched = HEADWAY.mul_f32(lane.strain(turn.now));
+        let least = lane.round_trip(turn.now).min(headway * 3);
+        if stretched > HEADWAY { stretched.max(headway) } else { headway }.max(least)
     }
 
     /// When the ward's next batch is to leave: a headway after the last. `None` if an order can leave at once.

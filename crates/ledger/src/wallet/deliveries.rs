@@ -62,7 +62,8 @@ impl Delivery {
         let (payee, handset) = (self.payee, turn.charter.member(self.payee).handset);
         let is_thronged = bustle.is_thronged(turn);
         let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
-        let is_near = (is_thronged || bustle.is_brisk(turn.now)) && (self.tries + 1) % per_search > 0;
+        let is_near =
+            (is_thronged || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
         let is_overdue = self.tries >= PROMPT_TRIES;

@@ -4,18 +4,22 @@ use alloc::collections::VecDeque;
 
 use harrow_base::{Duration, Time};
 
-use crate::message::Ticket;
+use crate::message::{Spare, Ticket};
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
-const ROUND_TRIP: Duration = Duration::from_secs(8);
+const ROUND_TRIP: Duration = Duration::from_secs(12);
 /// Beside half as much again as the usual round trip, before a batch is taken to be lost.
-const LOST_MARGIN: Duration = Duration::from_secs(8);
+const LOST_MARGIN: Duration = Duration::from_secs(14);
 /// A slow round trip that was timed longer ago than this says nothing about the next.
 const MEMORY: Duration = Duration::from_secs(600);
 /// One batch that stays away is lost. With this many the ward is out of reach, or the way is jammed.
 const SILENT_SENDINGS: u32 = 3;
 /// Every departure is said twice, within this.
 const SAID_AGAIN: Duration = Duration::from_secs(5);
+/// How much the headway is stretched where a witness has under 1, 2, 3… seconds of airtime in hand. One that
+/// runs dry makes every tour dearer, so the pace must slacken well before.
+const STRAINS: [f32; 5] = [6.0, 5.0, 3.5, 2.2, 1.4];
+const SILENT_STRAIN: f32 = 3.0;
 const BATCHES_MAX: usize = 8;
 
 #[derive(Default)]
@@ -24,8 +28,9 @@ pub struct Lane {
     batches: VecDeque<Away>,
     round_trip: Option<Duration>,
     was_late: bool,
+    spare: Option<(Time, Spare)>,
     pub left_at: Option<Time>,
-    pub answered_at: Option<Time>,
+    answered_at: Option<Time>,
     /// When the first batch left that has had no answer after it, and how many have since.
     unanswered: Option<(Time, u32)>,
 }
@@ -88,11 +93,27 @@ impl Lane {
         self.round_trip(now) * 3 / 2 + LOST_MARGIN
     }
 
+    /// For how long the ward has been silent, if it is.
+    pub fn silence(&self, now: Time) -> Option<Duration> {
+        let (since, sendings) =
+            self.unanswered.filter(|_| self.left_at.is_some_and(|at| now.since(at) < MEMORY))?;
+        Some(now.since(since)).filter(|&silence| sendings >= SILENT_SENDINGS && silence > self.patience(now))
+    }
+
     pub fn is_silent(&self, now: Time) -> bool {
-        self.left_at.is_some_and(|at| now.since(at) < MEMORY)
-            && (self.unanswered).is_some_and(|(since, sendings)| {
-                sendings >= SILENT_SENDINGS && now.since(since) > self.patience(now)
-            })
+        self.silence(now).is_some()
+    }
+
+    pub fn hear_spare(&mut self, now: Time, spare: Spare) {
+        self.spare = Some((now, spare));
+    }
+
+    /// How many times longer than usual the ward should be left between batches.
+    pub fn strain(&self, now: Time) -> f32 {
+        let spare =
+            self.spare.filter(|&(at, _)| now.since(at) < MEMORY).map_or(Spare::PLENTY, |(_, spare)| spare);
+        let strain = STRAINS.get(spare.seconds()).copied().unwrap_or(1.0);
+        if self.is_silent(now) { strain.max(SILENT_STRAIN) } else { strain }
     }
 
     /// The handset is about to stop listening, and will miss the answers that are on their way.

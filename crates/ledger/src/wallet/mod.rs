@@ -113,9 +113,14 @@ impl Wallet {
             Message::Show { record: Record::Certificate(certificate) } => {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
-            Message::Seal { batch, tally, .. } => {
-                let seal = |clerk: &mut Clerk| clerk.hear_seal(turn, *batch, tally, &self.bustle);
+            Message::Cry { certificate, spare } => {
+                self.bustle.hear_spare(turn.now, certificate.batch.ward, *spare);
+                mattered |= self.hear_certificate(turn, from, certificate);
+            }
+            Message::Seal { batch, tally, spare, .. } => {
+                let seal = |clerk: &mut Clerk| clerk.hear_seal(turn, *batch, tally, *spare, &self.bustle);
                 if let Some(certificate) = self.clerks.iter_mut().find_map(seal) {
+                    self.bustle.hear_spare(turn.now, certificate.batch.ward, *spare);
                     self.hear_certificate(turn, from, &certificate);
                     mattered = true;
                 }

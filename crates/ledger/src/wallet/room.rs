@@ -236,7 +236,8 @@ impl Room {
                     if call.is_last && call.successor.is_none() { SILENT_OFFERS - 1 } else { 0 }
             }
             _ => {
-                self.duty = Self::pause(turn, Offers { made: 1, rivals: self.tray.len() as u32, ..Offers::default() })
+                self.duty =
+                    Self::pause(turn, Offers { made: 1, rivals: self.tray.len() as u32, ..Offers::default() })
             }
         }
         entrusted

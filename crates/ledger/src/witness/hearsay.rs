@@ -9,7 +9,7 @@ use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Witness;
 use super::books::Books;
-use crate::message::{Message, Want};
+use crate::message::{Message, Spare, Want};
 use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
@@ -166,6 +166,7 @@ impl Witness {
                 ward,
                 batch,
                 tally: it.tally.clone(),
+                spare: Spare::of(turn.carrier.reserve()),
             }),
             Want::Batch(batch) => {
                 match (self.hearsay.certificate(batch, &self.books), self.hearsay.submission(batch)) {

@@ -13,7 +13,7 @@ use harrow_charter::{Address, QUORUM, Urgency};
 
 use super::terms::Footing;
 use super::{RECORDS_PER_ANSWER, Witness};
-use crate::message::{Message, Step, Want};
+use crate::message::{Message, Spare, Step, Want};
 use crate::papers::{Closing, Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Objection;
 use crate::turn::{Turn, earliest};
@@ -87,7 +87,12 @@ impl Witness {
             return turn.send(
                 clerk,
                 Urgency::Payment,
-                &Message::Seal { ward: self.ward, batch, tally: certificate.tally.clone() },
+                &Message::Seal {
+                    ward: self.ward,
+                    batch,
+                    tally: certificate.tally.clone(),
+                    spare: Spare::of(turn.carrier.reserve()),
+                },
             );
         }
         if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying {
@@ -103,8 +108,14 @@ impl Witness {
 
     pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference, has_waited: bool) {
         if let Some(trip) = self.begin_trip(turn, has_waited) {
-            let step =
-                Step { batch, trip, callers: Seats::default(), takers: Vec::new(), tally: Tally::default() };
+            let step = Step {
+                batch,
+                trip,
+                callers: Seats::default(),
+                takers: Vec::new(),
+                spare: Spare::PLENTY,
+                tally: Tally::default(),
+            };
             self.tours.guests.insert(batch, Guest { from: None, step, due: turn.now, has_asked: false });
             self.entertain(turn, batch);
         }
@@ -224,6 +235,7 @@ impl Witness {
             submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
         step.trip = step.trip.past(self.seat);
+        step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
         if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) {
             self.pass_tour(turn, step);
         }
@@ -272,7 +284,11 @@ impl Witness {
             // A tour that merely ran out of witnesses tells the clerk nothing.
             let votes = &step.tally.votes;
             if votes.len() >= QUORUM || votes.values().any(|objections| !objections.is_empty()) {
-                turn.send(clerk, Urgency::Payment, &Message::Seal { ward, batch, tally: step.tally.clone() });
+                turn.send(
+                    clerk,
+                    Urgency::Payment,
+                    &Message::Seal { ward, batch, tally: step.tally.clone(), spare: step.spare },
+                );
             }
             return self.hear_seal(turn, None, batch, step.tally);
         };

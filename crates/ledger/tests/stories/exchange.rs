@@ -262,13 +262,13 @@ impl Exchange {
         self.pay_from(handset(payer), payer, payee, hundredths)
     }
 
-    /// Dan pays until the others have overheard enough to start gathering batches.
+    /// Dan pays until the others have overheard enough to start gathering batches. The last has just left.
     pub fn make_trade_brisk(&mut self) {
         for _ in 0..4 {
+            self.wait_s(11);
             self.pay(DAN, VENDOR, 1);
-            self.wait_s(9);
         }
-        self.wait_s(10);
+        self.wait_s(1);
     }
 
     pub fn release(&mut self, payer: MemberId, request: RequestId) {

@@ -19,11 +19,7 @@ fn on_a_quiet_day_a_payment_completes_without_waiting_for_anything() {
 #[test]
 fn when_trade_is_brisk_neighbours_share_one_certificate() {
     let mut exchange = Exchange::new();
-    for payer in [ANN, BEN, CAT, DAN] {
-        exchange.pay(payer, VENDOR, 100);
-        exchange.wait_s(9);
-    }
-    exchange.wait_s(10);
+    exchange.make_trade_brisk();
     let requests = [ANN, BEN, CAT].map(|payer| exchange.pay(payer, VENDOR, 200));
     exchange.wait_s(120);
     assert!(requests.iter().all(|&request| exchange.outcome(request) == Some(Completed)));
@@ -137,10 +133,10 @@ fn a_release_is_too_late_for_an_order_that_may_have_five_votes() {
 }
 
 #[test]
-fn payments_keyed_in_while_the_first_waits_for_its_batch_go_with_it() {
+fn payments_that_have_queued_behind_another_go_in_one_batch() {
     let mut exchange = Exchange::new();
-    exchange.make_trade_brisk();
-    let requests = [LIMIT / 2, LIMIT / 2, 1].map(|sum| exchange.pay(ANN, BEN, sum));
+    exchange.pay(ANN, CAT, 2);
+    let requests = [LIMIT / 2 - 1, LIMIT / 2 - 1, 1].map(|sum| exchange.pay(ANN, BEN, sum));
     exchange.settle();
     assert_eq!(requests.map(|request| exchange.outcome(request)), [Completed, Completed, Refused].map(Some));
     let takings = exchange.takings(BEN);

@@ -201,8 +201,8 @@ impl Handset {
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
-(Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
-(Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
+            (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
+            (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
         });
         let ticks = Header::new(draft.speaker, now).ticks(now);

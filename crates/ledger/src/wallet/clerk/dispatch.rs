@@ -10,13 +10,13 @@ use harrow_charter::{Address, SEATS, Urgency, WardId};
 use rand::Rng;
 
 use super::{Assurance, Clerk};
-use crate::message::{Message, Ticket};
-use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
-use crate::turn::Turn;
+use crate::message::{Message, Spare, Ticket};
+use crate::papers::{Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::turn::{Backoff, Turn};
 use crate::wallet::bustle::Bustle;
 
-/// How far apart batches are sent to a ward that is silent,
-const PROBE_GAP: Duration = Duration::from_secs(40);
+/// How far apart batches are sent to a ward that is silent, growing with the silence,
+const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and how far apart those that were held up follow, so that their tours do not collide.
 const FOLLOW_GAP: Duration = Duration::from_secs(4);
 /// How often a clerk that is held up looks whether its turn has come.
@@ -64,8 +64,10 @@ impl Sent {
 
     fn is_held_up(&self, turn: &Turn, bustle: &Bustle) -> bool {
         let lane = bustle.lane(self.submission.batch.ward);
-        let gap = match lane.is_silent(turn.now) {
-            true if bustle.is_thronged(turn) => PROBE_GAP.max(lane.patience(turn.now)),
+        let gap = match lane.silence(turn.now) {
+            Some(silence) if bustle.is_thronged(turn) => {
+                (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest)
+            }
             _ if self.was_held_up => FOLLOW_GAP,
             _ => Duration::ZERO,
         };
@@ -146,6 +148,7 @@ impl Clerk {
         turn: &mut Turn,
         batch: Reference,
         tally: &Tally,
+        spare: Spare,
         bustle: &Bustle,
     ) -> Option<Certificate> {
         let place = self.sent.iter().position(|sent| sent.reference == batch)?;
@@ -160,7 +163,7 @@ impl Clerk {
         self.sent.remove(place);
         // A payer that was alone delivers its own certificate.
         if bustle.is_called_out(turn, &certificate) {
-            self.call_out(turn.now, &certificate);
+            self.call_out(turn.now, Message::Cry { certificate: certificate.clone(), spare });
         }
         Some(certificate)
     }
@@ -182,7 +185,7 @@ impl Clerk {
             settled == 0 || !sent.orders.is_empty()
         });
         if is_for_others {
-            self.call_out(turn.now, certificate);
+            self.call_out(turn.now, Message::Show { record: Record::Certificate(certificate.clone()) });
         }
     }
 

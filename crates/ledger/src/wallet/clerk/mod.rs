@@ -13,7 +13,7 @@ use self::dispatch::Sent;
 use super::bustle::Bustle;
 use super::room::{Entrusted, Room};
 use crate::message::Message;
-use crate::papers::{Certificate, Record, SignedOrder, Submission};
+use crate::papers::{Record, SignedOrder, Submission};
 use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
@@ -52,7 +52,7 @@ pub struct Assurance {
 }
 
 struct Call {
-    certificate: Certificate,
+    message: Message,
     due: Time,
     times: usize,
 }
@@ -152,14 +152,13 @@ impl Clerk {
             if call.due > turn.now {
                 return true;
             }
-            let record = Record::Certificate(call.certificate.clone());
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Show { record });
+            turn.send(Address::Nearby, Urgency::Payment, &call.message);
             call.times += 1;
             CALL_GAPS.get(call.times - 1).map(|&gap| call.due = turn.after_about(gap)).is_some()
         });
     }
 
-    fn call_out(&mut self, now: Time, certificate: &Certificate) {
-        self.calls.push(Call { certificate: certificate.clone(), due: now, times: 0 });
+    fn call_out(&mut self, now: Time, message: Message) {
+        self.calls.push(Call { message, due: now, times: 0 });
     }
 }
