@@ -7,7 +7,7 @@ use harrow_charter::Urgency;
 use super::Handset;
 use super::access::Rank;
 use crate::channels::COMMON;
-use crate::hop::{Draft, Held, patience};
+use crate::hop::{Draft, Held, digest, patience};
 use crate::route::Route;
 use crate::wire::{Body, End, Header, Hint, Hop, Receipt};
 
@@ -211,7 +211,7 @@ impl Handset {
                 relay,
                 &self.core.atlas.charter().relay(relay).key,
                 ticks,
-                &draft.body.pieces,
+                digest(&draft.body.pieces),
             );
         }
         if let End::Room(_) = to {

@@ -23,13 +23,15 @@ pub struct Draft {
     pub body: Body,
     /// It is sent for the sake of a payment's ack.
     pub is_prompt: bool,
+    /// The time to stamp it with, if that is not the present.
+    pub stamp: Option<Time>,
     /// In the order of the body's pieces.
     taken: Vec<(Route, Held)>,
 }
 
 impl Draft {
     pub fn new(tuning: Tuning, speaker: Speaker, body: Body) -> Self {
-        Self { tuning, speaker, body, is_prompt: false, taken: Vec::new() }
+        Self { tuning, speaker, body, is_prompt: false, stamp: None, taken: Vec::new() }
     }
 
     pub fn bytes(&self, atlas: &Atlas) -> usize {
@@ -71,7 +73,7 @@ impl Draft {
 
     /// Seals the frame, pays for it and starts waiting for its acks.
     pub fn send(self, core: &mut Core, now: Time) -> (Command, Receipt) {
-        let (bytes, receipt) = wire::seal(&core.atlas, now, self.speaker, &self.body);
+        let (bytes, receipt) = wire::seal(&core.atlas, self.stamp.unwrap_or(now), self.speaker, &self.body);
         let airtime = self.tuning.sf.time_on_air(bytes.len());
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);

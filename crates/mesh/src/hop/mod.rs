@@ -15,7 +15,7 @@ pub use custody::{Custody, Flight, Held};
 pub use draft::Draft;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Parcel;
-pub use proof::Proofs;
+pub use proof::{Proofs, digest};
 use rand::Rng;
 use seen::Seen;
 

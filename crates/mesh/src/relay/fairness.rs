@@ -7,8 +7,8 @@ use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, MemberId};
 
-use crate::hop::Proofs;
-use crate::wire::{Opened, Speaker};
+use crate::hop::{Proofs, digest};
+use crate::wire::{Hop, Opened, Piece, Speaker};
 
 /// A share is a byte in this time: a twentieth of what a relay can send.
 const BYTE_TIME: Duration = Duration::from_millis(3000);
@@ -27,15 +27,31 @@ pub enum Standing {
     Refused,
 }
 
+#[derive(Default)]
+pub struct Share {
+    whole_at: Time,
+}
+
+impl Share {
+    pub fn charge(&mut self, now: Time, pieces: &[(Hop, Piece)]) -> Standing {
+        let bytes: usize = pieces.iter().map(|(_, piece)| piece.bytes.len() + PIECE_BYTES).sum();
+        let after = self.whole_at.max(now) + BYTE_TIME * bytes as u32;
+        if after > now + BYTE_TIME * (BYTES_SAVED_MAX + BYTES_OVER_MAX) {
+            return Standing::Refused;
+        }
+        self.whole_at = after;
+        if after > now + BYTE_TIME * BYTES_SAVED_MAX { Standing::Over } else { Standing::Within }
+    }
+}
+
 pub struct Fairness {
     pub proofs: Proofs<MemberId>,
-    /// When each member will have their whole share again. One entry a member at most.
-    whole_at: BTreeMap<MemberId, Time>,
+    shares: BTreeMap<MemberId, Share>,
 }
 
 impl Fairness {
     pub fn new(secret: Secret) -> Self {
-        Self { proofs: Proofs::new(secret), whole_at: BTreeMap::new() }
+        Self { proofs: Proofs::new(secret), shares: BTreeMap::new() }
     }
 
     /// Charges a frame to the member who sent it. `proof` is the place of this relay's among its proofs.
@@ -47,17 +63,10 @@ impl Fairness {
         };
         let Some(member) = member else { return Standing::Refused };
         let pieces = &frame.body.pieces;
-        let expected = self.proofs.make(member, &charter.member(member).key, frame.ticks, pieces);
+        let expected = self.proofs.make(member, &charter.member(member).key, frame.ticks, digest(pieces));
         if frame.body.proofs.get(proof) != Some(&expected) && !cfg!(fuzzing) {
             return Standing::Refused;
         }
-        let bytes: usize = pieces.iter().map(|(_, piece)| piece.bytes.len() + PIECE_BYTES).sum();
-        let whole_at = self.whole_at.entry(member).or_insert(now);
-        let after = (*whole_at).max(now) + BYTE_TIME * bytes as u32;
-        if after > now + BYTE_TIME * (BYTES_SAVED_MAX + BYTES_OVER_MAX) {
-            return Standing::Refused;
-        }
-        *whole_at = after;
-        if after > now + BYTE_TIME * BYTES_SAVED_MAX { Standing::Over } else { Standing::Within }
+        self.shares.entry(member).or_default().charge(now, pieces)
     }
 }

@@ -44,6 +44,16 @@ impl Relay {
         if heard.tuning.channel == COMMON && self.crowd.heard(now, heard) {
             self.core.wake_at(now);
         }
+        if !self.posers.admit(&self.core.atlas, now, &frame) {
+            // If it was a true relay's, that one has yet to hear that codes are wanted.
+            if frame.body.wariness.is_none()
+                && frame.body.pieces.iter().any(|(hop, _)| hop.relays().any(|it| it == self.id))
+            {
+                self.beacons.hailed(now, heard.tuning.sf, heard.snr_db);
+                self.core.wake_at(now);
+            }
+            return true;
+        }
         if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment) {
             self.core.shares.hear_trade(now);
         }

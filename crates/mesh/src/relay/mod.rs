@@ -7,6 +7,7 @@ mod express;
 mod fairness;
 mod find;
 mod hear;
+mod posers;
 mod speak;
 mod twins;
 
@@ -20,6 +21,7 @@ use self::acks::Acks;
 use self::beacons::Beacons;
 use self::express::Express;
 use self::fairness::Fairness;
+use self::posers::Posers;
 use self::speak::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
@@ -44,6 +46,7 @@ pub struct Relay {
     whereabouts: Whereabouts,
 
     fairness: Fairness,
+    posers: Posers,
     /// The channels that it may use towards other relays.
     trunks: Range<u8>,
     acks: Acks,
@@ -62,7 +65,8 @@ impl Relay {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
 
-            fairness: Fairness::new(secret),
+            fairness: Fairness::new(secret.clone()),
+            posers: Posers::new(id, secret),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),
             express: Express::default(),
@@ -104,6 +108,7 @@ impl Relay {
 
     pub fn forget_keys(&mut self) {
         self.fairness.proofs.forget();
+        self.posers.forget_keys();
     }
 
     pub fn handle_timeout(&mut self, now: Time) {

@@ -95,6 +95,7 @@ impl Relay {
         // A prompt ack is no use at the end of a long frame.
         let is_prompt = self.acks.pressing().any(|owed| owed.is_prompt);
         let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
+        self.posers.make_room(&self.core.atlas, now, &mut draft, allowance.headroom);
         self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
         self.fill(now, &mut draft, allowance, longest);
         self.express.ride(&self.core.atlas, &mut draft, allowance.headroom);
@@ -291,7 +292,8 @@ impl Relay {
         route
     }
 
-    fn send_draft(&mut self, now: Time, draft: Draft) -> Command {
+    fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
+        self.posers.vouch(&self.core.atlas, now, &mut draft);
         if draft.body.pieces.iter().any(|(hop, _)| matches!(hop, Hop::Any(_))) {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
         }

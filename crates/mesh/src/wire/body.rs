@@ -129,6 +129,18 @@ impl Hop {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wariness {
+    /// The speaker wants a code in every frame that it is to heed.
+    pub is_wary: bool,
+    /// For the hearers that have said the same.
+    pub codes: Vec<u8>,
+}
+
+impl Wariness {
+    pub const CODES_MAX: usize = 7;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Body {
     /// Handsets only: the spreading factor that the speaker listens at.
     pub listening: SpreadingFactor,
@@ -136,6 +148,8 @@ pub struct Body {
     pub hail: bool,
     /// Handsets only: shows each relay that is named whose share the frame draws on.
     pub proofs: Vec<u16>,
+    /// Relays only, and only once someone has posed as one.
+    pub wariness: Option<Wariness>,
     pub echo: Option<Echo>,
     pub acks: Vec<Receipt>,
     pub pieces: Vec<(Hop, Piece)>,
@@ -144,7 +158,15 @@ pub struct Body {
 impl Default for Body {
     fn default() -> Self {
         let (proofs, acks, pieces) = Default::default();
-        Self { listening: SpreadingFactor::Sf7, hail: false, proofs, echo: None, acks, pieces }
+        Self {
+            listening: SpreadingFactor::Sf7,
+            hail: false,
+            proofs,
+            wariness: None,
+            echo: None,
+            acks,
+            pieces,
+        }
     }
 }
 
@@ -177,6 +199,13 @@ impl Body {
             for &proof in &self.proofs {
                 out.fixed(proof.into(), PROOF_BITS);
             }
+        } else {
+            out.flag(self.wariness.is_some());
+            if let Some(Wariness { is_wary, codes }) = &self.wariness {
+                out.flag(*is_wary);
+                out.index(codes.len(), Wariness::CODES_MAX + 1);
+                out.bytes(codes);
+            }
         }
         out.flag(self.echo.is_some());
         if let Some(echo) = self.echo {
@@ -205,6 +234,10 @@ impl Body {
             for _ in 0..input.index(Takers::MAX + 1)? {
                 body.proofs.push(input.fixed(PROOF_BITS)? as u16);
             }
+        } else if input.flag()? {
+            let (is_wary, count) = (input.flag()?, input.index(Wariness::CODES_MAX + 1)?);
+            let codes = (0..count).map(|_| Ok(input.fixed(8)? as u8)).collect::<Result<_, _>>()?;
+            body.wariness = Some(Wariness { is_wary, codes });
         }
         if input.flag()? {
             body.echo = Some(Echo::parse(atlas, speaker.site(), &mut input)?);

@@ -7,7 +7,7 @@ mod header;
 mod piece;
 mod seal;
 
-pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers};
+pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;
 pub use end::{End, Place, Pocket};
 use harrow_base::bits::{Malformed, width};
@@ -55,6 +55,6 @@ pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
     let pocket_end = (1 + width(charter.handsets.len())).max(5 + 16) + 4 + site;
     let piece = 2 + 2 * relay.min(6) + 26 + pocket_end;
     let from_handset = 20 + site + width(charter.members.len()) + 16 + 9 + 9 + 2 * PROOF_BITS + piece;
-    let from_relay = 16 + site + 7 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
+    let from_relay = 16 + site + 8 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
     charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + from_handset.max(from_relay).div_ceil(8) as usize)
 }

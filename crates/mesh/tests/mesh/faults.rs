@@ -4,6 +4,7 @@ use harrow_base::radio::Heard;
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Payment, Text};
 use harrow_charter::{HandsetId, Link, RelayId, SiteId};
+use harrow_mesh::wire::{self, End};
 use harrow_mesh::{Event, Role};
 
 use crate::valley::*;
@@ -166,4 +167,49 @@ fn a_handset_is_found_where_all_that_it_hears_could_have_been_heard_at_home() {
         valley.run(60);
         assert!(valley.has(EVE, b"found you"), "seed {seed}");
     }
+}
+
+#[test]
+fn a_member_who_poses_as_a_relay_gets_no_more_than_a_share_and_the_true_relay_is_still_heard() {
+    for seed in 0..10 {
+        let mut valley = Valley::new(seed);
+        let poser = valley.add_guest(MAX, MARKET);
+        valley.start(poser, Role::Relay { id: RelayId(2), secret: secret(MAX) }, Start::Founding);
+        for round in 0..1200u16 {
+            valley.send(poser, address(3), Payment, &round.to_le_bytes().repeat(60));
+            if round % 50 == 49 {
+                valley.send(2, address(3), Text, &round.to_le_bytes());
+            }
+            valley.run(12);
+        }
+        valley.run(1800);
+        let flood: usize =
+            (0..1200u16).map(|round| valley.arrivals(3, &round.to_le_bytes().repeat(60)).len()).sum();
+        // A member could have had 8,000 bytes and then 1,200 an hour, and a poser is found out after some thirty frames.
+        assert!(flood * 130 < 8000 + 4 * 1200 + 30 * 130, "seed {seed}: {flood}");
+        assert!((49..1200u16).step_by(50).all(|round| valley.has(3, &round.to_le_bytes())), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_handset_cannot_send_in_the_name_of_another() {
+    let mut valley = Valley::new(1);
+    valley.switch_off(0);
+    valley.send(ANN, address(0), Payment, b"from whom?");
+    valley.run(1);
+    let (_, _, frame) = valley.frames.iter().find(|(_, node, _)| *node == ANN).cloned().unwrap();
+    valley.switch_off(ANN);
+    valley.switch_on(0);
+    let mut opened = wire::open(&valley.atlas, valley.now, &frame.bytes).unwrap();
+    opened.body.pieces[0].1.from = End::Relay(RelayId(5));
+    let (bytes, _) = wire::seal(&valley.atlas, valley.now, opened.speaker, &opened.body);
+    valley.with(1, |mesh, now| {
+        mesh.handle_frame(now, Heard { bytes: &bytes, tuning: frame.tuning, snr_db: 6.0 })
+    });
+    assert!(
+        !valley
+            .events
+            .iter()
+            .any(|(.., it)| matches!(it, Event::Overheard { from, .. } if *from == address(5)))
+    );
 }
