@@ -19,7 +19,16 @@ overhear, and any of them may turn a piece round. That takes about 650 words an 
 A wrong guess: that only a restarted relay need look for a silent handset at the market. The swarm test lost a text within minutes of
 that change, and 31bf548 took it back.
 
-## Still open
+## A wrong belief that nothing contradicts
 
-A handset that moves between two spots with the same loud relay may not notice. It is mostly reached all the same, but in one storm of
-10,000 a payment to one took 3.4 hours.
+Swarm seed 3806 lost every text to one handset. It had gone from the market to a village next to its own, heard one beacon that fitted home
+within 4 dB, and chose home. From then on all that it heard fitted, and its own frames were acked. Only its home's keeper, where pieces
+for it ended, was out of earshot. Our guess had been two spots with one loudest relay. That case is harmless, since the keeper is the same.
+
+| cure | verdict |
+|---|---|
+| The keeper stands aside after some misses, and lets other relays try | Not built: it spends airtime on every handset that is off, and the relay that could reach this one is no way to the spot that it claims |
+| The handset hails when its keeper is silent | Not built: whole villages would hail whenever a relay was down |
+| The handset counts its keeper's silence as evidence | Built. It costs nothing on the air. After 25 to 75 minutes, by how well the keeper should be heard, it prefers a spot kept by a relay that it does hear |
+
+The belief may still be wrong, but it is then wrong about a spot whose keeper reaches the handset.

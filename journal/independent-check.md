@@ -55,8 +55,8 @@ A build with three planted bugs (a quorum of four, a taking not saved, a text ac
 4. Three nodes died without a word in the first A and B. They were the three that were frozen when the shell that had started
    the runs ended. Later runs were detached from it, and none died. The cause was not proved.
 
-From reading, and not mended: a guest's `/v1/account` calls its balance checked though it may know of no takings. A *lapsed* request stays
-pending for ever, and sparing younger ones rests on clocks that are right to a day. Nothing else was seen in one reading of the closing of the books.
+From reading, and since mended: a guest's `/v1/account` called its balance checked though it may know of no takings, and a *lapsed* request showed as
+pending for ever. Sparing younger ones still rests on clocks that are right to a day. Nothing else was seen in one reading of the closing of the books.
 
 ## The simulator
 
@@ -76,7 +76,12 @@ survey is the medium's own table, computing and syncing take no time, and clocks
 | The curb's probe may arrive after the pardon (951bf41) | Less, and soundly: it is then lawful. A probe certified under the curb and delivered 1.5 hours late would pass |
 | The wiped-witness story switches the fifth witness off (838749c) | **No.** Without that line it fails: after a key is moved, a wiped witness can wake without a lock that three peers hold. The fault envelope allows it. Not mended |
 
-The three tightenings are e721e69, and have had no second reader.
+The three tightenings are e721e69, and have had no second reader. The last row has since been mended in the system, and the line is out of the story again.
+
+The swarm's watch on waking witnesses (85d9ec8 to f8ec0e4) was read by someone who did not write it. It excuses a saved vote only if that
+same first-round vote is already on the disk as part of a chain, and forgets the excuse on a wipe, a restore, a lapse or a settling. It counts new chained votes, which the old one
+missed. It is weaker in one case: a waking witness that *repeats* a chained vote is not noticed, and a repeat breaks no lock. If a chain's
+certificates arrive out of order it can raise a false alarm. One reading of `witness/closing.rs` and `copying.rs` found nothing.
 
 ## Not checked
 

@@ -114,11 +114,10 @@ impl Comparison {
         }
     }
 
-    /// Says whether the record was owed.
+    /// Says whether the record was owed. A name that two records share is listed, and crossed off, twice.
     pub fn cross_off(&mut self, key: &RecordKey) -> bool {
-        let (owed, name) = (self.records.len(), name(key, self.salt));
-        self.records.retain(|&other| other != name);
-        self.records.len() < owed
+        let name = name(key, self.salt);
+        self.records.iter().position(|&owed| owed == name).map(|place| self.records.remove(place)).is_some()
     }
 }
 
