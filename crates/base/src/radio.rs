@@ -59,6 +59,12 @@ pub struct Band {
     pub fading_db: f32,
 }
 
+impl Band {
+    /// Europe's 868 MHz band, with the fading of a hilly valley.
+    pub const EU868: Self =
+        Self { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+}
+
 /// A frame as a radio hands it over.
 #[derive(Clone, Copy, Debug)]
 pub struct Heard<'a> {

@@ -32,13 +32,7 @@ fn charter() -> Charter {
     let founding = Founding {
         name: "One village".into(),
         network_key: [1; 32],
-        band: Band {
-            channels: 8,
-            max_frame_bytes: 200,
-            duty_cycle: 0.01,
-            duty_window_s: 3600,
-            fading_db: 3.0,
-        },
+        band: Band::EU868,
         survey: Survey { sites: vec![site; 8] },
         nearby_km: 6.0,
         relays: (0..7).map(|relay| key(relay).enrol()).collect(),

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use harrow_base::radio::Band;
 use harrow_charter::{Link, MemberId, RelayId, Site, SiteId, Survey, Ward, wards};
 
-const BAND: Band =
-    Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+const BAND: Band = Band::EU868;
 const NEARBY_KM: f64 = 6.0;
 
 type Place = (f64, f64);

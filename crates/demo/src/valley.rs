@@ -68,8 +68,7 @@ pub fn draft(visitors: &[String]) -> Draft {
         members.extend(names.into_iter().map(member));
         handsets.push(HandsetRow { handset, home: home.into() });
     }
-    let radio =
-        Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+    let radio = Band::EU868;
     // A clone is the one way for a scenario to have a radio that is no household's.
     let spare = Verb::Clone { member: SHOPPER.into(), handset: SPARE.into(), spot: MARKET.into() };
     Draft {

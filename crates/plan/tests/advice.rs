@@ -30,8 +30,7 @@ fn two_towns() -> Draft {
         loss: 0.0,
     };
     let people = [("ann", "west-green"), ("bob", "west-green"), ("eve", "east-green")];
-    let radio =
-        Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+    let radio = Band::EU868;
     Draft {
         settings: Settings { seed: 1, start_hour: 8.0, end_s: 36_000.0, nearby_km: 6.0, radio },
         links: links.map(link).collect(),

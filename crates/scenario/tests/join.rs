@@ -18,8 +18,7 @@ fn valley() -> Draft {
     };
     let mut events: Vec<_> = (0..1600).filter(|n| n / 40 != n % 40).map(pay).collect();
     events.push(Line { t: 1700.0, verb: Verb::Off { node: "m3.w2".into() } });
-    let radio =
-        Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+    let radio = Band::EU868;
     let member = |n| MemberRow { member: format!("m{n}"), handset: format!("h{n}"), credit_limit: 100 };
     Draft {
         settings: Settings { seed: 1, start_hour: 8.0, end_s: 3600.0, nearby_km: 6.0, radio },

@@ -5,8 +5,7 @@ use harrow_base::radio::{Answer, Band, Command, Frame, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Link, Site, SiteId, Survey};
 
-pub const STILL: Band =
-    Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 0.0 };
+pub const STILL: Band = Band { fading_db: 0.0, ..Band::EU868 };
 pub const SF7: Tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
 /// It stands at site 0. Sender `n` stands at site `n`, and is radio `n`.
 pub const HEARER: RadioId = RadioId(0);

@@ -69,13 +69,7 @@ pub fn charter() -> Charter {
     let founding = Founding {
         name: "Two villages".into(),
         network_key: [1; 32],
-        band: Band {
-            channels: 8,
-            max_frame_bytes: 200,
-            duty_cycle: 0.01,
-            duty_window_s: 3600,
-            fading_db: 3.0,
-        },
+        band: Band::EU868,
         survey: Survey { sites: (0..RELAYS + 2).map(site).collect() },
         nearby_km: 6.0,
         relays: (0..RELAYS).map(|relay| relay_secret(RelayId::at(relay)).enrol()).collect(),

@@ -33,8 +33,7 @@ pub const MAX: usize = RELAYS + 4;
 pub const MEG: usize = RELAYS + 5;
 pub const HAL: usize = RELAYS + 6;
 
-pub const BAND: Band =
-    Band { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+pub const BAND: Band = Band::EU868;
 
 pub static ATLAS: LazyLock<Arc<Atlas>> = LazyLock::new(|| atlas(BAND));
 

@@ -20,8 +20,7 @@ struct Drawer {
 
 impl Drawer {
     fn blank(seed: u64, start_hour: f64, channels: u8) -> Self {
-        let radio =
-            Band { channels, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+        let radio = Band { channels, ..Band::EU868 };
         let draft = Draft {
             settings: Settings { seed, start_hour, end_s: 0.0, nearby_km: 6.0, radio },
             sites: Vec::new(),
