@@ -10,11 +10,11 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Amount, Charter, MemberId, QUORUM, WardId};
+use harrow_charter::signature::Verifier;
+use harrow_charter::{Amount, Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, Order, Seat, Seats, Stamp, Wire, seat_key, witness_heading};
+use super::{Certificate, Endorsement, Order, Seat, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Records are kept for this many whole days. A witness that was away for less can do the sums itself, and a
@@ -73,8 +73,7 @@ pub struct Closing {
     /// Of the totals, as bytes.
     pub length: u32,
     pub digest: [u8; 32],
-    pub signers: Seats,
-    pub signature: Signature,
+    pub endorsement: Endorsement,
 }
 
 impl Closing {
@@ -100,7 +99,7 @@ impl Closing {
 
     pub fn unsigned(ward: WardId, until: Stamp, totals: &[u8]) -> Self {
         let (length, digest) = (totals.len() as u32, blake3::hash(totals).into());
-        Self { ward, until, length, digest, signers: Seats::default(), signature: Signature::NONE }
+        Self { ward, until, length, digest, endorsement: Endorsement::NONE }
     }
 
     fn message(&self, charter: &Charter) -> Vec<u8> {
@@ -110,24 +109,18 @@ impl Closing {
         [&heading[..], &ward, &until, &length, &self.digest].concat()
     }
 
-    /// Adds a signature to a closing that is unsigned or genuine, unless the seat has signed already.
     pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
-        let signature = secret.sign(&self.message(charter));
-        if let (Some(sum), false) = (self.signature.plus(&signature), self.signers.contains(seat)) {
-            self.signature = sum;
-            self.signers = self.signers.with(seat);
-        }
+        self.endorsement.add(seat, &secret.sign(&self.message(charter)));
     }
 
     /// Whether the signers so far did sign.
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let signers = self.signers.iter().map(|seat| seat_key(charter, self.ward, seat)).collect();
-        verifier.verify(&[Claim { signers, message: self.message(charter) }], &self.signature)
+        self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
     }
 
     /// Whether five witnesses did sign it.
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.signers.count() >= QUORUM && charter.ever(self.ward, &[], |then| self.is_genuine(then, verifier))
+        self.endorsement.has_quorum() && charter.ever(self.ward, &[], |then| self.is_genuine(then, verifier))
     }
 }
 
@@ -137,15 +130,13 @@ impl Wire for Closing {
         self.until.emit(to, charter);
         to.number(self.length.into(), 12);
         to.bytes(&self.digest);
-        self.signers.emit(to, charter);
-        self.signature.emit(to, charter);
+        self.endorsement.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (ward, until) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (length, digest) = (from.small(12)?, from.array()?);
-        let (signers, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { ward, until, length, digest, signers, signature })
+        Ok(Self { ward, until, length, digest, endorsement: Wire::parse(from, charter)? })
     }
 }
 

@@ -3,6 +3,7 @@
 mod batch;
 mod certificate;
 mod closing;
+mod endorsement;
 mod order;
 mod record;
 mod statement;
@@ -14,6 +15,7 @@ pub use batch::{Batch, Reference, Stamp, Submission};
 pub use certificate::{Certificate, Objections, Tally};
 pub(crate) use closing::DAY;
 pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
+pub use endorsement::Endorsement;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::SigningKey;
 use harrow_charter::signature::Signature;

@@ -7,11 +7,11 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::Secret;
-use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Charter, MemberId, QUORUM, WardId};
+use harrow_charter::signature::Verifier;
+use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Seat, Seats, Stamp, Wire, seat_key, witness_heading};
+use super::{Endorsement, Seat, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Witnesses see a ward at different moments, so they agree on bounds.
@@ -39,13 +39,12 @@ pub struct Statement {
     /// Chosen by the asker, so that an old statement cannot pass for a new one.
     pub challenge: u32,
     pub figures: Figures,
-    pub signers: Seats,
-    pub signature: Signature,
+    pub endorsement: Endorsement,
 }
 
 impl Statement {
     pub fn unsigned(ward: WardId, member: MemberId, challenge: u32, figures: Figures) -> Self {
-        Self { ward, member, challenge, figures, signers: Seats::default(), signature: Signature::NONE }
+        Self { ward, member, challenge, figures, endorsement: Endorsement::NONE }
     }
 
     fn message(&self, charter: &Charter) -> Vec<u8> {
@@ -69,23 +68,17 @@ impl Statement {
         fields.concat()
     }
 
-    /// Adds a signature to a statement that is unsigned or genuine, unless the seat has signed already.
     pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
-        let signature = secret.sign(&self.message(charter));
-        if let (Some(sum), false) = (self.signature.plus(&signature), self.signers.contains(seat)) {
-            self.signature = sum;
-            self.signers = self.signers.with(seat);
-        }
+        self.endorsement.add(seat, &secret.sign(&self.message(charter)));
     }
 
     /// Whether the signers so far did sign.
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let signers = self.signers.iter().map(|seat| seat_key(charter, self.ward, seat)).collect();
-        verifier.verify(&[Claim { signers, message: self.message(charter) }], &self.signature)
+        self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
     }
 
     pub fn has_quorum(&self) -> bool {
-        self.signers.count() >= QUORUM
+        self.endorsement.has_quorum()
     }
 }
 
@@ -117,8 +110,7 @@ impl Wire for Statement {
         if closed.0 > 0 {
             emit_total(to, closed.1, 4);
         }
-        self.signers.emit(to, charter);
-        self.signature.emit(to, charter);
+        self.endorsement.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
@@ -129,7 +121,6 @@ impl Wire for Statement {
         let open_from = from.small(0)?;
         let closed = (open_from, if open_from > 0 { parse_total(from, 4)? } else { 0 });
         let figures = Figures { least, most, until, resume_at, spent, closed };
-        let (signers, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { ward, member, challenge, figures, signers, signature })
+        Ok(Self { ward, member, challenge, figures, endorsement: Wire::parse(from, charter)? })
     }
 }

@@ -75,13 +75,13 @@ impl Witness {
     }
 
     pub(super) fn review_closing(&mut self, turn: &mut Turn, mut closing: Closing, trip: Trip) {
-        if closing.signers.count() > 0 && !closing.is_genuine(turn.charter, turn.verifier) {
+        if closing.endorsement.count() > 0 && !closing.is_genuine(turn.charter, turn.verifier) {
             return;
         }
         let terms = |closing: &Closing| (closing.until, closing.length, closing.digest);
         let own = self.draft_closing(turn).map(|own| own.closing).filter(|own| terms(own) == terms(&closing));
         if let Some(own) = own {
-            closing = if closing.signers.count() == 0 { own } else { closing };
+            closing = if closing.endorsement.count() == 0 { own } else { closing };
             self.closer.signed = Some((closing.until, closing.digest));
             SIGNED.put(turn.writes(), &self.ward, &(closing.until, closing.digest));
             closing.sign(self.seat, &self.secret, turn.charter);
@@ -91,13 +91,13 @@ impl Witness {
             self.catch_up.suspect_gap(turn);
         }
         let trip = trip.past(self.seat);
-        if self.trips.is_ahead(turn.now, Reference::of(&closing.digest), trip, closing.signers.count()) {
+        if self.trips.is_ahead(turn.now, Reference::of(&closing.digest), trip, closing.endorsement.count()) {
             self.pass_closing(turn, closing, trip);
         }
     }
 
     pub(super) fn pass_closing(&mut self, turn: &mut Turn, closing: Closing, trip: Trip) {
-        let stops = QUORUM.saturating_sub(closing.signers.count());
+        let stops = QUORUM.saturating_sub(closing.endorsement.count());
         if stops == 0 {
             self.hear_closing(turn, self.seat, Some(closing));
             self.peers().for_each(|peer| self.tell_closing(turn, peer));

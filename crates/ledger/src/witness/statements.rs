@@ -81,10 +81,11 @@ impl Witness {
                 (false, false) => self.figures(member),
             };
             if figures != drafted || !is_signed {
-                if statement.signers.count() > 0 {
+                if statement.endorsement.count() > 0 {
                     self.catch_up.suspect_gap(turn);
                     errand.redrafts = errand.redrafts.saturating_add(1);
-                    errand.trip.visited = statement.signers.iter().fold(errand.trip.visited, Seats::without);
+                    errand.trip.visited =
+                        statement.endorsement.signers.iter().fold(errand.trip.visited, Seats::without);
                 }
                 statement = Statement::unsigned(self.ward, member, challenge, figures);
             }
@@ -92,7 +93,7 @@ impl Witness {
         }
         errand.trip = errand.trip.past(self.seat);
         let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
-        let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.signers.count();
+        let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
         // Errands that were asked an hour apart can leave their queue together. They count as one lap.
         let spell = (turn.now.as_secs() / ERRAND_SPELL.as_secs() % u64::from(Trip::LAPS)) as u8;
         let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
@@ -104,7 +105,7 @@ impl Witness {
     pub(super) fn pass_statement(&mut self, turn: &mut Turn, statement: Statement, errand: Errand) {
         let Errand { asker, trip, redrafts, is_urgent } = errand;
         let urgency = if is_urgent { Urgency::Payment } else { Urgency::Errand };
-        let stops = QUORUM.saturating_sub(statement.signers.count());
+        let stops = QUORUM.saturating_sub(statement.endorsement.count());
         let may_finish = redrafts <= REDRAFTS_MAX && stops <= self.stops_left(turn, trip.visited);
         if statement.has_quorum() {
             turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });

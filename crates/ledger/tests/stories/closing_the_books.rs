@@ -185,7 +185,7 @@ fn no_sound_witness_signs_or_believes_a_liars_totals() {
         exchange.say(Address::Relay(liar), *peer, Message::Closed { ward, closing: Some(closing.clone()) });
     }
     exchange.wait_s(60);
-    assert!(exchange.said[said..].iter().filter_map(draft).all(|(it, _)| it.signers.count() == 1));
+    assert!(exchange.said[said..].iter().filter_map(draft).all(|(it, _)| it.endorsement.count() == 1));
     assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::WantTotals { .. })));
 }
 

@@ -6,7 +6,8 @@ use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{
-    Batch, Figures, Grounds, Opening, Order, Record, Reports, SignedOrder, Stamp, Statement, Submission,
+    Batch, Endorsement, Figures, Grounds, Opening, Order, Record, Reports, SignedOrder, Stamp, Statement,
+    Submission,
 };
 use harrow_ledger::rules::Lock;
 use harrow_ledger::wallet::Outcome::Completed;
@@ -122,7 +123,10 @@ fn takings_are_not_swelled_by_false_records_nor_by_adding_a_statement_to_its_cer
         Record::Statement(statement(&exchange, 500, 5)),
         Record::Certificate(forged),
         Record::Statement(statement(&exchange, 9000, 4)),
-        Record::Statement(Statement { signature: Signature::NONE, ..statement(&exchange, 9001, 5) }),
+        Record::Statement(Statement {
+            endorsement: Endorsement { signers: (0..5).collect(), signature: Signature::NONE },
+            ..statement(&exchange, 9001, 5)
+        }),
     ] {
         exchange.say(handset(VENDOR), exchange.witnesses(VENDOR)[0], Message::Show { record });
     }
