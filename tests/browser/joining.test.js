@@ -1,6 +1,6 @@
 import { enterWords, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
 
-const DESK = "/site/steward/index.html";
+const DESK = "/site/steward/";
 const NEWCOMER = `<img src=x onerror="alert(3)"> O'Néill`;
 
 /** The steward waits for the change to be in force, and hands today's charter to the blank handset. */

@@ -5,7 +5,7 @@ import { HOSTILE, MALLORY, expect, follow, harrow, inspect, press, problem, save
 
 async function openDesk(valley, context) {
   const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
-  await page.goto(`${origin}/site/steward/index.html${hash}`);
+  await page.goto(`${origin}/site/steward/${hash}`);
   return page;
 }
 

@@ -12,8 +12,10 @@ use axum::routing::get;
 const POLICY: &str = "default-src 'self'; frame-src http://127.0.0.1:*; frame-ancestors http://127.0.0.1:*; \
     base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'";
 
-const KINDS: [(&str, &str); 4] = [
-    (".html", "text/html; charset=utf-8"),
+/// The one document. It loads the style and the script of a *front*: a folder of `site/` with a `main.js`.
+const PAGE: &str = include_str!("page.html");
+
+const KINDS: [(&str, &str); 3] = [
     (".css", "text/css; charset=utf-8"),
     (".js", "text/javascript; charset=utf-8"),
     (".svg", "image/svg+xml"),
@@ -23,10 +25,10 @@ const KINDS: [(&str, &str); 4] = [
 #[folder = "site"]
 struct Site;
 
-/// Serves `site/{front}/index.html` at `/`, and every file under `/site`.
+/// Serves this front's page at `/`, any front's at `/site/{front}/`, and every file under `/site`.
 pub fn routes(front: &'static str) -> Router {
     Router::new()
-        .route("/", get(move || async move { file(&format!("{front}/index.html")) }))
+        .route("/", get(move || async move { file(&format!("{front}/")) }))
         .route("/site/{*path}", get(|Path(path): Path<String>| async move { file(&path) }))
 }
 
@@ -36,15 +38,19 @@ pub fn is_page(path: &str) -> bool {
 }
 
 fn file(path: &str) -> Response {
-    let kind = KINDS.iter().find(|(ending, _)| path.ends_with(ending));
-    let Some(((_, kind), file)) = kind.zip(Site::get(path)) else {
-        return StatusCode::NOT_FOUND.into_response();
+    let found = match path.strip_suffix('/') {
+        Some(front) => Site::iter()
+            .find(|file| *file == format!("{front}/main.js"))
+            .map(|_| ("text/html; charset=utf-8", PAGE.replace("FRONT", front).into_bytes())),
+        None => (KINDS.iter().find(|(ending, _)| path.ends_with(ending)).zip(Site::get(path)))
+            .map(|(&(_, kind), file)| (kind, file.data.into_owned())),
     };
+    let Some((kind, body)) = found else { return StatusCode::NOT_FOUND.into_response() };
     let headers = [
-        (header::CONTENT_TYPE, *kind),
+        (header::CONTENT_TYPE, kind),
         (header::CONTENT_SECURITY_POLICY, POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::CACHE_CONTROL, "no-cache"),
     ];
-    (headers, file.data.into_owned()).into_response()
+    (headers, body).into_response()
 }

@@ -34,7 +34,7 @@ export function phones(valley, mischief) {
   };
   const shopper = phone(valley, valley.shopper, "shopper", "/#/home", h("button.small.plain", { onclick: lose }, "Lose it"), scan);
   const stall = phone(valley, valley.stallholder, "cheese stall", "/#/till");
-  const steward = phone(valley, valley.steward, "steward", "/site/steward/index.html#/");
+  const steward = phone(valley, valley.steward, "steward", "/site/steward/#/");
   shopper.element.firstChild.after(words);
   addEventListener("message", ({ origin, data }) => {
     if (SAME_MACHINE.test(origin) && data.code) [code, scan.disabled] = [data.code, false];

@@ -14,7 +14,7 @@ const isSteward = () => get("/v1/steward").then(() => true, () => false);
 export const more = async () => ({
   title: "More",
   body: [
-    (await isSteward()) && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/index.html" }, "Open the steward’s pages")),
+    (await isSteward()) && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")),
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
