@@ -6,11 +6,13 @@
 
 mod audience;
 mod duty;
+mod event;
 mod medium;
 mod radio;
 mod terrain;
 mod transmission;
 
-pub use medium::{Event, Medium, Refusal};
+pub use event::{Event, Refusal};
+pub use medium::Medium;
 pub use radio::{Kind, RadioId};
 pub use transmission::Reception;

@@ -1,3 +1,5 @@
+//! Each radio's commands, carried out in time order.
+
 use std::collections::BTreeMap;
 
 use harrow_base::radio::{Answer, Band, Command, Frame, TURNAROUND, Tuning};
@@ -5,46 +7,13 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{SiteId, Survey};
 
 use crate::audience::Audience;
+use crate::event::{Event, Refusal};
 use crate::radio::{Kind, NEVER, Power, Radio, RadioId};
 use crate::terrain::Terrain;
 use crate::transmission::{Reception, Signal, Transmission};
 
 /// How many symbols of a frame must have passed before it can be sensed.
 const SENSE_SYMBOLS: u32 = 3;
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// A frame went on the air. It counts in full, even if a power cut ends it early.
-    Began {
-        sender: RadioId,
-        frame: Frame,
-    },
-    /// A frame ended, and these radios have it.
-    Ended {
-        sender: RadioId,
-        frame: Frame,
-        receptions: Vec<Reception>,
-    },
-    Answered {
-        radio: RadioId,
-        answer: Answer,
-    },
-}
-
-/// Why a command was not carried out. A sound node never meets one of these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-pub enum Refusal {
-    #[error("the frame is empty or too long")]
-    BadLength,
-    #[error("the frame would break the duty cycle")]
-    OverBudget,
-    #[error("the band has no such channel")]
-    NoSuchChannel,
-    #[error("a relay can neither tune nor sense")]
-    NotAHandset,
-    #[error("the radio is down, or has not answered its last command")]
-    NotReady,
-}
 
 enum Step {
     Begin(Frame),
