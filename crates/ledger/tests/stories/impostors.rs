@@ -11,18 +11,12 @@ use harrow_ledger::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::{order, signed_by, submission, submit_everywhere};
 use crate::exchange::*;
+use crate::restarting_relays::with_an_open_vote;
 
 #[test]
 fn nobody_can_wake_an_emptied_witness_without_its_peers_locks() {
-    let mut exchange = Exchange::new();
-    let first = exchange.witnesses(ANN)[0];
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 4));
-    exchange.pay(ANN, BEN, 100);
-    exchange.switch_off(handset(ANN));
-    exchange.wait_s(5);
+    let (mut exchange, first) = with_an_open_vote();
     let votes = open_votes(&exchange.disks[&first]).unwrap();
-    assert_eq!(votes.len(), 1);
 
     // Ann jams each question, and asks it herself as if the witness were awake and needed no locks.
     exchange.lose(|_, _, message| matches!(message, Message::Compare { question, .. } if question.is_waking));

@@ -6,6 +6,19 @@ use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::exchange::*;
 
+/// Ann's payment has four votes, one of them this witness's, and she has gone.
+pub fn with_an_open_vote() -> (Exchange, Address) {
+    let mut exchange = Exchange::new();
+    let first = exchange.witnesses(ANN)[0];
+    exchange
+        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.pay(ANN, BEN, 100);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(5);
+    assert_eq!(open_votes(&exchange.disks[&first]).unwrap().len(), 1);
+    (exchange, first)
+}
+
 #[test]
 fn a_witness_that_cannot_reach_four_peers_does_not_vote() {
     let mut exchange = Exchange::new();
@@ -37,16 +50,8 @@ fn an_emptied_witness_gets_the_whole_log_back_with_two_peers_down() {
 
 #[test]
 fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
-    let mut exchange = Exchange::new();
-    let first = exchange.witnesses(ANN)[0];
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 4));
-    exchange.pay(ANN, BEN, 100);
-    exchange.switch_off(handset(ANN));
-    exchange.wait_s(5);
+    let (mut exchange, first) = with_an_open_vote();
     let votes = open_votes(&exchange.disks[&first]).unwrap();
-    assert_eq!(votes.len(), 1);
-
     exchange.restart_from(first, Disk::new());
     exchange.wait_s(60);
     assert!(exchange.is_awake(first));

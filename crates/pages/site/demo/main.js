@@ -67,6 +67,7 @@ document.body.prepend(
       outlook),
     handsets.element));
 
+document.title = "Harrow: a small valley";
 draw();
 for (let after = (await get("/v1/frames", { after: 0 })).at(-1)?.number ?? 0; ; ) {
   try {
