@@ -74,11 +74,12 @@ with `--days 4`, where nothing is closed. That slowness is not mended.
 - **Old backups.** A payment that was pending in one lapses: only its payee can say whether it was paid.
 - **Pinned records.** An account's certificates stay from its last order that said all was receipted. So a payee who is gone for
   good pins every later certificate of those who paid them, and so does a member who pays only as a guest. A record stamped far in the future stays until then.
-- **A stallholder's handset still grows for ever.** A taking is kept with its certificate: 150 B of rows each in the largest run. At 2,000 a week that is
-  16 MB a year, all loaded at the start, and a balance is summed over all of it. A small computer can bear that for years, and a
-  microcontroller not for a month. The till already works from a statement in place of certificates that it has forgotten, so the cure is
-  to get an exact statement now and then, export the takings that it covers, and drop them. That is not built. Nor are a member's
-  own finished payments ever dropped, at about 20 B of rows and a note each. The feed keeps 20,000 notices, and the steward's notices are capped at 20.
+- **A stallholder's old takings.** A taking with its certificate is 150 B of rows, which at 2,000 a week was 16 MB a year, all loaded at
+  the start. A till now keeps 40 days of them, each payer's latest, and one sum for each payer (`wallet/archive.rs`): by that same
+  arithmetic, about 2.3 MB at the busiest stall. The first idea was to fetch an exact statement and drop all that it covers. That costs
+  airtime, and cannot tell a late certificate from a dropped one. The payer's own word that all earlier payments were receipted does
+  both for nothing. The price is that old receipts and lines must be exported in time.
+- A member's own finished payments are never dropped, at about 20 B of rows and a note each. The feed keeps 20,000 notices, and the steward's notices are capped at 20.
 - **The desk** copies the totals again at each audit that follows a closing.
 
 ## 65,000 members

@@ -6,7 +6,8 @@ use alloc::vec::Vec;
 
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 
-use super::till::{Drawer, Till};
+use super::drawer::Drawer;
+use super::till::Till;
 use crate::message::Message;
 use crate::papers::{Certificate, Closing, Record, Stamp, Wire};
 use crate::rules::Seq;

@@ -1,11 +1,13 @@
 //! The money of the members who share one handset.
 
+mod archive;
 mod attempt;
 mod bustle;
 mod clerk;
 mod client;
 mod closed;
 mod deliveries;
+mod drawer;
 mod evidence;
 mod lane;
 mod payments;

@@ -12,18 +12,18 @@ use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
 use super::Heard;
+use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::deliveries::receipt;
+use super::drawer::{Drawer, Held, Question, TAKINGS};
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, Stamp, Statement, Wire};
+use crate::papers::{Certificate, Order, Record, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
-const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
 const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
 /// A clerk calls each certificate several times, and one receipt answers them all.
@@ -35,68 +35,6 @@ const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
 const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
 const TRADING_MEMORY: Duration = Duration::from_secs(1200);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Held {
-    pub taking: Taking,
-    pub stamp: Stamp,
-}
-
-/// What the till knows of one ward's payments to the member.
-#[derive(Default)]
-pub struct Drawer {
-    pub held: BTreeMap<(MemberId, Seq), Held>,
-    pub statement: Option<Statement>,
-    /// The most that can have been forgotten. `None` until a statement has come since the start.
-    ceiling: Option<i128>,
-    question: Option<Question>,
-    /// Statements that have come in a row without ending the doubt.
-    inexact: u32,
-    answered_at: Time,
-}
-
-struct Question {
-    challenge: u32,
-    /// What was held when it was first asked.
-    held: Option<i128>,
-    /// The earliest stamp of any certificate that has come since.
-    disturbed: Option<Stamp>,
-    due: Time,
-    tries: u32,
-    put_offs: u32,
-    is_urgent: bool,
-}
-
-impl Drawer {
-    fn sum(&self, counts: impl Fn(&Held) -> bool) -> i128 {
-        self.held.values().filter(|held| counts(held)).map(|held| i128::from(held.taking.amount)).sum()
-    }
-
-    /// What a statement adds to the certificates held. Those stamped after it are surely not counted in it.
-    fn forgotten(&self, statement: Option<&Statement>) -> i128 {
-        statement.map_or(0, |it| (it.figures.least - self.sum(|held| held.stamp <= it.figures.until)).max(0))
-    }
-
-    pub fn at_least(&self) -> i128 {
-        self.sum(|_| true) + self.forgotten(self.statement.as_ref())
-    }
-
-    fn at_most(&self) -> Option<i128> {
-        self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling)
-    }
-
-    fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
-        self.question.get_or_insert_with(|| Question {
-            challenge: turn.dice.random(),
-            held: None,
-            disturbed: None,
-            due: turn.after_about(wait),
-            tries: 0,
-            put_offs: 0,
-            is_urgent: false,
-        })
-    }
-}
 
 /// Where the receipt goes, for an order whose certificate came `from` there.
 fn receipt_address(turn: &Turn, order: &Order, from: Address, is_near: bool) -> Option<Address> {
@@ -136,6 +74,12 @@ impl Till {
         {
             let ward = turn.charter.members.get(payer.index()).ok_or(TAKINGS.damaged())?.ward;
             drawers[ward.index()].held.insert((payer, seq), held);
+        }
+        for ((_, payer), archived) in
+            ARCHIVES.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
+        {
+            let ward = turn.charter.members.get(payer.index()).ok_or(ARCHIVES.damaged())?.ward;
+            drawers[ward.index()].archive.insert(payer, archived);
         }
         for ((_, ward), statement) in
             STATEMENTS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
@@ -211,7 +155,7 @@ impl Till {
             if known.is_none_or(|held| held.taking.certificate != bytes) && !heard.is_genuine(turn) {
                 return false;
             }
-            let is_new = known.is_none();
+            let is_new = known.is_none() && !drawer.archive.covers(order);
             if is_new {
                 let seats = turn.charter.witnesses(order.payer);
                 let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
@@ -285,6 +229,9 @@ impl Till {
         TAKINGS.put(turn.writes(), &(self.member, payer, seq), &held);
         turn.effects.notices.push(Notice::Received(held.taking.clone()));
         drawer.held.insert((payer, seq), held);
+        if drawer.archive_old(turn, self.member) == Err(WantsStatement) {
+            drawer.doubt(turn, FIRST_ASK);
+        }
         self.paid_at = Some(turn.now);
     }
 

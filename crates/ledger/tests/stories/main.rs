@@ -6,6 +6,7 @@ mod exchange;
 mod forged_papers;
 mod impostors;
 mod lost_handsets;
+mod old_takings;
 mod paying;
 mod restarting_relays;
 mod stewards_word;

@@ -1,0 +1,83 @@
+//! One ward's payments to one member: the certificates held, and the bounds that statements set on the rest.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::Table;
+use harrow_base::{Duration, Time};
+use harrow_charter::MemberId;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::archive::Archive;
+use super::client::Taking;
+use crate::papers::{Stamp, Statement};
+use crate::rules::Seq;
+use crate::turn::Turn;
+
+/// By payee, payer and number.
+pub const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub taking: Taking,
+    pub stamp: Stamp,
+}
+
+/// What the till knows of one ward's payments to the member.
+#[derive(Default)]
+pub struct Drawer {
+    pub held: BTreeMap<(MemberId, Seq), Held>,
+    pub archive: Archive,
+    pub statement: Option<Statement>,
+    /// The most that can have been forgotten. `None` until a statement has come since the start.
+    pub ceiling: Option<i128>,
+    pub question: Option<Question>,
+    /// Statements that have come in a row without ending the doubt.
+    pub inexact: u32,
+    pub answered_at: Time,
+}
+
+pub struct Question {
+    pub challenge: u32,
+    /// What was held when it was first asked.
+    pub held: Option<i128>,
+    /// The earliest stamp of any certificate that has come since.
+    pub disturbed: Option<Stamp>,
+    pub due: Time,
+    pub tries: u32,
+    pub put_offs: u32,
+    pub is_urgent: bool,
+}
+
+impl Drawer {
+    /// Of the archive, and of the takings held that count.
+    pub fn sum(&self, counts: impl Fn(&Held) -> bool) -> i128 {
+        let held = self.held.values().filter(|held| counts(held));
+        self.archive.sum() + held.map(|held| i128::from(held.taking.amount)).sum::<i128>()
+    }
+
+    /// What a statement adds to the certificates held. Those stamped after it are surely not counted in it.
+    pub fn forgotten(&self, statement: Option<&Statement>) -> i128 {
+        statement.map_or(0, |it| (it.figures.least - self.sum(|held| held.stamp <= it.figures.until)).max(0))
+    }
+
+    pub fn at_least(&self) -> i128 {
+        self.sum(|_| true) + self.forgotten(self.statement.as_ref())
+    }
+
+    pub fn at_most(&self) -> Option<i128> {
+        self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling)
+    }
+
+    pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
+        self.question.get_or_insert_with(|| Question {
+            challenge: turn.dice.random(),
+            held: None,
+            disturbed: None,
+            due: turn.after_about(wait),
+            tries: 0,
+            put_offs: 0,
+            is_urgent: false,
+        })
+    }
+}
