@@ -9,7 +9,7 @@ use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 use crate::channels::Channels;
 use crate::crowds::Crowds;
 use crate::route::cost;
-use crate::wire::{self, NetworkKey, Place};
+use crate::wire::{self, Echo, NetworkKey, Place};
 
 /// A link weaker than this is of no use at any spreading factor.
 const USEFUL_DB_MIN: f32 = -17.0;
@@ -27,6 +27,8 @@ const FALL_PER_KM: f32 = 75.0;
 pub(crate) struct Way {
     pub from: RelayId,
     pub airtime_ms: f32,
+    /// That two copies from the best spot get across.
+    echo_chance: f32,
     /// How much higher `from` stands, if this is its best way. Infinite if it needs an echo, which may fail.
     pub fall: f32,
 }
@@ -104,16 +106,33 @@ impl Atlas {
         &self.links(from)[self.relay_links(from).len()..]
     }
 
-    /// That a spot's residents echo a relay's frame, if all is as surveyed.
-    pub(crate) fn echo_chance(&self, relay: SiteId, to: &Link, weaker_db: f32) -> f32 {
+    /// That a spot's residents echo a frame, if all is as surveyed.
+    pub(crate) fn echo_chance(&self, speaker: SiteId, to: &Link, weaker_db: f32) -> f32 {
         /// The share of frames that find the common channel clear at a spot, and at one beside a market.
         const CLEAR: (f32, f32) = (0.95, 0.55);
         let listens = self.listening[to.to.index()] == SpreadingFactor::Sf7 && !self.markets.contains(&to.to);
         if !listens || self.channels.echoes().is_none() {
             return 0.0;
         }
-        let clear = if self.market_drowns(relay, to.to) { CLEAR.1 } else { CLEAR.0 };
+        let clear = if self.relay_at(speaker).is_some() && self.market_drowns(speaker, to.to) {
+            CLEAR.1
+        } else {
+            CLEAR.0
+        };
         clear * self.crowds.any_hears(to.to, self.chance_over(to, SpreadingFactor::Sf7, weaker_db))
+    }
+
+    /// That a relay hears an echo that is sent.
+    pub(crate) fn copy_chance(&self, echo: Echo, relay: RelayId, weaker_db: f32) -> f32 {
+        let hearers = self.crowds.hearers(echo.spot);
+        let hearer = hearers.binary_search_by_key(&relay, |hearer| hearer.relay).map(|found| &hearers[found]);
+        hearer.map_or(0.0, |it| it.chance(echo.copies, |link| self.chance_over(link, echo.sf, weaker_db)))
+    }
+
+    /// That one relay's ack gets to another by way of the best spot.
+    pub(crate) fn ack_echo_chance(&self, from: RelayId, to: RelayId) -> f32 {
+        let ways = self.hops_into(to);
+        ways.binary_search_by_key(&from, |way| way.from).map_or(0.0, |found| ways[found].echo_chance)
     }
 
     /// How much stronger or weaker a frame was than the survey says, for the spots of a market that fit best.
@@ -182,11 +201,21 @@ impl Atlas {
     fn find_hops_into(&self, relay: RelayId) -> Vec<Way> {
         let way = |from: RelayId| {
             let plain_ms = cost::hop_ms(self, from, relay).unwrap_or(f32::INFINITY);
-            let airtime_ms = plain_ms.min(cost::echoed_hop_ms(self, from, relay));
+            let by_spot = |link: &Link| {
+                self.echo_chance(from.into(), link, 0.0)
+                    * self.copy_chance(Echo::of_acks(link.to), relay, 0.0)
+            };
+            let echo_chance = self.spot_links(from.into()).iter().map(by_spot).fold(0.0, f32::max);
+            let airtime_ms = plain_ms.min(cost::echoed_hop_ms(echo_chance));
             let km = self.charter.survey.km(from.into(), relay.into()) as f32;
-            airtime_ms.is_finite().then_some(Way { from, airtime_ms, fall: plain_ms.max(FALL_PER_KM * km) })
+            airtime_ms.is_finite().then_some(Way {
+                from,
+                airtime_ms,
+                echo_chance,
+                fall: plain_ms.max(FALL_PER_KM * km),
+            })
         };
-        self.relays().filter_map(way).collect()
+        self.relays().filter(|&from| from != relay).filter_map(way).collect()
     }
 
     fn find_keeper(&self, spot: SiteId) -> Option<RelayId> {

@@ -9,6 +9,8 @@ use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 const HEARER_DB_MIN: f32 = -18.5;
 /// The share of a spot's residents that are at home, listening and willing, on a market day.
 const AT_HOME_SHARE: f32 = 0.6;
+/// The share of copies that are not lost to a collision, or to a relay that is sending.
+const COPY_CLEAR: f32 = 0.92;
 
 /// A relay that can hear a spot.
 pub struct Hearer {
@@ -20,7 +22,7 @@ pub struct Hearer {
 impl Hearer {
     /// That it gets at least one of so many frames, each of which crosses a link with `chance`.
     pub fn chance(&self, frames: u8, chance: impl Fn(&Link) -> f32) -> f32 {
-        let any = |link| 1.0 - libm::powf(1.0 - chance(link), frames.into());
+        let any = |link| 1.0 - libm::powf(1.0 - COPY_CLEAR * chance(link), frames.into());
         self.links.iter().flatten().map(any).sum::<f32>() / self.links.len() as f32
     }
 }

@@ -1,4 +1,4 @@
-//! Echoing a frame: a relay's that names this handset's spot, or this handset's own.
+//! Echoing a frame: one that names this handset's spot, or this handset's own.
 //!
 //! All who heard the frame first find the same clear channel. Each then waits for its slot and senses
 //! again. The first finds it still clear and sends, and the rest find it busy and forget the frame.
@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::{Answer, Command, Frame, Purpose, SpreadingFactor, TURNAROUND, Tuning};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::HandsetId;
+use rand::Rng;
 
 use crate::Atlas;
 use crate::crowds::Crowds;
@@ -40,6 +41,8 @@ struct Task {
     purpose: Purpose,
     sf: SpreadingFactor,
     copies_left: u8,
+    /// How many of those are left to others.
+    copies_spared: u8,
     stage: Stage,
     channels: core::ops::Range<u8>,
     /// Counts through the channels.
@@ -70,16 +73,18 @@ impl Echoes {
         self.task.is_some()
     }
 
-    /// Stands for the echo of a relay's frame, if this handset can afford it and has a slot.
+    /// Stands for an echo that `frame` asked for, if this handset can afford it and has a slot. `bytes` are
+    /// what is to be copied.
     pub fn stand(
         &mut self,
         core: &Core,
         now: Time,
         id: HandsetId,
         frame: &Opened,
+        echo: Echo,
         bytes: &[u8],
     ) -> Option<()> {
-        let (echo, channels) = (frame.body.echo?, core.atlas.channels.echoes()?);
+        let channels = core.atlas.channels.echoes()?;
         let airtime = echo.span(bytes.len(), echo.copies);
         let can_afford =
             airtime <= self.gift(now) && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom;
@@ -92,12 +97,18 @@ impl Echoes {
         }
         let stage =
             Stage::Scouting(now + SCOUTING + wait_for_slot(&core.atlas, id, frame, echo, bytes.len())?);
-        let purpose = frame.body.pieces.first().map_or(Purpose::Acks, |(_, piece)| piece.purpose());
+        let purpose = frame
+            .body
+            .pieces
+            .first()
+            .filter(|_| frame.body.echo == Some(echo))
+            .map_or(Purpose::Acks, |(_, piece)| piece.purpose());
         self.task = Some(Task {
             bytes: bytes.into(),
             purpose,
             sf: echo.sf,
             copies_left: echo.copies,
+            copies_spared: 0,
             stage,
             channels,
             lane: frame.receipt.0.into(),
@@ -107,13 +118,14 @@ impl Echoes {
         Some(())
     }
 
-    /// Follows this handset's own frame with its copies.
-    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo) {
+    /// Follows this handset's own frame with the first of its copies.
+    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, own_copies: u8) {
         self.task = (echo.copies > 0).then(|| Task {
             bytes: frame.bytes.clone(),
             purpose: Purpose::Orders,
             sf: echo.sf,
             copies_left: echo.copies,
+            copies_spared: echo.copies - own_copies,
             stage: Stage::Seeking,
             channels: atlas.channels.uplinks(),
             lane: usize::from(frame.tuning.channel) + 1,
@@ -169,10 +181,12 @@ impl Echoes {
         core.shares.spend(now, airtime, Duration::ZERO);
         core.await_answer();
         let frame = Frame { tuning, bytes, purposes: [(task.purpose, 1)].into() };
-        self.task = (copies_left > 0).then(|| Task {
+        // Two who shared a slot must not go on colliding.
+        let lane = core.dice.random_range(0..task.channels.len());
+        self.task = (copies_left > task.copies_spared).then(|| Task {
             copies_left,
             stage: Stage::Seeking,
-            lane: task.lane + 1,
+            lane,
             busy_lanes: 0,
             ..task
         });

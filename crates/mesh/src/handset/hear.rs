@@ -9,7 +9,7 @@ use super::speak::Owed;
 use super::{Handset, Name};
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
-use crate::wire::{self, End, Header, Hint, Hop, Opened, Speaker, Who};
+use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Speaker, Who};
 
 /// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
 const ACK_MARGIN_DB: f32 = 6.0;
@@ -45,7 +45,7 @@ impl Handset {
             return false;
         }
         let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
-        let is_news = self.stand_for_echo(now, heard, &frame) | is_news;
+        let is_news = self.stand_for_echo(now, heard, &frame).is_some() | is_news;
         let is_news = self.take_pieces(now, heard, frame) | is_news;
         if is_news {
             self.core.wake_at(now);
@@ -54,17 +54,22 @@ impl Handset {
     }
 
     /// Only a resident has a slot, and its owner's business comes first.
-    fn stand_for_echo(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
-        let (Some(echo), Speaker::Relay { .. }, Name::Household(id)) =
-            (frame.body.echo, frame.speaker, self.name)
-        else {
-            return false;
-        };
-        let is_resident =
-            echo.spot == self.core.atlas.home(id).spot && echo.spot == self.locator.place().spot;
+    fn stand_for_echo(&mut self, now: Time, heard: Heard, frame: &Opened) -> Option<()> {
+        let (Name::Household(id), spot) = (self.name, self.locator.place().spot) else { return None };
+        let echo = frame.body.echo.filter(|echo| echo.spot == spot && frame.speaker.site() != spot);
+        let is_asked = echo.is_some() || frame.body.ack_echo == Some(spot);
         let is_idle =
-            !self.core.custody.all().any(|held| held.urgency == Urgency::Payment) && self.owed.is_empty();
-        is_resident && is_idle && self.echoes.stand(&self.core, now, id, frame, heard.bytes).is_some()
+            || self.owed.is_empty() && self.core.custody.all().all(|held| held.urgency != Urgency::Payment);
+        if !(is_asked && spot == self.core.atlas.home(id).spot && is_idle()) {
+            return None;
+        }
+        if let Some(echo) = echo {
+            return self.echoes.stand(&self.core, now, id, frame, echo, heard.bytes);
+        }
+        let (echo, listening) = (Echo::of_acks(spot), self.locator.place().sf);
+        let body = Body { listening, echo: Some(echo), acks: frame.body.acks.clone(), ..Body::default() };
+        let (bytes, _) = wire::seal(&self.core.atlas, now, self.speaker(Hint::NONE), &body);
+        self.echoes.stand(&self.core, now, id, frame, echo, &bytes)
     }
 
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {

@@ -111,6 +111,7 @@ impl Handset {
             _ => Rank::Rest,
         };
         let channel = match (route.hop, to, clear) {
+            _ if self.asks_crowd(route) => COMMON,
             (Hop::Relay { .. } | Hop::Any(_), _, Some(tuning))
                 if self.core.atlas.channels.is_uplink(tuning.channel) =>
             {
@@ -125,6 +126,11 @@ impl Handset {
             return self.access.sense(&mut self.core, now, tuning, rank);
         }
         self.send_pieces(now, tuning, index, route, allowed)
+    }
+
+    /// Whether the frame is to be echoed by the residents of another spot.
+    fn asks_crowd(&self, route: Route) -> bool {
+        route.echo.is_some_and(|echo| echo.spot != self.locator.place().spot)
     }
 
     /// What may be spent, if that is enough. If not, the handset wakes when it may be.
@@ -201,6 +207,7 @@ impl Handset {
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
+            _ if self.asks_crowd(route) => Hint::ALL,
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
@@ -219,7 +226,9 @@ impl Handset {
         }
         let (command, receipt) = draft.send(&mut self.core, now);
         if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {
-            self.echoes.repeat(&self.core.atlas, frame, echo);
+            // The crowd may have lost the frame to a collision, and the handset would not know.
+            let own_copies = if self.asks_crowd(route) { 1 } else { echo.copies };
+            self.echoes.repeat(&self.core.atlas, frame, echo, own_copies);
         }
         let channel = if let Hop::Relay { .. } = route.hop {
             self.core.atlas.channels.prompt_ack(receipt.0)

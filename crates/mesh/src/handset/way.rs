@@ -39,9 +39,7 @@ impl Handset {
             price,
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
-            names_takers: atlas.markets.contains(&place.spot)
-                && self.was_in_crowd(now)
-                && atlas.channels.echoes().is_some(),
+            names_takers: self.was_in_crowd(now) && atlas.channels.echoes().is_some(),
         }
     }
 

@@ -106,22 +106,31 @@ impl Draft {
             + TURNAROUND
             + airtime
             + self.body.echo.map_or(Duration::ZERO, |echo| patience::echo_wait(echo, bytes.len()));
+        let slot = patience::taker_slot(patience::is_patient(&core.atlas, self.speaker, self.body.echo));
         // A handset is its own echo, and has nothing to wait for.
         if self.body.echo.is_none() || matches!(self.speaker, Speaker::Relay { .. }) {
-            core.custody.flights.extend(self.into_flights(ended, receipt, scarcity));
+            core.custody.flights.extend(self.into_flights(ended, receipt, slot, scarcity));
         }
         core.await_answer();
         (Command::Send(Frame { tuning, bytes, purposes }), receipt)
     }
 
-    fn into_flights(self, ended: Time, receipt: Receipt, scarcity: impl Fn(Who) -> Scarcity) -> Vec<Flight> {
+    fn into_flights(
+        self,
+        ended: Time,
+        receipt: Receipt,
+        slot: Duration,
+        scarcity: impl Fn(Who) -> Scarcity,
+    ) -> Vec<Flight> {
         let mut flights: Vec<Flight> = Vec::new();
         let mut pocket_turns = 0;
         for (route, mut held) in self.taken {
             let (taker, far) = match (route.hop, held.piece.to.pocket()) {
                 (Hop::Relay { near, far }, _) => (Who::Relay(near), far),
                 (Hop::Any(takers), _) => {
-                    flights.extend(express_flight(takers, route, held, ended, receipt));
+                    // The echo is the ack, so no taker is waited for.
+                    let turns = if route.echo.is_some() { 0 } else { takers.iter().count() as u32 };
+                    flights.extend(express_flight(takers, route, held, ended + slot * turns, receipt));
                     continue;
                 }
                 (Hop::Pocket, Some(pocket)) => (Who::Pocket(pocket), None),
@@ -166,11 +175,11 @@ fn express_flight(
     takers: Takers,
     route: Route,
     mut held: Held,
-    ended: Time,
+    turns_end: Time,
     receipt: Receipt,
 ) -> Option<Flight> {
     let taker = Who::Relay(takers.iter().last()?);
-    let until = ended + patience::TAKER_SLOT * takers.iter().count() as u32 + patience::PROMPT_FRAME;
+    let until = turns_end + patience::PROMPT_FRAME;
     held.sendings = held.sendings.saturating_add(1);
     held.last = Some((receipt, taker));
     Some(Flight {

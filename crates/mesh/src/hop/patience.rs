@@ -4,9 +4,10 @@ use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor;
 use harrow_charter::Urgency;
 
+use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
-use crate::wire::{Echo, End, Piece};
+use crate::wire::{Echo, End, Piece, Speaker};
 
 /// What a handset needs to turn to the channel of its ack, with a little to spare.
 pub const RETUNE: Duration = Duration::from_millis(6);
@@ -16,6 +17,10 @@ pub const SLACK: Duration = Duration::from_millis(200);
 pub const PROMPT_FRAME: Duration = Duration::from_millis(330);
 /// How long each of several takers has to carry a piece on and be heard doing it.
 pub const TAKER_SLOT: Duration = Duration::from_millis(430);
+/// And to have its ack echoed as well.
+pub const PATIENT_SLOT: Duration = Duration::from_millis(1400);
+/// From this scarcity on, a sender would rather wait than have airtime wasted.
+const PATIENT_SCARCITY: u8 = 2;
 /// How often a payment's piece is sent one way before another is tried.
 pub const SAME_WAY_SENDINGS: u8 = 3;
 /// How long an ack that is not prompt goes on riding after its delay.
@@ -52,6 +57,16 @@ pub fn ack_wait(urgency: Urgency, ack_sf: SpreadingFactor, has_far: bool, scarci
 /// How long the near relay waits for the far one's ack before it forwards the piece itself.
 pub fn far_wait(urgency: Urgency, scarcity: Scarcity) -> Duration {
     ack_wait(urgency, SpreadingFactor::Sf7, false, scarcity)
+}
+
+/// Whether the takers of a frame leave each other time for an echo.
+pub fn is_patient(atlas: &Atlas, speaker: Speaker, echo: Option<Echo>) -> bool {
+    let is_busy = matches!(speaker, Speaker::Relay { scarcity, .. } if scarcity.level() >= PATIENT_SCARCITY);
+    atlas.channels.echoes().is_some() && (is_busy || echo.is_some())
+}
+
+pub fn taker_slot(is_patient: bool) -> Duration {
+    if is_patient { PATIENT_SLOT } else { TAKER_SLOT }
 }
 
 /// How long after a frame has ended its last copy has, if the first slots were not taken.

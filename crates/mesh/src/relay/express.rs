@@ -9,79 +9,45 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
 use super::Relay;
+use super::claims::Rivals;
 use super::fairness::Standing;
-use crate::hop::{Draft, Held, patience};
-use crate::route::{Earshot, Hush, height_of};
+use crate::hop::{Held, patience};
+use crate::route::height_of;
 use crate::wire::{Hop, Opened, Piece, Receipt, Speaker, Takers};
 
 const STANDBYS_MAX: usize = 64;
 const TRAIL_MAX: usize = 128;
 /// How long each taker has to answer for a piece that has gone on already.
 const ANSWER_SLOT: Duration = Duration::from_millis(90);
-/// How long an ack waits for the forward that would make it needless, or for a frame to ride on.
-const FORWARD_WAIT: Duration = Duration::from_millis(60);
-/// The later takers of a frame have mostly heard it too.
-const LATER_HEARS: f32 = 0.85;
 /// A label, a header and a tag.
 const OVERHEAD_BYTES: usize = 16;
 
 #[derive(Default)]
 pub struct Express {
     standbys: Vec<Standby>,
-    /// Pieces that were overheard lately, by name, and who sent each.
-    trail: VecDeque<(u64, RelayId)>,
-    /// One for each standby whose turn came, until it is said or stale.
-    claims: Vec<Claim>,
+    /// Pieces that were overheard lately, by name, who sent each, and whether that was its last hop.
+    trail: VecDeque<(u64, RelayId, bool)>,
 }
 
 struct Standby {
     name: u64,
     /// `None` if it has gone on already, and the others have only to be told so.
     held: Option<Held>,
-    bytes: usize,
-    /// A sender that waits to hear a taker.
-    sender: Option<RelayId>,
-    receipt: Receipt,
+    rivals: Rivals,
     takers: Takers,
     /// How long after the last copy of the frame its turn comes. `None` for the first taker, which need not wait.
     turn: Option<Duration>,
     due: Time,
 }
 
-/// The ack by which a taker hushes the others.
-pub struct Claim {
-    pub receipt: Receipt,
-    pub sf: SpreadingFactor,
-    pub due: Time,
-    /// The piece whose forward would do as well.
-    unless: Option<u64>,
-}
-
 impl Express {
-    pub fn dues(&self) -> impl Iterator<Item = Time> {
-        self.standbys.iter().map(|standby| standby.due).chain(self.claims.iter().map(|claim| claim.due))
-    }
-
-    pub fn due_claim(&mut self, now: Time) -> Option<&Claim> {
-        self.claims.retain(|claim| now.since(claim.due) < patience::TAKER_SLOT * Takers::MAX as u32);
-        self.claims.iter().find(|claim| claim.due <= now)
-    }
-
-    /// Drops the claims that a frame makes for itself, and lets others ride on it.
-    pub fn ride(&mut self, atlas: &crate::Atlas, draft: &mut Draft, allowed: Duration) {
-        self.claims.retain(|claim| {
-            let is_forwarded =
-                draft.body.pieces.iter().any(|(_, piece)| Some(name_of(piece)) == claim.unless);
-            let rides = |draft: &mut Draft| {
-                draft.body.acks.contains(&claim.receipt) || draft.add_ack(atlas, claim.receipt, allowed)
-            };
-            !(is_forwarded || draft.tuning.sf >= claim.sf && rides(draft))
-        });
+    pub fn due(&self) -> Option<Time> {
+        self.standbys.iter().map(|standby| standby.due).min()
     }
 
     /// Another copy of a frame has come, which tells better when the last will end.
     pub fn retime(&mut self, receipt: Receipt, last_end: Time) {
-        for standby in self.standbys.iter_mut().filter(|standby| standby.receipt == receipt) {
+        for standby in self.standbys.iter_mut().filter(|standby| standby.rivals.receipt == receipt) {
             standby.due = standby.turn.map_or(standby.due, |turn| last_end + turn);
         }
     }
@@ -95,7 +61,7 @@ impl Relay {
     /// `last_end` is when the frame's last copy will have ended.
     pub(super) fn hear_express(&mut self, now: Time, last_end: Time, frame: &Opened) {
         let speaker = if let Speaker::Relay { id, .. } = frame.speaker { Some(id) } else { None };
-        if let Some(speaker) = speaker {
+        if speaker.is_some() || frame.copies_left.is_some() {
             self.hear_claims(now, speaker, &frame.body.acks);
         }
         let mut standing = None;
@@ -105,8 +71,10 @@ impl Relay {
                 continue;
             }
             let name = name_of(piece);
+            // One that tried the handset and now sends the piece on has failed.
+            self.express.trail.retain(|&(other, by, _)| (other, Some(by)) != (name, speaker));
             if let Some(speaker) = speaker {
-                self.follow_trail(now, speaker, name, piece);
+                self.follow_trail(now, speaker, name, *hop, piece);
             }
             if let Some((takers, place)) = takers.and_then(|takers| Some((takers, takers.place_of(self.id)?)))
             {
@@ -118,39 +86,39 @@ impl Relay {
                     (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand);
                 }
                 if standing != Standing::Refused {
-                    let sender = speaker.filter(|_| frame.body.echo.is_none());
-                    self.await_turn(now, last_end, held, sender, frame.receipt, takers);
+                    let rivals = Rivals {
+                        receipt: frame.receipt,
+                        later: takers.iter().skip(place + 1).collect(),
+                        sender: speaker.filter(|_| frame.body.echo.is_none()),
+                        bytes: piece.bytes.len() + OVERHEAD_BYTES,
+                        are_patient: patience::is_patient(&self.core.atlas, frame.speaker, frame.body.echo),
+                    };
+                    self.await_turn(now, last_end, held, takers, rivals);
                 }
             }
             if let Some(speaker) = speaker {
                 if self.express.trail.len() >= TRAIL_MAX {
                     self.express.trail.pop_front();
                 }
-                self.express.trail.push_back((name, speaker));
+                self.express.trail.push_back((name, speaker, *hop == Hop::Pocket));
             }
         }
     }
 
-    fn hear_claims(&mut self, now: Time, speaker: RelayId, acks: &[Receipt]) {
-        let is_acked =
-            |takers: Takers, receipt| takers.place_of(speaker).is_some() && acks.contains(&receipt);
-        self.express.standbys.retain(|standby| !is_acked(standby.takers, standby.receipt));
+    /// `speaker` is `None` for acks that a crowd has echoed.
+    fn hear_claims(&mut self, now: Time, speaker: Option<RelayId>, acks: &[Receipt]) {
+        let is_acked = |takers: Takers, receipt| {
+            speaker.is_none_or(|speaker| takers.place_of(speaker).is_some()) && acks.contains(&receipt)
+        };
+        self.express.standbys.retain(|standby| !is_acked(standby.takers, standby.rivals.receipt));
         self.let_go(now, speaker, |held| {
             matches!((held.route, held.last), (Some((route, _)), Some((receipt, _)))
                 if matches!(route.hop, Hop::Any(takers) if is_acked(takers, receipt)))
         });
     }
 
-    fn await_turn(
-        &mut self,
-        now: Time,
-        last_end: Time,
-        fresh: Held,
-        sender: Option<RelayId>,
-        receipt: Receipt,
-        takers: Takers,
-    ) {
-        let (name, bytes) = (name_of(&fresh.piece), fresh.piece.bytes.len() + OVERHEAD_BYTES);
+    fn await_turn(&mut self, now: Time, last_end: Time, fresh: Held, takers: Takers, rivals: Rivals) {
+        let name = fresh.piece.name(fresh.gist);
         self.express.standbys.retain(|standby| standby.name != name);
         let is_new = !self.core.seen.contains(now, name)
             && !self.core.custody.holds(fresh.gist)
@@ -158,41 +126,43 @@ impl Relay {
         let place = takers.place_of(self.id).unwrap_or_default() as u32;
         let allowed = self.core.shares.allowance(now, false).for_piece(&fresh);
         let is_dry = fresh.urgency == Urgency::Payment
-            && allowed < SpreadingFactor::Sf7.time_on_air(bytes)
+            && allowed < SpreadingFactor::Sf7.time_on_air(rivals.bytes)
             && !self.is_end_of(fresh.piece.to);
+        let slot = patience::taker_slot(rivals.are_patient);
         let turn = match (is_new, is_dry) {
             (false, _) => ANSWER_SLOT * place,
-            (true, false) => patience::TAKER_SLOT * place,
+            (true, false) => slot * place,
             // It would only keep the piece waiting, so any other taker goes first.
-            (true, true) => patience::TAKER_SLOT * takers.iter().count() as u32 + ANSWER_SLOT * place,
+            (true, true) => slot * takers.iter().count() as u32 + ANSWER_SLOT * place,
         };
         let turn = Some(turn).filter(|turn| !turn.is_zero());
         let (held, due) = (is_new.then_some(fresh), turn.map_or(now, |turn| last_end + turn));
         if self.express.standbys.len() < STANDBYS_MAX {
-            self.express.standbys.push(Standby { name, held, bytes, sender, receipt, takers, turn, due });
+            self.express.standbys.push(Standby { name, held, rivals, takers, turn, due });
             self.core.wake_at(due);
         }
     }
 
     /// A copy that is heard from a fellow taker, or from further downhill, makes this relay's own needless.
-    fn follow_trail(&mut self, now: Time, speaker: RelayId, name: u64, piece: &Piece) {
+    fn follow_trail(&mut self, now: Time, speaker: RelayId, name: u64, hop: Hop, piece: &Piece) {
         let is_held = |held: &Held| held.piece.name(held.gist) == name;
         let is_waiting = self.express.standbys.iter().any(|standby| standby.name == name);
         if !is_waiting && !self.core.custody.all().any(is_held) {
             return;
         }
         let is_below = self.is_below(speaker, piece);
+        let is_ahead = is_below || hop == Hop::Pocket;
         self.express
             .standbys
-            .retain(|it| it.name != name || !(is_below || it.takers.place_of(speaker).is_some()));
+            .retain(|it| it.name != name || !(is_ahead || it.takers.place_of(speaker).is_some()));
         if is_below {
-            self.let_go(now, speaker, is_held);
+            self.let_go(now, Some(speaker), is_held);
         }
     }
 
     fn has_passed(&self, name: u64, piece: &Piece, takers: Takers) -> bool {
-        self.express.trail.iter().any(|&(other, speaker)| {
-            other == name && (takers.place_of(speaker).is_some() || self.is_below(speaker, piece))
+        self.express.trail.iter().any(|&(other, speaker, is_last)| {
+            other == name && (is_last || takers.place_of(speaker).is_some() || self.is_below(speaker, piece))
         })
     }
 
@@ -201,7 +171,7 @@ impl Relay {
         theirs < own
     }
 
-    fn let_go(&mut self, now: Time, taker: RelayId, is_taken: impl Fn(&Held) -> bool) {
+    fn let_go(&mut self, now: Time, taker: Option<RelayId>, is_taken: impl Fn(&Held) -> bool) {
         let custody = &mut self.core.custody;
         let mut taken = custody.waiting.extract_if(.., |held| is_taken(held)).count();
         for flight in &mut custody.flights {
@@ -209,7 +179,9 @@ impl Relay {
         }
         if taken > 0 {
             custody.flights.retain(|flight| !flight.pieces.is_empty());
-            self.core.neighbours.acked(now, taker);
+            if let Some(taker) = taker {
+                self.core.neighbours.acked(now, taker);
+            }
             self.quiet_until = self.quiet_until.min(now);
             self.core.wake_at(now);
         }
@@ -217,41 +189,16 @@ impl Relay {
 
     pub(super) fn take_in_turn(&mut self, now: Time) {
         let due: Vec<_> = self.express.standbys.extract_if(.., |standby| standby.due <= now).collect();
-        for standby in due {
-            let claim = self.claim_for(now, &standby).filter(|_| self.express.claims.len() < STANDBYS_MAX);
-            self.express.claims.extend(claim);
+        for Standby { name, held, rivals, .. } in due {
             // Only now is it known here. A taker that stood down may yet be the next hop.
-            if let Some(held) = standby.held.filter(|held| self.core.is_new(now, held)) {
+            if let Some(held) = held.filter(|held| self.core.is_new(now, held)) {
                 self.take(now, held);
             }
+            let is_next = |held: &Held| held.piece.name(held.gist) == name && held.due <= now;
+            let route =
+                self.core.custody.waiting.iter().position(is_next).and_then(|index| self.route(now, index));
+            self.claim(now, &rivals, route.map(|route| (name, route)));
             self.core.wake_at(now);
-        }
-    }
-
-    /// `None` if nobody is left to hush, or none could be for less than they would waste.
-    fn claim_for(&self, now: Time, standby: &Standby) -> Option<Claim> {
-        let (atlas, neighbours) = (&self.core.atlas, &self.core.neighbours);
-        let later = standby.takers.iter().skip_while(|&taker| taker != self.id).skip(1);
-        let stakes = (later.map(|taker| (taker, LATER_HEARS * Hush::fork_ms(standby.bytes))))
-            .chain(standby.sender.map(|sender| (sender, Hush::fork_ms(standby.bytes))));
-        let (mut with_forward, mut alone) = (Hush::default(), Hush::default());
-        for (other, stake_ms) in stakes {
-            let earshot = Earshot::of(atlas, self.id, other.into(), neighbours.weather_db());
-            let stake_ms = stake_ms * neighbours.scarcity_of(now, other).price();
-            with_forward.add(earshot, stake_ms);
-            alone.add(earshot.without_forward(), stake_ms);
-        }
-        let (receipt, price) = (standby.receipt, self.scarcity.price());
-        // A sender that hears nothing takes this relay for dead, so it is answered whatever that costs.
-        let alone_sf = alone.cheapest(price).0.or(standby.sender.map(|_| SpreadingFactor::Sf7));
-        match (&standby.held, with_forward.cheapest(price).0) {
-            (None, _) => alone_sf.map(|sf| Claim { receipt, sf, due: now, unless: None }),
-            (Some(held), Some(sf)) if !self.is_end_of(held.piece.to) => {
-                Some(Claim { receipt, sf, due: now, unless: None })
-            }
-            _ => {
-                alone_sf.map(|sf| Claim { receipt, sf, due: now + FORWARD_WAIT, unless: Some(standby.name) })
-            }
         }
     }
 }

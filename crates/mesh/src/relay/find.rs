@@ -22,7 +22,7 @@ const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
 /// An answer that a busy market misses so often is most likely the twin of one that it has. If not, it asks again.
-const MARKET_ANSWER_TRIES: u8 = 3;
+const MARKET_ANSWER_TRIES: u8 = 4;
 
 impl Relay {
     /// Any piece that is heard says where its sender was.

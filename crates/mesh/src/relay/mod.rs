@@ -2,6 +2,7 @@
 
 mod acks;
 mod beacons;
+mod claims;
 mod cry;
 mod express;
 mod fairness;
@@ -19,6 +20,7 @@ use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::Acks;
 use self::beacons::Beacons;
+use self::claims::Claims;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
@@ -51,6 +53,7 @@ pub struct Relay {
     trunks: Range<u8>,
     acks: Acks,
     express: Express,
+    claims: Claims,
     beacons: Beacons,
     crowd: Crowd,
     /// As of the last turn.
@@ -70,6 +73,7 @@ impl Relay {
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),
             express: Express::default(),
+            claims: Claims::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
             scarcity: Scarcity::default(),

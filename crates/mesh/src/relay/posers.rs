@@ -122,8 +122,8 @@ impl Posers {
 }
 
 fn hearers(atlas: &Atlas, speaker: RelayId, body: &Body) -> impl Iterator<Item = RelayId> {
-    let sites = [speaker.into()].into_iter().chain(body.echo.map(|echo| echo.spot));
-    sites.flat_map(|site| atlas.relay_links(site)).map(|link| RelayId(link.to.0))
+    let echoed = body.echo.into_iter().flat_map(|echo| atlas.crowds.hearers(echo.spot)).map(|it| it.relay);
+    atlas.relay_links(speaker.into()).iter().map(|link| RelayId(link.to.0)).chain(echoed)
 }
 
 fn is_forbidden(code: u16) -> bool {

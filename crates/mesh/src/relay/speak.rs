@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::Relay;
 use super::acks::Owed;
+use super::claims::Claim;
 use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Core, Draft, patience};
@@ -64,7 +65,8 @@ impl Relay {
         let acks = self.acks.pressing().map(|owed| owed.due);
         let timers = acks
             .chain(self.beacons.next().map(|(due, _)| due))
-            .chain(self.express.dues())
+            .chain(self.express.due())
+            .chain(self.claims.dues())
             .chain([self.quiet_until]);
         if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
             self.core.wake_at(next);
@@ -98,7 +100,7 @@ impl Relay {
         self.posers.make_room(&self.core.atlas, now, &mut draft, allowance.headroom);
         self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
         self.fill(now, &mut draft, allowance, longest);
-        self.express.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        self.claims.ride(&self.core.atlas, &mut draft, allowance.headroom);
         Some(draft)
     }
 
@@ -133,7 +135,9 @@ impl Relay {
             // When airtime is short, texts wait until there is enough to fill a frame.
             let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
             let airtime = route.sf.time_on_air(bytes);
-            let channel = self.channel_for(now, route);
+            let is_for_crowd = self.may_use_common(route)
+                && self.claims.wants_crowd(&self.core.custody.waiting[index - 1].piece);
+            let channel = if is_for_crowd { COMMON } else { self.channel_for(now, route) };
             if !self.may_start(now, channel, airtime.max(least), allowed) {
                 if allowed < airtime.max(least) {
                     index = self.core.custody.waiting.partition_point(|held| held.urgency <= urgency);
@@ -188,11 +192,12 @@ impl Relay {
     }
 
     fn draft_for_claim(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
-        let sf = self.express.due_claim(now)?.sf;
-        let channel = self.core.dice.random_range(self.core.atlas.channels.trunks(true));
+        let Claim { sf, spot, .. } = self.claims.due(now)?;
+        let trunk = self.core.dice.random_range(self.core.atlas.channels.trunks(true));
+        let channel = if spot.is_some() { COMMON } else { trunk };
         let mut draft = self.empty_draft(Tuning { channel, sf });
         draft.is_prompt = true;
-        self.express.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        self.claims.ride(&self.core.atlas, &mut draft, allowance.headroom);
         (!draft.body.acks.is_empty()).then_some(draft)
     }
 
@@ -232,7 +237,7 @@ impl Relay {
         }
     }
 
-    fn suits(&self, route: Route, tuning: Tuning) -> bool {
+    pub(super) fn suits(&self, route: Route, tuning: Tuning) -> bool {
         let atlas = &self.core.atlas;
         let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
         route.sf == tuning.sf
@@ -263,7 +268,7 @@ impl Relay {
     }
 
     /// The next hop of the waiting piece at `index`. With none, the piece is put off.
-    fn route(&mut self, now: Time, index: usize) -> Option<Route> {
+    pub(super) fn route(&mut self, now: Time, index: usize) -> Option<Route> {
         let held = &self.core.custody.waiting[index];
         if let Some((route, _)) = held.route.filter(|&(route, at)| {
             (now.since(at) < ROUTE_LIFE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
@@ -298,12 +303,12 @@ impl Relay {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
         }
         if let Some(echo) = draft.body.echo {
+            let heard = self.hears_echo(self.id, echo);
             let Core { atlas, neighbours, .. } = &mut self.core;
             let sent = atlas
                 .link(self.id, echo.spot)
                 .map_or(0.0, |link| atlas.echo_chance(self.id.into(), link, neighbours.weather_db()));
-            let missed = libm::powf(1.0 - atlas.chance(echo.spot, self.id, echo.sf), echo.copies.into());
-            neighbours.count_echo(now, echo.spot, sent * (1.0 - missed), false);
+            neighbours.count_echo(now, echo.spot, sent * heard, false);
         }
         if draft.tuning.channel == COMMON {
             self.beacons.spoke(now, draft.tuning.sf);

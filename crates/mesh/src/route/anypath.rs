@@ -6,7 +6,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::SpreadingFactor::{self, Sf7};
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::{RelayId, SiteId};
 
 use super::choice::OVERHEAD_BYTES;
@@ -25,7 +25,9 @@ const ANY_CHANCE_MIN: f32 = 0.45;
 const DELAY_MS: f32 = 50.0;
 
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many frames.
-const LOST_FRAMES: f32 = 40.0;
+const LOST_FRAMES: f32 = 20.0;
+/// One spot must serve all whom a taker hushes, and is seldom the best for each.
+const ACK_ECHO_SHARE: f32 = 0.9;
 
 /// A relay that is downhill.
 struct Candidate {
@@ -60,7 +62,13 @@ impl Sender<'_> {
         };
         let mut relays: Vec<_> = self.atlas.relays().filter(is_useful).collect();
         relays.sort_by(|&a, &b| slope.cost(a).total_cmp(&slope.cost(b)));
-        let earshot = |from, to: SiteId| Earshot::of(self.atlas, from, to, self.neighbours.weather_db());
+        let earshot = |from, to: SiteId| Earshot {
+            echo: self
+                .atlas
+                .relay_at(to)
+                .map_or(0.0, |to| ACK_ECHO_SHARE * self.atlas.ack_echo_chance(from, to)),
+            ..Earshot::of(self.atlas, from, to, self.neighbours.weather_db())
+        };
         let candidate = |(place, &relay): (usize, &RelayId)| Candidate {
             relay,
             price: prices[relay.index()],
@@ -148,12 +156,12 @@ impl Sender<'_> {
             }
             if reach.echo.is_none() {
                 let again_ms = reach.cost_ms + taker.price * airtime_ms(Sf7, ACK_FRAME_BYTES);
-                hush.add(taker.back, again_ms / (0.3 + 0.7 * taker.back.of_ack(SpreadingFactor::Sf8)));
+                hush.add(taker.back, again_ms / (0.3 + 0.7 * taker.back.acks[1].max(taker.back.echo)));
             }
-            let (ack_sf, hush_ms) = hush.cheapest(taker.price);
+            let (ack, hush_ms) = hush.cheapest(taker.price, self.ack_echo_ms(taker.price));
             let takes = outcome.untaken * chances[index];
             outcome.cost_ms += takes * (taker.cost_ms + hush_ms);
-            outcome.answered += takes * taker.back.of_either(ack_sf);
+            outcome.answered += takes * taker.back.of_either(ack);
             outcome.untaken -= takes;
         }
         outcome

@@ -58,17 +58,8 @@ pub fn last_hop_ms(atlas: &Atlas, from: RelayId, to: Place, weaker_db: f32) -> O
     is_usable.then(|| airtime_ms(to.sf, USUAL_BYTES) / (chance * chance))
 }
 
-/// By the best spot's echo. Infinite if there is none.
-pub fn echoed_hop_ms(atlas: &Atlas, from: RelayId, to: RelayId) -> f32 {
-    let chance = |link: &harrow_charter::Link| {
-        let missed = 1.0 - atlas.chance(link.to, to, SpreadingFactor::Sf10);
-        if from == to || missed == 1.0 {
-            0.0
-        } else {
-            atlas.echo_chance(from.into(), link, 0.0) * (1.0 - missed * missed)
-        }
-    };
-    let chance = atlas.spot_links(from.into()).iter().map(chance).fold(0.0, f32::max);
+/// Infinite if the echo gets across too seldom.
+pub fn echoed_hop_ms(chance: f32) -> f32 {
     if chance < CHANCE_MIN {
         f32::INFINITY
     } else {

@@ -1,5 +1,6 @@
 //! A taker must *hush* the later takers, and a sender that waits, or they send the piece too. Its forward
-//! does that for nothing. Where that may be missed, a short ack of its own costs less than the risk.
+//! does that for nothing. Where that may be missed, an ack costs less than the risk, and least of all if it
+//! rides on the forward and a crowd echoes it.
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9};
 use harrow_charter::{RelayId, SiteId};
@@ -10,45 +11,51 @@ use crate::Atlas;
 const ACK_FACTORS: [SpreadingFactor; 3] = [Sf7, Sf8, Sf9];
 /// A second copy of a piece goes on for a hop or so, and must then be hushed itself.
 const FORK_FRAMES: f32 = 1.6;
-/// The share of forwards that get through other relays' frames, and through a market's chatter.
+/// The share of frames on the common channel that get through other relays', and through a market's chatter.
 const THROUGH_RELAYS: f32 = 0.93;
 const THROUGH_CHATTER: f32 = 0.65;
 
 /// How often a taker is heard at one site.
 #[derive(Clone, Copy, Default)]
 pub struct Earshot {
-    forward: f32,
-    acks: [f32; ACK_FACTORS.len()],
+    pub forward: f32,
+    pub acks: [f32; ACK_FACTORS.len()],
+    /// An ack that is echoed.
+    pub echo: f32,
 }
 
 impl Earshot {
+    /// With a forward at SF7 on the common channel, and no echo.
     pub fn of(atlas: &Atlas, taker: RelayId, site: SiteId, weaker_db: f32) -> Self {
         let Some(link) = atlas.link(taker, site) else { return Self::default() };
         let acks = ACK_FACTORS.map(|sf| atlas.chance_over(link, sf, weaker_db));
         let through = if atlas.market_drowns(taker, site) { THROUGH_CHATTER } else { THROUGH_RELAYS };
-        Self { forward: through * acks[0], acks }
+        Self { forward: through * acks[0], acks, echo: 0.0 }
     }
 
-    /// For a taker at the end of the piece's way.
-    pub fn without_forward(self) -> Self {
-        Self { forward: 0.0, ..self }
+    /// That the forward or the ack is heard.
+    pub fn of_either(self, ack: Option<Ack>) -> f32 {
+        let acked = match ack {
+            None => 0.0,
+            Some(Ack::Plain(sf)) => self.acks[sf as usize - Sf7 as usize],
+            Some(Ack::Echoed) => self.echo,
+        };
+        1.0 - (1.0 - self.forward) * (1.0 - acked)
     }
+}
 
-    pub fn of_ack(self, sf: SpreadingFactor) -> f32 {
-        self.acks.get(sf as usize - Sf7 as usize).copied().unwrap_or_default()
-    }
-
-    /// The forward, or the ack if there is one.
-    pub fn of_either(self, ack_sf: Option<SpreadingFactor>) -> f32 {
-        1.0 - (1.0 - self.forward) * (1.0 - ack_sf.map_or(0.0, |sf| self.of_ack(sf)))
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ack {
+    Plain(SpreadingFactor),
+    Echoed,
 }
 
 /// The airtime that others will waste, with no ack and with each kind.
 #[derive(Default)]
 pub struct Hush {
     without_ms: f32,
-    with_ms: [f32; ACK_FACTORS.len()],
+    plain_ms: [f32; ACK_FACTORS.len()],
+    echoed_ms: f32,
 }
 
 impl Hush {
@@ -60,15 +67,19 @@ impl Hush {
     pub fn add(&mut self, earshot: Earshot, stake_ms: f32) {
         let risk_ms = stake_ms * (1.0 - earshot.forward);
         self.without_ms += risk_ms;
-        for (with_ms, chance) in self.with_ms.iter_mut().zip(earshot.acks) {
-            *with_ms += risk_ms * (1.0 - chance);
+        self.echoed_ms += risk_ms * (1.0 - earshot.echo);
+        for (plain_ms, chance) in self.plain_ms.iter_mut().zip(earshot.acks) {
+            *plain_ms += risk_ms * (1.0 - chance);
         }
     }
 
-    /// How to ack, if at all, and what is spent and wasted then. `price` is that of the taker's airtime.
-    pub fn cheapest(&self, price: f32) -> (Option<SpreadingFactor>, f32) {
-        let acks = ACK_FACTORS.into_iter().zip(self.with_ms);
-        acks.map(|(sf, with_ms)| (Some(sf), with_ms + price * airtime_ms(sf, ACK_FRAME_BYTES)))
+    /// How to ack, if at all, and what is spent and wasted then. `price` is that of the taker's airtime, and
+    /// `echo_ms` the cost of an echoed ack.
+    pub fn cheapest(&self, price: f32, echo_ms: f32) -> (Option<Ack>, f32) {
+        let plain =
+            |(sf, plain_ms)| (Some(Ack::Plain(sf)), plain_ms + price * airtime_ms(sf, ACK_FRAME_BYTES));
+        (ACK_FACTORS.into_iter().zip(self.plain_ms).map(plain))
+            .chain([(Some(Ack::Echoed), self.echoed_ms + echo_ms)])
             .fold((None, self.without_ms), |best, other| if other.1 < best.1 { other } else { best })
     }
 }

@@ -11,7 +11,7 @@ mod slope;
 mod whereabouts;
 
 pub use choice::{Route, Sender};
-pub use hush::{Earshot, Hush};
+pub use hush::{Ack, Earshot, Hush};
 pub use neighbours::Neighbours;
 pub use slope::height_of;
 pub use whereabouts::Whereabouts;

@@ -6,12 +6,12 @@ use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9};
 use harrow_charter::{Link, RelayId};
 
 use super::Sender;
-use super::cost::airtime_ms;
+use super::cost::{ACK_FRAME_BYTES, RIDING_ACK_MS, airtime_ms};
 use crate::crowds::{ECHO_STRENGTHS, Hearer};
 use crate::wire::Echo;
 
-/// The share of copies that are not lost to a collision, or to a relay that is sending.
-const COPY_CLEAR: f32 = 0.92;
+/// The share of frames on the common channel that a relay hears, and one beside a market.
+const CLEAR: (f32, f32) = (0.92, 0.6);
 /// However many copies there are, a relay may be down.
 const RELAY_UP: f32 = 0.98;
 /// A spot is not asked unless its echo is this likely to be sent and heard.
@@ -40,18 +40,32 @@ impl Reach {
 
 impl Sender<'_> {
     pub(super) fn reaches(&self, bytes: usize) -> Vec<Reach> {
-        if self.atlas.relay_at(self.site).is_none() {
-            return self.repeats(bytes);
-        }
-        let mut reaches: Vec<_> = [Sf7, Sf8, Sf9].into_iter().map(|sf| self.plain(bytes, sf)).collect();
-        for link in self.atlas.spot_links(self.site) {
+        let plain = self.plain(bytes, Sf7);
+        let mut reaches = Vec::new();
+        for link in self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site) {
             let sent = self.neighbours.echo_chance(self.atlas, self.now, self.site, link);
             let echoes = ECHO_STRENGTHS.map(|(sf, copies)| Echo { spot: link.to, sf, copies });
-            for echo in echoes.into_iter().filter(|_| sent >= CONFIRMED_MIN) {
-                reaches.extend(self.echoed(bytes, echo, sent, &reaches[0]));
-            }
+            let echoes = echoes.into_iter().filter(|_| sent >= CONFIRMED_MIN);
+            reaches.extend(echoes.filter_map(|echo| self.echoed(bytes, echo, sent, &plain)));
+        }
+        if self.is_relay() {
+            reaches.extend([plain, self.plain(bytes, Sf8), self.plain(bytes, Sf9)]);
+        } else {
+            // A lone frame can be lost at every taker at once, by one collision.
+            let strengths = ECHO_STRENGTHS.into_iter().filter(|&(_, frames)| frames > 1);
+            reaches.extend(strengths.map(|(sf, frames)| self.repeated(bytes, sf, frames)));
         }
         reaches
+    }
+
+    /// What it costs a taker whose airtime has this price to have an ack echoed that rides on its forward.
+    pub fn ack_echo_ms(&self, price: f32) -> f32 {
+        let Echo { sf, copies, .. } = Echo::of_acks(self.site);
+        price * RIDING_ACK_MS / 2.0 + self.echo_price() * airtime_ms(sf, ACK_FRAME_BYTES) * f32::from(copies)
+    }
+
+    fn is_relay(&self) -> bool {
+        self.atlas.relay_at(self.site).is_some()
     }
 
     fn plain(&self, bytes: usize, sf: SpreadingFactor) -> Reach {
@@ -66,44 +80,47 @@ impl Sender<'_> {
     }
 
     fn echoed(&self, bytes: usize, echo: Echo, sent: f32, plain: &Reach) -> Option<Reach> {
-        let hearers = self.atlas.crowds.hearers(echo.spot);
-        let this = hearers.iter().find(|hearer| self.site == hearer.relay.into())?;
-        let confirmed = sent * self.hears_any(this, echo.sf, echo.copies);
+        let copy_chance = |relay| self.atlas.copy_chance(echo, relay, self.neighbours.weather_db());
+        // A handset cannot hear the echo, and so never learns that there was none.
+        let (confirmed, sent) = match self.atlas.relay_at(self.site) {
+            Some(this) => (sent * copy_chance(this), 1.0),
+            None => (1.0, sent * CLEAR.0),
+        };
         let chance = |hearer: &Hearer| {
-            // The frame itself is on the common channel.
-            let clear = if self.atlas.market_drowns(self.site, hearer.relay) { 0.6 } else { COPY_CLEAR };
-            let missed = (1.0 - clear * plain.chance(hearer.relay))
-                * (1.0 - self.hears_any(hearer, echo.sf, echo.copies));
-            (hearer.relay, RELAY_UP * (1.0 - missed))
+            let is_drowned = self.is_relay() && self.atlas.market_drowns(self.site, hearer.relay);
+            let mut direct = plain.chance(hearer.relay) * if is_drowned { CLEAR.1 } else { CLEAR.0 };
+            if !self.is_relay() {
+                // Its own copy, at least, does not fail together with the crowd's.
+                direct = direct.max(self.atlas.copy_chance(
+                    Echo { spot: self.site, copies: 1, ..echo },
+                    hearer.relay,
+                    self.neighbours.weather_db(),
+                ));
+            }
+            (hearer.relay, RELAY_UP * (1.0 - (1.0 - direct) * (1.0 - sent * copy_chance(hearer.relay))))
         };
         (confirmed >= CONFIRMED_MIN).then(|| Reach {
             sf: Sf7,
             echo: Some(echo),
             cost_ms: plain.cost_ms + self.echo_price() * airtime_ms(echo.sf, bytes) * f32::from(echo.copies),
             confirmed,
-            chances: hearers.iter().map(chance).collect(),
+            chances: self.atlas.crowds.hearers(echo.spot).iter().map(chance).collect(),
         })
     }
 
-    /// A handset is its own echo.
-    fn repeats(&self, bytes: usize) -> Vec<Reach> {
-        let reach = |(sf, frames): (SpreadingFactor, u8)| {
-            let chance = |hearer: &Hearer| (hearer.relay, RELAY_UP * self.hears_any(hearer, sf, frames));
-            Reach {
-                sf,
-                echo: Some(Echo { spot: self.site, sf, copies: frames - 1 }),
-                cost_ms: self.echo_price() * airtime_ms(sf, bytes) * f32::from(frames),
-                confirmed: 1.0,
-                chances: self.atlas.crowds.hearers(self.site).iter().map(chance).collect(),
-            }
+    /// A handset can be its own echo.
+    fn repeated(&self, bytes: usize, sf: SpreadingFactor, frames: u8) -> Reach {
+        let all = Echo { spot: self.site, sf, copies: frames };
+        let chance = |hearer: &Hearer| {
+            (hearer.relay, RELAY_UP * self.atlas.copy_chance(all, hearer.relay, self.neighbours.weather_db()))
         };
-        ECHO_STRENGTHS.into_iter().chain([(Sf7, 2)]).map(reach).collect()
-    }
-
-    fn hears_any(&self, hearer: &Hearer, sf: SpreadingFactor, frames: u8) -> f32 {
-        hearer.chance(frames, |link| {
-            COPY_CLEAR * self.atlas.chance_over(link, sf, self.neighbours.weather_db())
-        })
+        Reach {
+            sf,
+            echo: Some(Echo { copies: frames - 1, ..all }),
+            cost_ms: self.echo_price() * airtime_ms(sf, bytes) * f32::from(frames),
+            confirmed: 1.0,
+            chances: self.atlas.crowds.hearers(self.site).iter().map(chance).collect(),
+        }
     }
 
     fn echo_price(&self) -> f32 {

@@ -47,7 +47,7 @@ impl Slope {
             if height > slope.height(relay) {
                 continue;
             }
-            for &Way { from, airtime_ms, fall } in atlas.hops_into(relay) {
+            for &Way { from, airtime_ms, fall, .. } in atlas.hops_into(relay) {
                 if slope.height(from) <= height || avoid.contains(&from) {
                     continue;
                 }

@@ -6,6 +6,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{RelayId, SiteId};
 
+use super::echo::{emit_spot, parse_spot};
 use super::end::{emit_sf, parse_sf};
 use super::{Echo, End, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
@@ -151,6 +152,8 @@ pub struct Body {
     /// Relays only, and only once someone has posed as one.
     pub wariness: Option<Wariness>,
     pub echo: Option<Echo>,
+    /// Relays only: the spot that is to echo the acks alone, in a frame of its own.
+    pub ack_echo: Option<SiteId>,
     pub acks: Vec<Receipt>,
     pub pieces: Vec<(Hop, Piece)>,
 }
@@ -164,6 +167,7 @@ impl Default for Body {
             proofs,
             wariness: None,
             echo: None,
+            ack_echo: None,
             acks,
             pieces,
         }
@@ -216,6 +220,10 @@ impl Body {
             out.fixed(receipt.0.into(), RECEIPT_BITS);
         }
         out.flag(false);
+        if !self.acks.is_empty() && atlas.relay_at(speaker.site()).is_some() {
+            out.flag(self.ack_echo.is_some());
+            self.ack_echo.into_iter().for_each(|spot| emit_spot(atlas, speaker.site(), spot, &mut out));
+        }
         for (hop, piece) in &self.pieces {
             out.flag(true);
             hop.emit(atlas, speaker.site(), self.echo, &mut out);
@@ -244,6 +252,9 @@ impl Body {
         }
         while input.flag()? {
             body.acks.push(Receipt(input.fixed(RECEIPT_BITS)? as u16));
+        }
+        if !body.acks.is_empty() && atlas.relay_at(speaker.site()).is_some() && input.flag()? {
+            body.ack_echo = Some(parse_spot(atlas, speaker.site(), &mut input)?);
         }
         let mut lengths = Vec::new();
         while input.flag()? {

@@ -1,0 +1,186 @@
+//! The ack by which a taker hushes the others: whether it is worth saying, and how.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor::{self, Sf7};
+use harrow_base::radio::Tuning;
+use harrow_base::{Duration, Time};
+use harrow_charter::{Link, RelayId, SiteId};
+
+use super::Relay;
+use crate::Atlas;
+use crate::channels::COMMON;
+use crate::hop::{Draft, patience};
+use crate::route::cost::{ACK_FRAME_BYTES, airtime_ms};
+use crate::route::{Ack, Earshot, Hush, Route};
+use crate::wire::{Echo, Hop, Piece, Receipt};
+
+const CLAIMS_MAX: usize = 64;
+/// How long an ack waits for the forward that would make it needless, or for a frame to ride on.
+const FORWARD_WAIT: Duration = Duration::from_millis(60);
+/// The later takers of a frame have mostly heard it too.
+const LATER_HEARS: f32 = 0.85;
+
+/// Those whom a taker must hush.
+pub struct Rivals {
+    pub receipt: Receipt,
+    pub later: Vec<RelayId>,
+    /// A sender that waits to hear a taker.
+    pub sender: Option<RelayId>,
+    /// The length of the frame that each would send.
+    pub bytes: usize,
+    /// Whether they wait long enough for an echo.
+    pub are_patient: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub receipt: Receipt,
+    pub sf: SpreadingFactor,
+    /// The spot that is to echo it.
+    pub spot: Option<SiteId>,
+    pub due: Time,
+    /// The piece whose forward would do as well, and the spot that is to echo the ack if it rides on that.
+    forward: Option<(u64, Option<SiteId>)>,
+}
+
+#[derive(Default)]
+pub struct Claims(Vec<Claim>);
+
+impl Claims {
+    pub fn dues(&self) -> impl Iterator<Item = Time> {
+        self.0.iter().map(|claim| claim.due)
+    }
+
+    /// One that needs a frame of its own now.
+    pub fn due(&mut self, now: Time) -> Option<Claim> {
+        self.0.retain(|claim| now.since(claim.due) < patience::PATIENT_SLOT);
+        self.0.iter().find(|claim| claim.due <= now).copied()
+    }
+
+    /// Whether this piece's forward is to carry an ack to a crowd.
+    pub fn wants_crowd(&self, piece: &Piece) -> bool {
+        let name = piece.name(piece.gist());
+        self.0.iter().any(|claim| matches!(claim.forward, Some((other, Some(_))) if other == name))
+    }
+
+    /// Drops the claims that a frame makes for itself, and lets others ride on it.
+    pub fn ride(&mut self, atlas: &Atlas, draft: &mut Draft, allowed: Duration) {
+        let names: Vec<_> = draft.body.pieces.iter().map(|(_, piece)| piece.name(piece.gist())).collect();
+        self.0.retain(|claim| {
+            let spot = match claim.forward.filter(|(name, _)| names.contains(name)) {
+                Some((_, None)) => return false,
+                Some((_, spot)) => spot,
+                None => claim.spot,
+            };
+            let suits = match spot {
+                Some(spot) => {
+                    draft.tuning == Tuning { channel: COMMON, sf: Sf7 }
+                        && draft.body.ack_echo.is_none_or(|other| other == spot)
+                }
+                None => draft.tuning.sf >= claim.sf,
+            };
+            let before = draft.body.ack_echo;
+            draft.body.ack_echo = spot.or(before);
+            let rides = suits
+                && (draft.body.acks.contains(&claim.receipt) && spot == before
+                    || draft.add_ack(atlas, claim.receipt, allowed));
+            if !rides {
+                draft.body.ack_echo = before;
+            }
+            !rides
+        });
+    }
+}
+
+impl Relay {
+    /// `forward` names the piece that this relay is about to send on, and the way.
+    pub(super) fn claim(&mut self, now: Time, rivals: &Rivals, forward: Option<(u64, Route)>) {
+        let (alone, alone_ms) = self.best_ack(now, rivals, None, false);
+        // A sender that hears nothing takes this relay for dead, so it is answered whatever that costs.
+        let alone = alone.or(rivals.sender.map(|_| (Sf7, None)));
+        let claim = |(sf, spot), due, forward| Claim { receipt: rivals.receipt, sf, spot, due, forward };
+        let claim = match forward {
+            None => alone.map(|ack| claim(ack, now + FORWARD_WAIT, None)),
+            Some((name, route)) => {
+                let rides =
+                    self.suits(route, Tuning { channel: COMMON, sf: Sf7 }) || self.may_use_common(route);
+                match self.best_ack(now, rivals, Some(route), rides) {
+                    (None, _) => alone.map(|ack| claim(ack, now + FORWARD_WAIT, Some((name, None)))),
+                    (Some((_, Some(spot))), with_ms) if rides && with_ms <= alone_ms => Some(claim(
+                        alone.unwrap_or((Sf7, None)),
+                        now + FORWARD_WAIT,
+                        Some((name, Some(spot))),
+                    )),
+                    (Some(ack), _) => Some(claim(ack, now, None)),
+                }
+            }
+        };
+        let has_room = self.claims.0.len() < CLAIMS_MAX;
+        self.claims.0.extend(claim.filter(|_| has_room));
+    }
+
+    pub(super) fn may_use_common(&self, route: Route) -> bool {
+        let is_clear = |taker| !self.core.atlas.market_drowns(self.id, taker);
+        route.sf == Sf7 && matches!(route.hop, Hop::Any(takers) if takers.iter().all(is_clear))
+    }
+
+    /// The ack's spreading factor and the spot that echoes it, or `None` if the risk costs less. And that cost.
+    fn best_ack(
+        &self,
+        now: Time,
+        rivals: &Rivals,
+        forward: Option<Route>,
+        rides: bool,
+    ) -> (Option<(SpreadingFactor, Option<SiteId>)>, f32) {
+        let (atlas, neighbours, sender) = (&self.core.atlas, &self.core.neighbours, self.sender(now));
+        let stakes = (rivals.later.iter().map(|&taker| (taker, LATER_HEARS)))
+            .chain(rivals.sender.map(|sender| (sender, 1.0)));
+        let earshots: Vec<_> = stakes
+            .map(|(rival, share)| {
+                let stake_ms =
+                    share * Hush::fork_ms(rivals.bytes) * neighbours.scarcity_of(now, rival).price();
+                (rival, self.earshot(rival, rivals, forward), stake_ms)
+            })
+            .collect();
+        let own_ms = if rides { 0.0 } else { sender.price * airtime_ms(Sf7, ACK_FRAME_BYTES + 1) };
+        let weigh = |link: Option<&Link>| {
+            let sent = link.map_or(0.0, |link| neighbours.echo_chance(atlas, now, self.id.into(), link));
+            let mut hush = Hush::default();
+            for &(rival, earshot, stake_ms) in &earshots {
+                let echoed = link.map_or(0.0, |link| sent * self.hears_echo(rival, Echo::of_acks(link.to)));
+                let direct = if rides { 0.0 } else { Earshot::of(atlas, self.id, rival.into(), 0.0).forward };
+                hush.add(Earshot { echo: 1.0 - (1.0 - echoed) * (1.0 - direct), ..earshot }, stake_ms);
+            }
+            let echo_ms = link.map_or(f32::INFINITY, |_| own_ms + sender.ack_echo_ms(sender.price));
+            let (ack, cost_ms) = hush.cheapest(sender.price, echo_ms);
+            let how =
+                |ack| if let Ack::Plain(sf) = ack { (sf, None) } else { (Sf7, link.map(|link| link.to)) };
+            (ack.map(how), cost_ms)
+        };
+        let spots = atlas.spot_links(self.id.into()).iter().filter(|_| rivals.are_patient);
+        spots
+            .map(|link| weigh(Some(link)))
+            .fold(weigh(None), |best, other| if other.1 < best.1 { other } else { best })
+    }
+
+    fn earshot(&self, rival: RelayId, rivals: &Rivals, forward: Option<Route>) -> Earshot {
+        let earshot = Earshot::of(&self.core.atlas, self.id, rival.into(), self.core.neighbours.weather_db());
+        let forward = match forward {
+            None => 0.0,
+            Some(Route { echo: Some(echo), .. }) => {
+                let is_in_time =
+                    rivals.are_patient && echo.span(rivals.bytes, 1) < patience::PATIENT_SLOT * 2 / 3;
+                let echoed =
+                    if is_in_time { self.hears_echo(rival, Echo { copies: 1, ..echo }) } else { 0.0 };
+                1.0 - (1.0 - earshot.forward) * (1.0 - echoed)
+            }
+            Some(route) => earshot.acks[(route.sf as usize - Sf7 as usize).min(earshot.acks.len() - 1)],
+        };
+        Earshot { forward, ..earshot }
+    }
+
+    pub(super) fn hears_echo(&self, relay: RelayId, echo: Echo) -> f32 {
+        self.core.atlas.copy_chance(echo, relay, self.core.neighbours.weather_db())
+    }
+}
