@@ -29,6 +29,9 @@ pub enum Address {
     /// Everyone of the sender's own kind in earshot: handsets from a handset, relays from a relay.
     /// Sent once, and not acknowledged.
     Nearby,
+    /// From a relay, the same, but as loudly as it takes for this ward's seats to hear. A crowd may have
+    /// to echo it, so some hear it a few seconds after others.
+    Seats(WardId),
     /// The handsets in earshot that have entered this ward's room, where they can talk without
     /// crowding out the rest. Sent once, and not acknowledged.
     Room(WardId),

@@ -25,6 +25,9 @@ const SHOPPERS: usize = 120;
 const CHATTER_EVERY: Duration = Duration::from_millis(600);
 const SEAL_BYTES: usize = 55;
 const STEP_BYTES: usize = 62;
+/// The first byte of a batch or a seal, and of a batch that a seat calls out.
+const CARGO: u8 = 1;
+const CALL: u8 = 2;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -51,6 +54,7 @@ struct Bench {
     agenda: BinaryHeap<Reverse<(Time, usize, Step)>>,
     dice: Dice,
     trips: Vec<Trip>,
+    calls_heard: usize,
     /// The seconds that each node has sent for, and the relays' frames and seconds by what was in them.
     airtime: Vec<f64>,
     uses: BTreeMap<&'static str, (u32, f64)>,
@@ -86,6 +90,7 @@ impl Bench {
             agenda: BinaryHeap::new(),
             dice: Dice::seed_from_u64(scenario.seed),
             trips: Vec::new(),
+            calls_heard: 0,
             airtime: vec![0.0; count],
             uses: BTreeMap::new(),
             scenario,
@@ -234,9 +239,14 @@ impl Bench {
 
     /// The seat that a batch reaches first calls it, four say a step each, and the last sends the seal.
     fn arrive(&mut self, now: Time, node: usize, bytes: &[u8]) {
-        let [1, high, low, ..] = *bytes else { return };
+        let [kind @ (CARGO | CALL), high, low, ..] = *bytes else { return };
         let number = usize::from(u16::from_be_bytes([high, low]));
         let Trip { ward, clerk, times } = &mut self.trips[number];
+        if kind == CALL {
+            self.calls_heard +=
+                self.scenario.charter.ward(*ward).seats.iter().filter(|it| it.index() == node).count();
+            return;
+        }
         if times.len() != if bytes.len() == SEAL_BYTES { 3 } else { 1 } {
             return;
         }
@@ -247,9 +257,10 @@ impl Bench {
         let step = |count: u32| now + Duration::from_millis(450) * count;
         times.push(step(6));
         let handset = HandsetId::at(*clerk - self.scenario.charter.relays.len());
-        let mut seats = self.scenario.charter.ward(*ward).seats.to_vec();
+        let ward = *ward;
+        let mut seats = self.scenario.charter.ward(ward).seats.to_vec();
         seats.retain(|seat| self.nodes[seat.index()].is_some());
-        self.say(now, node, Address::Nearby, Purpose::Votes, vec![0; bytes.len()]);
+        self.say(now, node, Address::Seats(ward), Purpose::Votes, [&[CALL], &bytes[1..]].concat());
         let tour: Vec<_> = seats.choose_multiple(&mut self.dice, 5).map(|seat| seat.index()).collect();
         for (&seat, count) in tour[1..].iter().zip(2..) {
             self.say(step(count), seat, Address::Nearby, Purpose::Votes, vec![0; STEP_BYTES]);
@@ -273,6 +284,7 @@ impl Bench {
             let share = 100.0 * waits.len() as f64 / begun.count() as f64;
             print!(" | {name} {share:.1}% p50 {:.1} p99 {:.1} s", at(50), at(99));
         }
+        print!(" | a call reaches {:.1} of 6", self.calls_heard as f64 / trips);
         let (relays, handsets) = self.airtime.split_at(self.scenario.charter.relays.len());
         let mut relays: Vec<_> = relays.iter().zip(&self.scenario.nodes).collect();
         relays.sort_by(|a, b| b.0.total_cmp(a.0));
@@ -288,5 +300,5 @@ impl Bench {
 /// A batch or a seal, which says whose it is.
 fn label(trip: usize, length: usize) -> Vec<u8> {
     let [high, low] = (trip as u16).to_be_bytes();
-    [1, high, low].into_iter().cycle().take(length).collect()
+    [CARGO, high, low].into_iter().cycle().take(length).collect()
 }

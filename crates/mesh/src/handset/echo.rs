@@ -183,7 +183,7 @@ impl Echoes {
         let frame = Frame { tuning, bytes, purposes: [(task.purpose, 1)].into() };
         // Two who shared a slot must not go on colliding.
         let lane = core.dice.random_range(0..task.channels.len());
-        self.task = (copies_left > task.copies_spared).then(|| Task {
+        self.task = (copies_left > task.copies_spared).then_some(Task {
             copies_left,
             stage: Stage::Seeking,
             lane,

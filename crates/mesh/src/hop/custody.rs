@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Time};
-use harrow_charter::{RelayId, Urgency};
+use harrow_charter::{RelayId, Urgency, WardId};
 
 use super::patience;
 use crate::Port;
@@ -29,6 +29,8 @@ pub struct Held {
     pub gist: u64,
     pub purpose: Purpose,
     pub own: bool,
+    /// The ward whose seats a word to all in earshot is meant for.
+    pub audience: Option<WardId>,
     /// It is said once to a handset nearby, and not acked.
     pub is_for_earshot: bool,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
@@ -55,6 +57,7 @@ impl Held {
             gist: piece.gist(),
             purpose: piece.purpose(),
             own: false,
+            audience: None,
             is_for_earshot: false,
             urgency: piece.urgency,
             since: now,

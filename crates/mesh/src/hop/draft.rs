@@ -57,7 +57,9 @@ impl Draft {
         // The first piece decides the echo, and takers count on the one that they were chosen for.
         if self.taken.is_empty() {
             self.body.echo = route.echo;
-        } else if route.echo != self.body.echo {
+        } else if route.echo != self.body.echo
+            && !(route.hop == Hop::All && route.echo.and(self.body.echo).is_some())
+        {
             return false;
         }
         self.body.pieces.push((route.hop, core.custody.waiting[index].piece.clone()));

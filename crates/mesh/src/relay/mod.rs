@@ -99,8 +99,9 @@ impl Relay {
             }
             _ => {}
         }
+        let audience = if let Address::Seats(ward) = parcel.to { Some(ward) } else { None };
         for held in self.core.cut(now, port, End::Relay(self.id), to, &parcel) {
-            self.take(now, held);
+            self.take(now, Held { audience, ..held });
         }
     }
 

@@ -278,7 +278,10 @@ impl Relay {
         let mut held = held.clone();
         self.redirect(now, &mut held);
         let route = match held.piece.to {
-            End::Nearby => Some(Route::direct(Hop::All, SpreadingFactor::Sf7)),
+            End::Nearby => Some(match held.audience {
+                Some(ward) => self.sender(now).call(&held.piece, ward),
+                None => Route::direct(Hop::All, SpreadingFactor::Sf7),
+            }),
             _ => (self.route_of_cry(&held.piece)).or_else(|| {
                 self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
             }),

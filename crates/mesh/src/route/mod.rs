@@ -2,6 +2,7 @@
 //! advertised.
 
 mod anypath;
+mod call;
 mod choice;
 pub mod cost;
 mod hush;

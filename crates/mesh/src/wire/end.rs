@@ -105,6 +105,7 @@ impl End {
             Address::Ward(id) => (id.index() < charter.wards.len()).then_some(Self::Ward(id)),
             Address::Room(id) => (id.index() < charter.wards.len()).then_some(Self::Room(id)),
             Address::Nearby => Some(Self::Nearby),
+            Address::Seats(id) => (id.index() < charter.wards.len()).then_some(Self::Nearby),
         }
     }
 
