@@ -19,7 +19,8 @@ pub enum Address {
         handset: HandsetId,
         near: SiteId,
     },
-    /// A handset of the directory, from another in earshot. Sent once, and not acknowledged.
+    /// A handset of the directory, from another in earshot. Sent once, and not acknowledged. Such a
+    /// parcel is also said to come from there.
     InEarshot(HandsetId),
     /// A device that holds a member's key but is not their handset. It picks its own number.
     Guest {
@@ -35,6 +36,18 @@ pub enum Address {
     /// The handsets in earshot that have entered this ward's room, where they can talk without
     /// crowding out the rest. Sent once, and not acknowledged.
     Room(WardId),
+}
+
+impl Address {
+    /// The handset of the directory that it stands for, if any.
+    pub fn handset(self) -> Option<HandsetId> {
+        match self {
+            Self::Handset(handset) | Self::HandsetAt { handset, .. } | Self::InEarshot(handset) => {
+                Some(handset)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Which share of the airtime a parcel draws on.

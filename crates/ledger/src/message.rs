@@ -82,8 +82,10 @@ messages! {
     7 Show Certificates { record: Record }
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
+    /// A stallholder to the payers in earshot.
+    28 Receipts Acks { paid: Vec<Paid> }
     /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
-    21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId, is_near: bool }
+    21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId }
     /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
 
@@ -185,6 +187,24 @@ impl Wire for Ticket {
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (ward, stamp) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         Ok(Self { ward, stamp, orders: from.index(Batch::ORDERS_MAX + 1)? as u8 })
+    }
+}
+
+/// A receipt, and whose it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Paid {
+    pub payer: MemberId,
+    pub tag: Nonce,
+}
+
+impl Wire for Paid {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.payer.emit(to, charter);
+        self.tag.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { payer: Wire::parse(from, charter)?, tag: Wire::parse(from, charter)? })
     }
 }
 

@@ -14,7 +14,7 @@ use harrow_charter::{
     Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
-    Holding, LOG_END, Lacks, Message, Nonce, Question, RollCall, Spare, Step, Ticket, Trip, Want,
+    Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, RollCall, Spare, Step, Ticket, Trip, Want,
 };
 use harrow_ledger::papers::{
     Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
@@ -128,7 +128,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Offer { order, is_reluctant: true },
         Message::Departed { ticket: Ticket::of(&certificate.batch) },
         Message::Missed { payer, seq },
-        Message::WantReceipt { payer, seq, payee: payer, is_near: true },
+        Message::WantReceipt { payer, seq, payee: payer },
         Message::Delayed {},
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
@@ -139,6 +139,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Show { record: Record::Certificate(certificate) },
         Message::Show { record: Record::Statement(statement.clone()) },
         Message::Receipt { tag },
+        Message::Receipts { paid: vec![Paid { payer, tag }] },
         Message::Open { opening },
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },

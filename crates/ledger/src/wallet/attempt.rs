@@ -21,7 +21,7 @@ const ASSURANCES_MISSED: f32 = 2.3;
 /// A clerk's word is taken for this long. After that it is taken only while the ward is seen to be slow.
 const TRUST: Duration = Duration::from_secs(300);
 /// How long the payee has to answer that the certificate was called out and missed.
-const PAYEE_WAIT: Duration = Duration::from_secs(3);
+const PAYEE_WAIT: Duration = Duration::from_secs(5);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(8, 256);
 const RETRY_SPREAD: Duration = Duration::from_secs(6);
@@ -104,8 +104,11 @@ impl Purse {
         }
         let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
         if is_doubtful && !attempt.has_asked && bustle.is_thronged(turn) {
-            (attempt.has_asked, attempt.due) = (true, turn.after_about(PAYEE_WAIT));
-            return ask_payee(turn, &order);
+            (attempt.has_asked, attempt.due) = (!turn.is_too_noisy(), turn.after_about(PAYEE_WAIT));
+            if attempt.has_asked {
+                ask_payee(turn, &order);
+            }
+            return;
         }
         (attempt.tries, attempt.began, attempt.has_asked) = (attempt.tries + 1, Some(turn.now), false);
         let Attempt { tries, objections, told_settled, .. } = *attempt;

@@ -7,9 +7,10 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Urgency};
+use harrow_charter::{Address, MemberId, Urgency};
 
 use super::bustle::{Bustle, MARKET_ORDERS};
+use super::receipts::receipt;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -29,12 +30,6 @@ const TRIES_PER_SEARCH: u32 = 2;
 const THRONG_TRIES_PER_SEARCH: u32 = 8;
 /// Between two questions that go back to a market by way of the relays.
 const SEARCH_AGAIN: Backoff = Backoff::secs(120, 3600);
-
-/// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
-pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
-    let key = secret.shared_with(&charter.member(other).key, "harrow 2027 receipt");
-    Nonce::tag(&key, &[&charter.id[..], &order.canonical()].concat())
-}
 
 struct Delivery {
     certificate: Certificate,
@@ -64,18 +59,20 @@ impl Delivery {
         let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
         let is_near =
             (is_thronged || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
+        if is_near && turn.is_too_noisy() {
+            return AGAIN.first;
+        }
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
-        let was_called = self.certificate.batch.orders.len() >= MARKET_ORDERS;
+        let was_called = is_thronged || self.certificate.batch.orders.len() >= MARKET_ORDERS;
         let is_overdue = self.tries >= PROMPT_TRIES;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
-        let message =
-            if self.has_asked { Message::WantReceipt { payer, seq, payee, is_near } } else { self.show() };
+        let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         turn.send(to, if is_overdue && !is_near { Urgency::Text } else { Urgency::Payment }, &message);
         let wait = if is_overdue {
             SLOW_AGAIN
         } else if is_near {
-            AGAIN.after(self.tries)
+            AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
         } else if was_called && !is_thronged {
             SEARCH_AGAIN.after(self.searches)
         } else {
@@ -164,7 +161,7 @@ impl Deliveries {
 
     pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
         if let Some(delivery) = self.open.get_mut(&seq).filter(|it| payer == self.payer && it.has_asked)
-            && from == Address::Handset(turn.charter.member(delivery.payee).handset)
+            && from.handset() == Some(turn.charter.member(delivery.payee).handset)
         {
             delivery.has_asked = false;
             turn.send(from, Urgency::Payment, &delivery.show());

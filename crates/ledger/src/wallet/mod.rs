@@ -12,6 +12,7 @@ mod evidence;
 mod lane;
 mod payments;
 mod purse;
+mod receipts;
 mod room;
 mod terms;
 mod till;
@@ -133,10 +134,10 @@ impl Wallet {
                     purse.deliveries.hear_missed(turn, from, *payer, *seq);
                 }
             }
-            Message::WantReceipt { payer, seq, payee, is_near } => {
+            Message::WantReceipt { payer, seq, payee } => {
                 for purse in self.purses.iter_mut().filter(|purse| purse.member == *payee && !purse.is_guest)
                 {
-                    purse.till.hear_want_receipt(turn, *payer, *seq, *is_near);
+                    purse.till.hear_want_receipt(turn, from, *payer, *seq);
                     mattered = true;
                 }
             }

@@ -24,11 +24,12 @@ use super::attempt::{Attempt, ask_payee};
 use super::bustle::Bustle;
 use super::clerk::Handover;
 use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
-use super::deliveries::{Deliveries, receipt};
+use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::payments::{Keyed, Payments, Stage};
+use super::receipts::receipt;
 use super::till::Till;
-use crate::message::Message;
+use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Deed, Mark, Order, Reason, Record, SignedOrder, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
@@ -287,21 +288,10 @@ impl Purse {
     /// Says whether the message was for this member.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         match message {
-            Message::Receipt { tag } => {
-                let Some(request) = self.deliveries.hear_receipt(turn, *tag) else {
-                    let is_for = |order: &Order| {
-                        order.payment().is_some_and(|(payee, _)| {
-                            receipt(order, &self.secret, payee, turn.charter) == *tag
-                        })
-                    };
-                    if let Some(order) = self.account.signed.filter(is_for) {
-                        ask_payee(turn, &order);
-                    }
-                    return false;
-                };
-                if let Some(request) = request {
-                    self.payments.move_to(turn, request, Stage::Done(Outcome::Completed));
-                }
+            Message::Receipt { tag } => self.hear_receipt(turn, *tag),
+            Message::Receipts { paid } if paid.iter().any(|it| it.payer == self.member) => {
+                let member = self.member;
+                paid.iter().filter(|it| it.payer == member).for_each(|it| self.hear_receipt(turn, it.tag));
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
@@ -311,6 +301,18 @@ impl Purse {
             _ => return false,
         }
         true
+    }
+
+    fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) {
+        let is_for = |order: &Order| {
+            order.payment().is_some_and(|(payee, _)| receipt(order, &self.secret, payee, turn.charter) == tag)
+        };
+        match self.deliveries.hear_receipt(turn, tag) {
+            Some(Some(request)) => self.payments.move_to(turn, request, Stage::Done(Outcome::Completed)),
+            Some(None) => {}
+            // The payee has heard the certificate, and this handset has missed it.
+            None => self.account.signed.filter(is_for).iter().for_each(|order| ask_payee(turn, order)),
+        }
     }
 
     fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {

@@ -17,8 +17,8 @@ use super::Heard;
 use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
-use super::deliveries::receipt;
 use super::drawer::{Drawer, Held, Question, TAKINGS};
+use super::receipts::Receipts;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record, Statement, Wire};
 use crate::rules::Seq;
@@ -26,8 +26,6 @@ use crate::turn::{Backoff, Turn, earliest};
 
 const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
-/// A clerk calls each certificate several times, and one receipt answers them all.
-const RECEIPT_GAP: Duration = Duration::from_secs(5);
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
@@ -36,25 +34,12 @@ const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
 const TRADING_MEMORY: Duration = Duration::from_secs(1200);
 
-/// Where the receipt goes, for an order whose certificate came `from` there.
-fn receipt_address(turn: &Turn, order: &Order, from: Address, is_near: bool) -> Option<Address> {
-    let handset = turn.charter.member(order.payer).handset;
-    match from {
-        Address::Guest { .. } if order.is_from_guest() => Some(from),
-        // Nobody can tell where a guest is until it shows the certificate itself.
-        _ if order.is_from_guest() && from != Address::Handset(handset) => None,
-        _ if is_near => Some(Address::InEarshot(handset)),
-        _ => Some(Address::Handset(handset)),
-    }
-}
-
 pub struct Till {
     member: MemberId,
     is_guest: bool,
     /// One for each ward.
     pub drawers: Vec<Drawer>,
-    /// When each receipt is to be sent, or was.
-    receipts: BTreeMap<(Order, Address), (Time, bool)>,
+    receipts: Receipts,
     paid_at: Option<Time>,
 }
 
@@ -89,7 +74,7 @@ impl Till {
         if is_restart && !is_guest {
             drawers.iter_mut().for_each(|drawer| _ = drawer.doubt(turn, FIRST_ASK));
         }
-        Ok(Self { member, is_guest, drawers, receipts: BTreeMap::new(), paid_at: None })
+        Ok(Self { member, is_guest, drawers, receipts: Receipts::default(), paid_at: None })
     }
 
     pub fn takings(&self) -> impl Iterator<Item = &Taking> {
@@ -164,35 +149,23 @@ impl Till {
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
                 self.store(turn, certificate.batch.ward, Held { taking, stamp: certificate.batch.stamp });
             }
-            // One payer that lacks its receipt must not set all the payees of its batch sending theirs again.
-            let is_asking = matches!(heard.from, Address::Guest { .. })
-                || heard.from == Address::Handset(turn.charter.member(order.payer).handset);
-            if is_new || is_asking {
-                // A payer who did not show it is most likely in earshot of whoever did, and asks if not.
-                let is_near = !is_asking && bustle.is_called_out(turn, certificate);
-                let wait = if is_asking {
-                    Duration::ZERO
-                } else {
-                    bustle.receipt_spread(turn.now).mul_f32(turn.dice.random())
-                };
-                self.owe_receipt(turn.now, *order, receipt_address(turn, order, heard.from, is_near), wait);
-            }
+            self.owe_receipt(turn, *order, heard, is_new, bustle);
             is_paid = true;
         }
         is_paid
     }
 
     /// Sends a receipt again, or says that the certificate never came.
-    pub fn hear_want_receipt(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, is_near: bool) {
+    pub fn hear_want_receipt(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
         let member = turn.charter.member(payer);
         let home =
-            if is_near { Address::InEarshot(member.handset) } else { Address::Handset(member.handset) };
+            if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
         let held = &self.drawers[member.ward.index()].held;
         let certificate = held
             .get(&(payer, seq))
             .and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
         match certificate.as_ref().and_then(|certificate| certificate.order_of(payer, seq)) {
-            Some((_, order)) => self.owe_receipt(turn.now, *order, Some(home), Duration::ZERO),
+            Some((_, order)) => self.receipts.send(turn.now, *order, home),
             None => turn.send(home, Urgency::Payment, &Message::Missed { payer, seq }),
         }
     }
@@ -235,12 +208,19 @@ impl Till {
         self.paid_at = Some(turn.now);
     }
 
-    fn owe_receipt(&mut self, now: Time, order: Order, to: Option<Address>, wait: Duration) {
-        let Some(to) = to else { return };
-        self.receipts.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < RECEIPT_GAP);
-        let (due, is_sent) = self.receipts.entry((order, to)).or_insert((now + wait, false));
-        if !*is_sent {
-            *due = (*due).min(now + wait);
+    fn owe_receipt(&mut self, turn: &mut Turn, order: Order, heard: &Heard, is_new: bool, bustle: &Bustle) {
+        let home = Address::Handset(turn.charter.member(order.payer).handset);
+        match heard.from {
+            Address::Guest { .. } if order.is_from_guest() => self.receipts.send(turn.now, order, heard.from),
+            from if from.handset() == home.handset() => self.receipts.send(turn.now, order, from),
+            // Nobody can tell where a guest is until it shows the certificate itself. And one payer that lacks
+            // its receipt must not set all the payees of its batch sending theirs again.
+            _ if order.is_from_guest() || !is_new => {}
+            _ if bustle.is_called_out(turn, heard.certificate) => {
+                let wait = bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.3..1.0));
+                self.receipts.read_out(order, turn.now + wait);
+            }
+            _ => self.receipts.send(turn.now, order, home),
         }
     }
 
@@ -274,16 +254,7 @@ impl Till {
 
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let now = turn.now;
-        for ((order, to), sending) in
-            self.receipts.iter_mut().filter(|(_, (at, is_sent))| !is_sent && *at <= now)
-        {
-            turn.send(
-                *to,
-                Urgency::Payment,
-                &Message::Receipt { tag: receipt(order, secret, order.payer, turn.charter) },
-            );
-            *sending = (now, true);
-        }
+        self.receipts.handle_timeout(turn, secret);
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;
@@ -312,9 +283,8 @@ impl Till {
     }
 
     pub fn due(&self) -> Option<Time> {
-        let receipts = self.receipts.values().filter(|(_, is_sent)| !is_sent).map(|(at, _)| *at).min();
         earliest([
-            receipts,
+            self.receipts.due(),
             self.drawers.iter().filter_map(|drawer| Some(drawer.question.as_ref()?.due)).min(),
         ])
     }

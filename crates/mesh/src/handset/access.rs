@@ -108,7 +108,7 @@ impl Access {
                 };
                 self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 self.busy = self.busy.saturating_add(1);
-                self.awaits_gap = rank == Rank::Answer;
+                self.awaits_gap = matches!(rank, Rank::Answer | Rank::First);
             }
             _ => self.last_end = now,
         }

@@ -3,13 +3,14 @@
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 
-use harrow_charter::Urgency;
+use harrow_charter::{Address, Urgency};
 
 use super::speak::Owed;
 use super::{Handset, Name};
+use crate::Event;
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
-use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Speaker, Who};
+use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Pocket, Speaker, Who};
 
 /// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
 const ACK_MARGIN_DB: f32 = 6.0;
@@ -148,7 +149,16 @@ impl Handset {
                 }
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
                 (Hop::Pocket, _) => turn += 1,
-                (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => self.core.arrive(now, piece),
+                (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => match piece.from {
+                    End::Pocket(Pocket::Handset(id), _) if piece.part.is_none() => {
+                        self.core.tell(Event::Arrived {
+                            port: piece.port,
+                            from: Address::InEarshot(id),
+                            bytes: piece.bytes,
+                        })
+                    }
+                    _ => self.core.arrive(now, piece),
+                },
                 (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
                 _ => {}

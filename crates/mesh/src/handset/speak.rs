@@ -1,6 +1,6 @@
 //! When a handset sends, and what it listens to meanwhile.
 
-use harrow_base::radio::{Command, SpreadingFactor, Tuning};
+use harrow_base::radio::{Command, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
@@ -101,12 +101,13 @@ impl Handset {
             }
         }
         let (index, route, allowed) = self.first_due(now)?;
-        let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
+        let Held { piece, urgency, purpose, .. } = &self.core.custody.waiting[index];
         let to = piece.to;
         let rank = match (to, route.hop) {
             _ if piece.is_offer() => Rank::Offer,
             (End::Room(_), _) => Rank::Answer,
             (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
+            (End::Nearby, _) if matches!(purpose, Purpose::Acks | Purpose::Retries) => Rank::Rest,
             _ if *urgency == Urgency::Payment => Rank::First,
             _ => Rank::Rest,
         };
@@ -159,11 +160,25 @@ impl Handset {
         self.core.custody.waiting[index].route.map(|(route, _)| route)
     }
 
+    /// In a room the handset would hear no answer, and waiting for another channel would make it miss its turn here.
+    fn may_leave(&self, held: &Held) -> bool {
+        let is_pressing =
+            held.urgency == Urgency::Payment && !matches!(held.purpose, Purpose::Acks | Purpose::Retries);
+        self.room.is_none() || is_pressing && held.piece.to.pocket().is_none()
+    }
+
     fn first_due(&mut self, now: Time) -> Option<(usize, Route, Duration)> {
         let waiting = &self.core.custody.waiting;
-        let mut due: alloc::vec::Vec<_> =
-            (0..waiting.len()).filter(|&index| waiting[index].due <= now).collect();
-        due.sort_by_key(|&index| (waiting[index].urgency, waiting[index].piece.to.pocket().is_some()));
+        let mut due: alloc::vec::Vec<_> = (0..waiting.len())
+            .filter(|&index| waiting[index].due <= now && self.may_leave(&waiting[index]))
+            .collect();
+        due.sort_by_key(|&index| {
+            (
+                waiting[index].urgency,
+                !matches!(waiting[index].piece.to, End::Room(_)),
+                waiting[index].piece.to.pocket().is_some(),
+            )
+        });
         let (index, route) = due.into_iter().find_map(|index| Some((index, self.route_at(now, index)?)))?;
         let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
         let allowed =
