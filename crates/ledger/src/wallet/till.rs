@@ -4,7 +4,6 @@
 //! has forgotten some, so it asks every ward for a statement. Until one comes that is exact, it has only
 //! bounds: it spends by the lower and refuses by the upper.
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
