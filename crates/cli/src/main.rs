@@ -1,27 +1,17 @@
 //! The one program. Each subcommand has a file of its own, with its `Args` and a `run`.
 
-mod air;
-mod audit;
-mod bench;
-mod cluster;
-mod demo;
-mod directory;
-mod draw;
-mod join;
 mod member;
 mod node;
-mod plan;
-mod scale;
-mod sim;
 mod steward;
-mod summary;
-mod swarm;
-mod verify;
-mod wards;
+mod trial;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+
+use crate::member::verify;
+use crate::steward::{audit, directory, plan, wards};
+use crate::trial::{air, bench, cluster, demo, draw, join, scale, sim, swarm};
 
 /// Payments and texts for a valley, over LoRa alone.
 #[derive(Parser)]

@@ -5,6 +5,7 @@ mod keeping;
 mod paying;
 mod selling;
 mod texting;
+pub mod verify;
 
 use anyhow::Result;
 

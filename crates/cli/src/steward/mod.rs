@@ -1,6 +1,10 @@
-//! What a steward does from the command line: found an exchange, and work the desk on a running handset.
+//! What a steward does from the command line: plan and found an exchange, and work the desk on a running handset.
 
+pub mod audit;
+pub mod directory;
 pub mod keys;
+pub mod plan;
+pub mod wards;
 mod wording;
 
 use std::path::{Path, PathBuf};

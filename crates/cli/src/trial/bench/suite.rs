@@ -6,7 +6,7 @@ use harrow_scenario::draw::Day;
 use rayon::prelude::*;
 
 use super::targets::KINDS;
-use crate::draw::read_corpus;
+use crate::trial::draw::read_corpus;
 
 /// Draws them into `folder`, a plain market day first.
 pub fn draw(folder: &Path, corpus: Option<&Path>) -> anyhow::Result<Vec<PathBuf>> {

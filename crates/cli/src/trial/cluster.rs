@@ -7,8 +7,8 @@ use harrow_cluster::{Cluster, Layout, Skew, process};
 use harrow_daemon::Clock;
 use harrow_scenario::{Draft, Scenario};
 
-use crate::sim::progress_bar;
-use crate::summary::{Summary, title};
+use crate::trial::sim::progress_bar;
+use crate::trial::summary::{Summary, title};
 
 /// What machines that cannot look at each other's ports agree on.
 const SPREAD_PORT: u16 = 17_000;

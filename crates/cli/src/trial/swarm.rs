@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use harrow_sim::swarm::{Coverage, Trial, replay_command};
 use rayon::prelude::*;
 
-use crate::sim::{TraceArgs, progress_bar};
+use crate::trial::sim::{TraceArgs, progress_bar};
 
 /// How many seeds are named for each kind of failure.
 const SEEDS_LISTED_MAX: usize = 10;

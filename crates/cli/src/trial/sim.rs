@@ -9,7 +9,7 @@ use harrow_sim::mischief::Mischief;
 use harrow_sim::{Milestones, Run, Simulation, Trace};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::summary::{Summary, title};
+use crate::trial::summary::{Summary, title};
 
 /// How many of a long list of names or troubles are printed.
 const LISTED_MAX: usize = 12;

@@ -3,10 +3,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use harrow_charter::signature::Pairings;
-use harrow_daemon::{Folder, Snapshot, relay_of};
+use harrow_daemon::{Folder, Snapshot, money, relay_of};
 use serde_json::json;
-
-use harrow_daemon::money;
 
 /// Verify the certificates on the relays' disks, and list every balance and their sum
 #[derive(clap::Args)]

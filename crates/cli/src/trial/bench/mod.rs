@@ -18,8 +18,8 @@ use harrow_sim::mischief::Mischief;
 use indicatif::{MultiProgress, ProgressBar};
 
 use self::targets::{MARKET_DAY, OUTAGE, kind_of};
-use crate::sim::progress_bar;
-use crate::summary::{Summary, title};
+use crate::trial::sim::progress_bar;
+use crate::trial::summary::{Summary, title};
 
 /// Simulate several scenarios at once, and print their waits against the targets
 ///
@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// Also play the first scenario with this many times its payments, and plot completed against offered
-    #[arg(long, value_name = "FACTORS", value_delimiter = ',', value_parser = crate::scale::factor)]
+    #[arg(long, value_name = "FACTORS", value_delimiter = ',', value_parser = crate::trial::scale::factor)]
     loads: Vec<f64>,
     /// Leave out the runs with an outage
     #[arg(long)]
