@@ -1,5 +1,6 @@
 //! The survey, worked into the form that routing needs.
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -17,6 +18,9 @@ const USEFUL_DB_MIN: f32 = -17.0;
 const UNHEARD_DB: f32 = -21.0;
 /// A spot listens at the lowest spreading factor at which some relay reaches it this often.
 const LISTENING_CHANCE_MIN: f32 = 0.6;
+
+/// A village is in a relay's parish if this share of its handsets hear a frame.
+const PARISH_SHARE: f32 = 0.6;
 
 const NEIGHBOUR_CHANCE: f32 = 0.5;
 /// A long link that happens to be good would put its near end below all its neighbours, and leave
@@ -43,6 +47,10 @@ pub struct Atlas {
     hops_into: Vec<Vec<Way>>,
     /// For each site, the spots of its market, or itself alone.
     groups: Vec<Vec<SiteId>>,
+    /// For each site, the first site of its village.
+    villages: Vec<SiteId>,
+    /// For each relay, the villages of which most hear it.
+    parishes: Vec<Vec<SiteId>>,
     /// For each spot, the relay that it hears best.
     keepers: Vec<Option<RelayId>>,
     listening: Vec<SpreadingFactor>,
@@ -60,12 +68,16 @@ impl Atlas {
         let groups: Vec<Vec<SiteId>> = sites()
             .map(|site| markets.iter().find(|spots| spots.contains(&site)).cloned().unwrap_or([site].into()))
             .collect();
+        let village = |site| &charter.survey.site(site).village;
+        let first_of_village = |site| sites().find(|&first| village(first) == village(site)).unwrap_or(site);
         let links = sites().map(|site| merged_links(&charter, &groups, site)).collect();
         let mut atlas = Self {
             links,
             hops_into: Vec::new(),
             crowds: Crowds::new(&charter, &groups),
             groups,
+            villages: sites().map(first_of_village).collect(),
+            parishes: Vec::new(),
             keepers: Vec::new(),
             listening: Vec::new(),
             markets: markets.iter().map(|spots| spots[0]).collect(),
@@ -77,6 +89,7 @@ impl Atlas {
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
         atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
+        atlas.parishes = atlas.relays().map(|relay| atlas.find_parish(relay)).collect();
         atlas
     }
 
@@ -151,6 +164,15 @@ impl Atlas {
         self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b))).map(|market| self.place(market))
     }
 
+    /// A village is named by its first site.
+    pub(crate) fn village(&self, site: SiteId) -> SiteId {
+        self.villages[site.index()]
+    }
+
+    pub(crate) fn parish(&self, relay: RelayId) -> &[SiteId] {
+        &self.parishes[relay.index()]
+    }
+
     pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {
         let (links, to) = (self.links(from.into()), to.into());
         links.binary_search_by_key(&to, |link| link.to).ok().map(|found| &links[found])
@@ -216,6 +238,15 @@ impl Atlas {
             })
         };
         self.relays().filter(|&from| from != relay).filter_map(way).collect()
+    }
+
+    fn find_parish(&self, relay: RelayId) -> Vec<SiteId> {
+        let mut villages: BTreeMap<SiteId, f32> = BTreeMap::new();
+        for handset in &self.charter.handsets {
+            let chance = self.chance(relay, handset.home, SpreadingFactor::Sf7);
+            *villages.entry(self.village(handset.home)).or_default() += chance - PARISH_SHARE;
+        }
+        villages.into_iter().filter(|&(_, above)| above > 0.0).map(|(village, _)| village).collect()
     }
 
     fn find_keeper(&self, spot: SiteId) -> Option<RelayId> {

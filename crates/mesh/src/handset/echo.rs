@@ -69,6 +69,11 @@ impl Echoes {
         Self { gift: forwards.then_some((now, saved)), task: None }
     }
 
+    /// Whether its owner lets it send for others.
+    pub fn may_give(&self) -> bool {
+        self.gift.is_some()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.task.is_some()
     }

@@ -37,7 +37,8 @@ impl Handset {
             && !self.locator.is_surprising(atlas, spot, heard.snr_db)
         {
             self.locator.reassure();
-            if hint != Hint::ALL && hint != Hint::of(self.pocket()) {
+            let village = self.end().home(atlas).map(|home| Hint::of_village(atlas.village(home.spot)));
+            if hint != Hint::ALL && hint != Hint::of(self.pocket()) && Some(hint) != village {
                 return false;
             }
         }
@@ -84,12 +85,9 @@ impl Handset {
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
-            self.core
-                .custody
-                .flights
-                .iter_mut()
-                .flat_map(|flight| &mut flight.pieces)
-                .for_each(|held| held.route = None);
+            for held in waiting.iter_mut().filter(|held| held.piece.is_offered) {
+                held.unpark(now);
+            }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
             }
@@ -102,7 +100,7 @@ impl Handset {
         }
         if is_news {
             for held in self.core.custody.waiting.iter_mut().filter(|held| held.sendings > 0) {
-                held.put_off(held.due.min(now));
+                held.put_off(held.due.min(now).max(held.parked_until()));
             }
         }
         is_news
@@ -130,13 +128,17 @@ impl Handset {
     /// Whether an ack is now owed.
     fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
         let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
+        let speaker = frame.speaker.who();
         let (mut turn, mut own_turn) = (0, None);
         for (hop, piece) in frame.body.pieces {
             match (hop, piece.to) {
                 (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
                     own_turn.get_or_insert(turn);
                     if let End::Pocket(sender, place) = piece.from {
-                        self.contacts.learn(sender, place, if is_relay { now - RELAYED_AGE } else { now });
+                        match speaker {
+                            Who::Relay(_) => self.contacts.learn(sender, place, now - RELAYED_AGE),
+                            Who::Pocket(other) => other == sender && self.contacts.learn(sender, place, now),
+                        };
                     }
                     if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
                         // Long enough for a second answer, or a repeat of this one, to find it still there.
@@ -148,9 +150,14 @@ impl Handset {
                     }
                 }
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
-                (Hop::Pocket, _) => turn += 1,
+                (Hop::Pocket, _) => {
+                    turn += 1;
+                    if piece.is_offered && !is_relay {
+                        self.hear_offer(now, piece);
+                    }
+                }
                 (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => match piece.from {
-                    End::Pocket(Pocket::Handset(id), _) if piece.part.is_none() => {
+                    End::Pocket(Pocket::Handset(id), _) if piece.part.is_none() && !is_relay => {
                         self.core.tell(Event::Arrived {
                             port: piece.port,
                             from: Address::InEarshot(id),
@@ -159,6 +166,8 @@ impl Handset {
                     }
                     _ => self.core.arrive(now, piece),
                 },
+                (Hop::All, End::Pocket(..)) if is_relay => self.hear_offer(now, piece),
+                (Hop::All, End::Around(_)) => self.hear_traveller(now, &piece),
                 (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
                 _ => {}
@@ -169,7 +178,7 @@ impl Handset {
         let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
         let mut owed =
             Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
-        if let Who::Pocket(speaker) = frame.speaker.who() {
+        if let Who::Pocket(speaker) = speaker {
             owed.hint = Hint::of(speaker);
         } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
             self.owed.push(owed);

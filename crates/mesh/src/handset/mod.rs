@@ -2,12 +2,14 @@
 //! told where it is.
 
 mod access;
+mod bag;
 mod echo;
 mod hear;
 mod locator;
 mod speak;
 mod way;
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::radio::{Answer, Purpose, Tuning};
@@ -17,13 +19,14 @@ use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, War
 use rand::Rng;
 
 use self::access::Access;
+use self::bag::Bag;
 use self::echo::Echoes;
 use self::locator::Locator;
 use self::speak::Owed;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Held, Proofs, patience};
-use crate::route::Whereabouts;
+use crate::route::{Journey, Whereabouts};
 use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
@@ -44,6 +47,9 @@ pub struct Handset {
     name: Name,
     locator: Locator,
     echoes: Echoes,
+    bag: Bag,
+    /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
+    ways: BTreeMap<Journey, (Time, Scarcity)>,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -88,6 +94,8 @@ impl Handset {
             name,
             locator,
             echoes,
+            bag: Bag::default(),
+            ways: BTreeMap::new(),
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
@@ -177,7 +185,8 @@ impl Handset {
 
     fn tell_move(&mut self, now: Time, place: Place) {
         if let Name::Household(_) = self.name {
-            let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), Vec::new());
+            let brought = self.unpack(now, place);
+            let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
             word.as_of = Some(Moment::of(now));
             self.core.custody.waiting.retain(|held| held.piece.to != word.to);
             self.core.hold(now, Held::new(now, word));

@@ -15,7 +15,7 @@ const CONTACT_LIFE: Duration = Duration::from_secs(1800);
 /// A direct try costs no relay anything, so it is worth making at long odds.
 const DIRECT_CHANCE_MIN: f32 = 0.12;
 /// How long a stallholder whose own airtime is spent lets receipts gather.
-const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// One certificate sets many stallholders sending at once.
 const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
@@ -24,6 +24,11 @@ const CROWD_MEMORY: Duration = Duration::from_secs(120);
 /// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
 /// fills a channel and drains a battery.
 const HANDSET_PRICE: f32 = 0.06;
+/// How often a piece is offered to a market, where any one frame is missed by many.
+const OFFERS: u8 = 2;
+/// How many more tries a piece gets that was brought to a market. Its handset may be in a room.
+const BROUGHT_TRIES: u8 = 2;
+const CROWD_PAUSE_S: f32 = 6.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
 
 impl Handset {
@@ -88,17 +93,27 @@ impl Handset {
         let is_payment = held.piece.urgency == Urgency::Payment;
         // Someone who lives nearer another market is seldom at this one.
         let in_crowd = self.in_crowd(now) && self.core.atlas.nearest_market(place.spot) == self.market();
+        let is_brought = !held.own && self.in_crowd(now);
+        let more = if held.piece.is_offered {
+            OFFERS
+        } else if is_brought {
+            BROUGHT_TRIES
+        } else {
+            0
+        };
         match self.market() {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
             Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),
-            _ if chance >= DIRECT_CHANCE_MIN => Some((place, if is_payment { 3 } else { 5 })),
-            Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
+            _ if chance >= DIRECT_CHANCE_MIN => Some((place, more + if is_payment { 3 } else { 5 })),
+            Some(market) => Some((market, more + if heard.is_some() { 1 } else { 2 })),
             None => None,
         }
     }
 
     pub(super) fn route(&self, now: Time, held: &mut Held) -> Option<Route> {
-        held.piece.from = self.end();
+        if held.piece.from.pocket() == Some(self.pocket()) {
+            held.piece.from = self.end();
+        }
         match held.piece.to {
             End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             End::Room(_) => return Some(Route::direct(Hop::All, Sf7)),
@@ -136,7 +151,15 @@ impl Handset {
             let pause_s = if let Who::Pocket(_) = flight.taker {
                 let doubling = f32::from(1u8 << held.pocket_misses.min(6));
                 held.pocket_misses += 1;
+                if self.direct_way(now, &mut held).is_some_and(|(_, tries)| held.pocket_misses == tries) {
+                    self.offer_or_park(now, &mut held);
+                }
                 (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
+                    + if held.pocket_misses > 1 && !is_payment && self.in_crowd(now) {
+                        CROWD_PAUSE_S
+                    } else {
+                        0.0
+                    }
             } else if is_payment && self.in_crowd(now) {
                 0.3 * f32::from(3u16.pow(held.sendings.saturating_sub(2).min(5).into()))
             } else if is_payment || flight.is_prompt {

@@ -6,7 +6,7 @@ use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency, WardId};
 
-use super::patience;
+use super::{Parked, patience};
 use crate::Port;
 use crate::route::Route;
 use crate::wire::{End, Hop, Piece, Receipt, Who};
@@ -15,7 +15,9 @@ use crate::wire::{End, Hop, Piece, Receipt, Who};
 const WAITING_MAX: usize = 8192;
 
 /// After this long among the errands, a text's ack joins the queue of texts.
-const ACK_HANDICAP: Duration = Duration::from_secs(900);
+const ACK_HANDICAP: Duration = Duration::from_secs(10800);
+/// A text that may yet be brought by hand queues as if it had come this much later.
+const OFFERED_HANDICAP: Duration = Duration::from_secs(1500);
 /// A probe is a byte longer, and can wait.
 const ACK_BYTES_MAX: usize = 5;
 /// Too short for a signature: one witness's question to another, or the answer.
@@ -33,6 +35,9 @@ pub struct Held {
     pub audience: Option<WardId>,
     /// It is said once to a handset nearby, and not acked.
     pub is_for_earshot: bool,
+    /// It is a copy, to be said once to a crowd.
+    pub is_offer: bool,
+    pub parked: Option<Parked>,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
     pub since: Time,
@@ -59,6 +64,8 @@ impl Held {
             own: false,
             audience: None,
             is_for_earshot: false,
+            is_offer: false,
+            parked: None,
             urgency: piece.urgency,
             since: now,
             stale: now + patience::life_of(&piece),
@@ -72,15 +79,19 @@ impl Held {
         }
     }
 
+    /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
     /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
     /// which a witness catches up, since the rest may be in vain until it has.
     fn rank(&self) -> (Urgency, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
+            || self.is_offer
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
         let is_brief = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
             && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
-        (self.urgency, !is_brief, !goes_ahead, self.since)
+        let handicap =
+            if self.piece.is_offered && !self.is_offer { OFFERED_HANDICAP } else { Duration::ZERO };
+        (self.urgency, !is_brief, !goes_ahead, self.since + handicap)
     }
 
     /// Whether its route is that of an early sending, which may well have got there. Trying the same relay
@@ -101,6 +112,20 @@ impl Held {
         let route = self.route.filter(|_| self.sticks());
         self.put_off(at);
         self.route = route;
+    }
+
+    pub fn offer(now: Time, piece: Piece) -> Self {
+        Self { is_offer: true, ..Self::new(now, piece) }
+    }
+
+    pub fn parked_until(&self) -> Time {
+        self.parked.map_or(Time::ZERO, |parked| parked.until)
+    }
+
+    /// One of its ends has moved, so no traveller will bring it.
+    pub fn unpark(&mut self, now: Time) {
+        (self.parked, self.piece.is_offered, self.pocket_misses) = (None, false, 0);
+        self.put_off(now);
     }
 
     pub fn is_fresh_payment(&self) -> bool {
@@ -139,7 +164,8 @@ pub struct Custody {
 
 impl Custody {
     /// The piece that there is no longer room for.
-    pub fn hold(&mut self, held: Held) -> Option<Held> {
+    pub fn hold(&mut self, mut held: Held) -> Option<Held> {
+        (held.ready, held.due) = (held.ready.max(held.parked_until()), held.due.max(held.parked_until()));
         let place = self.waiting.partition_point(|other| other.rank() <= held.rank());
         self.waiting.insert(place, held);
         if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }

@@ -58,6 +58,7 @@ impl Draft {
         if self.taken.is_empty() {
             self.body.echo = route.echo;
         } else if route.echo != self.body.echo
+            && (route.echo.is_some() || matches!(route.hop, Hop::Any(_)))
             && !(route.hop == Hop::All && route.echo.and(self.body.echo).is_some())
         {
             return false;

@@ -2,6 +2,7 @@
 
 mod custody;
 mod draft;
+mod parking;
 pub mod patience;
 mod pieces;
 mod proof;
@@ -15,6 +16,7 @@ pub use custody::{Custody, Flight, Held};
 pub use draft::Draft;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Parcel;
+pub use parking::{Parked, lists, offer_life};
 pub use proof::{Proofs, digest};
 use rand::Rng;
 use seen::Seen;

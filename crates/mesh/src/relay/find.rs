@@ -11,6 +11,8 @@ use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 /// How old the place in a piece is taken to be, if it has no date. For a payment it is all but fresh.
 const PAYMENT_AGE: Duration = Duration::from_secs(20);
 const TEXT_AGE: Duration = Duration::from_secs(600);
+/// One that names the place which its sender has left was more likely parked, or brought by hand.
+const LATE_TEXT_AGE: Duration = Duration::from_secs(4000);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
@@ -31,6 +33,7 @@ impl Relay {
         let as_of = match (piece.to, piece.as_of, piece.urgency) {
             (End::Around(_), Some(moment), _) => moment.time(now),
             (_, _, Urgency::Payment) => now - PAYMENT_AGE,
+            (_, _, Urgency::Text) if self.whereabouts.has_left(pocket, place.spot) => now - LATE_TEXT_AGE,
             (_, _, Urgency::Text) => now - TEXT_AGE,
             (_, _, Urgency::Errand) => return,
         };
@@ -56,6 +59,10 @@ impl Relay {
         for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.to.pocket() == Some(pocket))
         {
             held.route = None;
+            if held.parked.is_some() && held.piece.to != End::Pocket(pocket, place) {
+                held.unpark(now);
+                any = true;
+            }
             if held.pocket_misses > 0 {
                 // Not at once: a handset that has just spoken is waiting for its own ack.
                 held.put_off(held.due.min(now + Duration::from_secs(2)));
@@ -136,5 +143,6 @@ fn turn(held: &mut Held, to: End, as_of: Time) {
     held.piece.to = to;
     held.piece.as_of = Some(Moment::of(as_of));
     held.piece.avoid.clear();
+    held.piece.is_offered = false;
     held.pocket_misses = 0;
 }

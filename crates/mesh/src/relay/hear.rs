@@ -22,7 +22,7 @@ impl Relay {
         let atlas = &self.core.atlas;
         let opened =
             wire::open(atlas, now, heard.bytes).or_else(|_| wire::open_copy(atlas, now, heard.bytes));
-        let Ok(frame) = opened else { return false };
+        let Ok(mut frame) = opened else { return false };
         let name = frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
         let is_named = |(hop, _): &(Hop, Piece)| self.place_in(*hop).is_some() || matches!(hop, Hop::Any(_));
         let is_tracked = frame.body.echo.is_some() || frame.body.pieces.iter().any(is_named);
@@ -69,6 +69,9 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
+        for (_, piece) in &mut frame.body.pieces {
+            self.hear_traveller(now, piece, !matches!(frame.speaker, Speaker::Relay { .. }));
+        }
         if is_fresh {
             self.hear_express(now, last_end, &frame);
             self.take_pieces(now, heard.tuning, frame);
@@ -80,7 +83,10 @@ impl Relay {
     fn hear_own_echo(&mut self, now: Time, frame: &Opened) -> bool {
         let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) else { return false };
         self.core.neighbours.count_echo(now, echo.spot, 0.0, true);
-        self.core.custody.let_go(|held| held.last.is_some_and(|(receipt, _)| receipt == frame.receipt));
+        self.core.custody.let_go(|held| {
+            held.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
+                && held.last.is_some_and(|(receipt, _)| receipt == frame.receipt)
+        });
         true
     }
 
@@ -108,7 +114,7 @@ impl Relay {
     /// A relay is back, so pieces that had no way may have one.
     fn reroute_all(&mut self, now: Time) {
         for held in self.core.custody.waiting.iter_mut().filter(|held| held.pocket_misses == 0) {
-            (held.route, held.ready) = (None, now);
+            (held.route, held.ready) = (None, now.max(held.parked_until()));
         }
         self.core.wake_at(now);
     }
@@ -175,6 +181,9 @@ impl Relay {
             if standing == Standing::Over {
                 (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand);
             }
+            if !matches!(frame.speaker, Speaker::Relay { .. }) && self.was_brought(now, &held) {
+                continue;
+            }
             match far.filter(|&far| far != self.id && !self.is_end_of(held.piece.to)) {
                 Some(far) => self.stand_by(now, frame.receipt, far, held),
                 None => self.take(now, held),
@@ -220,7 +229,7 @@ impl Relay {
             taker,
             far: None,
             chance: None,
-            settled: now + patience::SLACK,
+            settled: now + patience::SLACK * if urgency == Urgency::Payment { 1 } else { 15 },
             until: now + patience::far_wait(urgency, self.core.neighbours.scarcity_of(now, far)),
             is_prompt: urgency == Urgency::Payment,
             pieces: [held].into(),

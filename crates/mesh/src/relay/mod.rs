@@ -3,6 +3,7 @@
 mod acks;
 mod beacons;
 mod claims;
+mod by_hand;
 mod cry;
 mod express;
 mod fairness;
@@ -21,6 +22,7 @@ use harrow_charter::{Address, Parcel, RelayId, Urgency};
 use self::acks::Acks;
 use self::beacons::Beacons;
 use self::claims::Claims;
+use self::by_hand::Travel;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
@@ -39,14 +41,14 @@ const PAYMENT_SENDINGS_MAX: u8 = 10;
 const SENDINGS_MAX: u8 = 40;
 
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
-const COMPANY_WAIT_MAX: Duration = Duration::from_secs(60);
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
 const ERRAND_WAIT_FACTOR: u32 = 8;
 
 pub struct Relay {
     pub core: Core,
     id: RelayId,
     whereabouts: Whereabouts,
-
+    travel: Travel,
     fairness: Fairness,
     posers: Posers,
     /// The channels that it may use towards other relays.
@@ -67,7 +69,7 @@ impl Relay {
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
-
+            travel: Travel::default(),
             fairness: Fairness::new(secret.clone()),
             posers: Posers::new(id, secret),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
@@ -159,6 +161,9 @@ impl Relay {
             return self.core.arrive(now, held.piece);
         }
         held.due = now + self.company_wait(held.urgency);
+        if held.piece.port == Port::Post {
+            self.offer(now, &mut held);
+        }
         self.core.hold(now, held);
     }
 
@@ -174,9 +179,9 @@ impl Relay {
 
     fn retry(&mut self, now: Time, mut flight: Flight) {
         // An echo that was not heard says nothing of the takers.
-        for mut held in
-            flight.pieces.extract_if(.., |held| held.route.is_some_and(|(route, _)| route.echo.is_some()))
-        {
+        for mut held in flight.pieces.extract_if(.., |held| {
+            held.route.is_some_and(|(route, _)| route.echo.is_some() && matches!(route.hop, Hop::Any(_)))
+        }) {
             held.put_off(now);
             self.core.hold(now, held);
         }

@@ -13,9 +13,9 @@ use harrow_charter::RelayId;
 use harrow_charter::keys::Secret;
 
 use super::fairness::{Share, Standing};
-use crate::Atlas;
 use crate::hop::{Draft, Proofs, digest};
-use crate::wire::{Body, End, Header, Opened, Speaker, TICK, Wariness};
+use crate::wire::{Body, End, Header, Opened, Piece, Speaker, TICK, Wariness};
+use crate::{Atlas, Port};
 
 /// So many frames get past on average. A true relay with twenty hearers tries two stamps.
 const FORBIDDEN_ONE_IN: u16 = 32;
@@ -53,7 +53,11 @@ impl Posers {
         let Opened { speaker, ticks, ref body, .. } = *frame;
         let Speaker::Relay { id: speaker, .. } = speaker else {
             let is_own = |from: End| from.pocket() == body.speakers_end(speaker).pocket();
-            return body.pieces.iter().all(|(_, piece)| is_own(piece.from));
+            // A text that was brought by hand draws on the share of whoever brought it.
+            let is_text = |piece: &Piece| {
+                piece.port == Port::Post && piece.from.pocket().and(piece.to.pocket()).is_some()
+            };
+            return body.pieces.iter().all(|(_, piece)| is_own(piece.from) || is_text(piece));
         };
         if body.wariness.as_ref().is_some_and(|it| it.is_wary) {
             self.wary_neighbours.insert(speaker, now + WARY_MEMORY);

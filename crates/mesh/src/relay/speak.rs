@@ -233,7 +233,8 @@ impl Relay {
         match route.hop {
             _ if route.echo.is_some() => Some(COMMON),
             Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
-            Hop::Relay { .. } | Hop::Any(_) | Hop::All => None,
+            Hop::All => route.channel,
+            Hop::Relay { .. } | Hop::Any(_) => None,
         }
     }
 
@@ -243,6 +244,7 @@ impl Relay {
         route.sf == tuning.sf
             && match route.hop {
                 _ if route.echo.is_some() => tuning.channel == COMMON,
+                Hop::All if route.channel.is_some() => route.channel == Some(tuning.channel),
                 Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
@@ -274,6 +276,9 @@ impl Relay {
             (now.since(at) < ROUTE_LIFE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
         }) {
             return Some(route);
+        }
+        if held.is_offer {
+            return Some(Route { channel: Some(COMMON), ..Route::direct(Hop::All, SpreadingFactor::Sf7) });
         }
         let mut held = held.clone();
         self.redirect(now, &mut held);

@@ -9,6 +9,7 @@ use harrow_charter::{RelayId, SiteId, Urgency, WardId};
 use super::Neighbours;
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::slope::Slope;
+use crate::channels::COMMON;
 use crate::wire::{AVOID_MAX, Echo, End, Hop, Piece};
 use crate::{Atlas, Port};
 
@@ -21,6 +22,8 @@ const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 /// Each time that a handset does not answer, the link to it counts as this much weaker.
 const POCKET_MISS_DB: f32 = 2.0;
 
+const TEXT_ECHO: u8 = 1;
+const ECHO_COST: f32 = 0.004;
 const UNREACHED_PRICE: f32 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +71,11 @@ struct Step {
     price: f32,
     /// From there to the end.
     cost_ms: f32,
+}
+
+struct Leap {
+    echo: Echo,
+    far: Step,
 }
 
 impl Sender<'_> {
@@ -150,14 +158,22 @@ impl Sender<'_> {
                 cost_ms: slope.cost(relay) * size,
             })
             .collect();
-        let channel = self.answer_channel(piece, pocket_misses);
+        // The crowd that a traveller has left must hear what was brought.
+        let has_manifest = matches!(piece.to, End::Around(_)) && !piece.bytes.is_empty();
+        let channel = self.answer_channel(piece, pocket_misses).or(has_manifest.then_some(COMMON));
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        let is_express = piece.urgency == Urgency::Payment && self.names_takers;
+        let is_express = (piece.urgency == Urgency::Payment || TEXT_ECHO == 2 && self.listening.is_none())
+            && self.names_takers;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
+        let leaps = if by_any.is_none() && piece.urgency != Urgency::Payment && TEXT_ECHO == 1 {
+            self.leaps(size, slope, prices)
+        } else {
+            Vec::new()
+        };
         for near in steps.iter().filter(|_| by_any.is_none()) {
-            self.weigh(piece, size, near, &steps, &mut |route| {
+            self.weigh(piece, size, near, &steps, &leaps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
                     best = Some(route);
                 }
@@ -187,7 +203,10 @@ impl Sender<'_> {
         let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);
         let sf = if hop == Hop::Pocket { place.sf } else { Sf7 };
         // Word of a move is said unacked, so it ends at the keeper, who must know, if there is any way there.
-        let airtime = if hop == Hop::All && self.atlas.keeper(place.spot) != Some(this) {
+        let airtime = if hop == Hop::All
+            && self.atlas.keeper(place.spot) != Some(this)
+            && !self.atlas.markets.contains(&place.spot)
+        {
             f32::INFINITY
         } else {
             airtime
@@ -195,8 +214,52 @@ impl Sender<'_> {
         Some(Route { cost_ms: airtime * size * self.price, ..Route::direct(hop, sf) })
     }
 
+    fn leaps(&self, size: f32, slope: &Slope, prices: &[f32]) -> Vec<Leap> {
+        let mut leaps = Vec::new();
+        if self.listening.is_some() || self.atlas.channels.echoes().is_none() {
+            return leaps;
+        }
+        for link in self.atlas.spot_links(self.site) {
+            let sent = self.neighbours.echo_chance(self.atlas, self.now, self.site, link);
+            for hearer in self.atlas.crowds.hearers(link.to).iter().filter(|_| sent > 0.5) {
+                let relay = hearer.relay;
+                if slope.height(relay) >= self.height(slope)
+                    || !(slope.cost(relay) + prices[relay.index()]).is_finite()
+                {
+                    continue;
+                }
+                let Some(direct) = self.atlas.link(self.site, relay) else { continue };
+                let plain = self.atlas.chance_over(direct, Sf7, 0.0);
+                for sf in [SpreadingFactor::Sf9, SpreadingFactor::Sf10] {
+                    let chance = 1.0 - (1.0 - plain) * (1.0 - sent * self.atlas.copy_chance(Echo { spot: link.to, sf, copies: 1 }, hearer.relay, self.neighbours.weather_db()));
+                    if chance > plain + 0.2 {
+                        leaps.push(Leap {
+                            echo: Echo { spot: link.to, sf, copies: 1 },
+                            far: Step {
+                                relay,
+                                chances: [(Sf7, chance); 4],
+                                height: slope.height(relay),
+                                price: prices[relay.index()],
+                                cost_ms: slope.cost(relay) * size,
+                            },
+                        });
+                    }
+                }
+            }
+        }
+        leaps
+    }
+
     /// Offers every way of sending by `near`.
-    fn weigh(&self, piece: &Piece, size: f32, near: &Step, steps: &[Step], offer: &mut impl FnMut(Route)) {
+    fn weigh(
+        &self,
+        piece: &Piece,
+        size: f32,
+        near: &Step,
+        steps: &[Step],
+        leaps: &[Leap],
+        offer: &mut impl FnMut(Route),
+    ) {
         let Some(back) = self.atlas.link(near.relay, self.site) else { return };
         let chance_back = |sf| self.atlas.chance_over(back, sf, self.neighbours.weather_db());
         let (least_ack_sf, _) = cost::ack_way(chance_back);
@@ -223,6 +286,17 @@ impl Sender<'_> {
             for far in steps.iter().filter(|far| far.height < near.height && far.cost_ms < near.cost_ms) {
                 if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[way].1) {
                     offer(route(Some(far.relay), onward_ms));
+                }
+            }
+            if sf != Sf7 || self.atlas.market_drowns(self.site, near.relay) {
+                continue;
+            }
+            for Leap { echo, far } in
+                leaps.iter().filter(|it| it.far.height < near.height && it.far.cost_ms < near.cost_ms)
+            {
+                if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[0].1) {
+                    let echo_ms = ECHO_COST * size * airtime_ms(echo.sf, USUAL_BYTES) * (9.0 + self.price);
+                    offer(Route { echo: Some(*echo), ..route(Some(far.relay), onward_ms + echo_ms) });
                 }
             }
         }

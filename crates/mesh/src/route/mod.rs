@@ -6,6 +6,7 @@ mod call;
 mod choice;
 pub mod cost;
 mod hush;
+mod journey;
 mod neighbours;
 mod reach;
 mod slope;
@@ -13,6 +14,7 @@ mod whereabouts;
 
 pub use choice::{Route, Sender};
 pub use hush::{Ack, Earshot, Hush};
+pub use journey::Journey;
 pub use neighbours::Neighbours;
 pub use slope::height_of;
 pub use whereabouts::Whereabouts;

@@ -55,6 +55,11 @@ impl Hint {
     pub const ALL: Self = Self(0);
     pub const NONE: Self = Self(1);
 
+    /// For all who live in one village.
+    pub fn of_village(village: SiteId) -> Self {
+        Self::of(Pocket::Guest(village.0))
+    }
+
     pub fn of(pocket: Pocket) -> Self {
         let number = match pocket {
             Pocket::Handset(id) => id.0,

@@ -4,6 +4,7 @@ mod body;
 mod echo;
 mod end;
 mod header;
+mod manifest;
 mod piece;
 mod seal;
 
@@ -13,6 +14,7 @@ pub use end::{End, Place, Pocket};
 use harrow_base::bits::{Malformed, width};
 use harrow_charter::{Charter, HandsetId, SiteId};
 pub use header::{Header, Hint, Speaker, TICK, Who};
+pub use manifest::{Manifest, Mark};
 pub use piece::{AVOID_MAX, Moment, Part, Piece};
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};

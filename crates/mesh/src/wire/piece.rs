@@ -65,6 +65,8 @@ pub struct Piece {
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
     pub avoid: Vec<RelayId>,
+    /// It has been said to a crowd, of whom one may bring it by hand.
+    pub is_offered: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -72,7 +74,18 @@ impl Piece {
     pub const SERIALS: u8 = 1 << SERIAL_BITS;
 
     pub fn new(port: Port, urgency: Urgency, from: End, to: End, bytes: Vec<u8>) -> Self {
-        Self { port, urgency, from, to, serial: 0, part: None, as_of: None, avoid: Vec::new(), bytes }
+        Self {
+            port,
+            urgency,
+            from,
+            to,
+            serial: 0,
+            part: None,
+            as_of: None,
+            avoid: Vec::new(),
+            is_offered: false,
+            bytes,
+        }
     }
 
     /// The same for every sending of these bytes between these two, by whatever way.
@@ -90,9 +103,13 @@ impl Piece {
             hasher.update(&[kind]).update(&number.to_le_bytes());
         }
         let part = self.part.map_or(0, |part| part.check << 8 | u32::from(part.index));
-        let word = if let End::Around(_) = self.to { self.as_of.map_or(0, |moment| moment.0) } else { 0 };
+        // The first relay shortens the manifest in a word.
+        let (word, bytes) = match (self.to, self.as_of) {
+            (End::Around(_), Some(moment)) => (moment.0, &[][..]),
+            _ => (0, &self.bytes[..]),
+        };
         hasher.update(&[self.port as u8, self.urgency as u8]).update(&part.to_le_bytes());
-        short_hash(hasher.update(&word.to_le_bytes()).update(&self.bytes).finalize())
+        short_hash(hasher.update(&word.to_le_bytes()).update(bytes).finalize())
     }
 
     /// The same only for duplicates. A piece that was turned round may pass a relay twice.
@@ -132,7 +149,8 @@ impl Piece {
         self.to.emit(atlas, self.from.home(atlas), out);
         out.fixed(self.serial.into(), SERIAL_BITS);
         out.number(self.bytes.len() as u64, LENGTH_ORDER);
-        let is_rare = self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty();
+        let is_rare =
+            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_offered;
         out.flag(is_rare);
         if is_rare {
             self.emit_rarities(atlas, out);
@@ -140,6 +158,7 @@ impl Piece {
     }
 
     fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
+        out.flag(self.is_offered);
         out.flag(self.part.is_some());
         if let Some(Part { check, index, count }) = self.part {
             out.fixed(check.into(), CHECK_BITS);
@@ -183,6 +202,7 @@ impl Piece {
     }
 
     fn parse_rarities(&mut self, atlas: &Atlas, input: &mut Reader) -> Result<(), Malformed> {
+        self.is_offered = input.flag()?;
         if input.flag()? {
             let check = input.fixed(CHECK_BITS)? as u32;
             let count: u8 = input.small(2)?;

@@ -1,0 +1,51 @@
+//! People go to market and come home again, and their handsets can bring texts *by hand*.
+
+use harrow_charter::{SiteId, Urgency};
+
+use crate::wire::{End, Piece};
+use crate::{Atlas, Port};
+
+/// Nearer than this, the relays take a text there in a hop or two.
+const FAR_KM: f64 = 3.0;
+
+/// A way that people go, between a village and its market.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Journey {
+    pub village: SiteId,
+    pub is_homeward: bool,
+}
+
+impl Journey {
+    /// `None` unless one of the spots is the other's market, and far from it.
+    pub fn between(atlas: &Atlas, from: SiteId, to: SiteId) -> Option<Self> {
+        let is_homeward = atlas.markets.contains(&from);
+        let (home, market) = if is_homeward { (to, from) } else { (from, to) };
+        let village = atlas.village(home);
+        let is_far = atlas.charter().survey.km(village, market) > FAR_KM;
+        (is_far && atlas.nearest_market(village)?.spot == market).then_some(Self { village, is_homeward })
+    }
+
+    /// The journey that would take a piece from `here` to where it is going. From a market that is its
+    /// handset's home, wherever it was thought to be.
+    pub fn of_piece(atlas: &Atlas, here: SiteId, piece: &Piece) -> Option<Self> {
+        let End::Pocket(_, place) = piece.to else { return None };
+        let to = if atlas.markets.contains(&here) { piece.to.home(atlas)?.spot } else { place.spot };
+        let is_text = piece.port == Port::Post && piece.urgency != Urgency::Payment;
+        Self::between(atlas, here, to).filter(|_| is_text)
+    }
+
+    /// Whether a piece that was offered somewhere may have been offered to those who make this journey.
+    pub fn suits(self, atlas: &Atlas, piece: &Piece) -> bool {
+        let End::Pocket(_, place) = piece.to else { return false };
+        let is_of_village =
+            |end: End| end.home(atlas).is_some_and(|home| atlas.village(home.spot) == self.village);
+        atlas.markets.contains(&place.spot) != self.is_homeward
+            && (is_of_village(piece.to) || !self.is_homeward && is_of_village(piece.from))
+    }
+
+    /// The journey that this is word of.
+    pub fn of_word(atlas: &Atlas, word: &Piece) -> Option<Self> {
+        let (End::Pocket(_, place), End::Around(left)) = (word.from, word.to) else { return None };
+        Self::between(atlas, left.spot, place.spot)
+    }
+}
