@@ -9,7 +9,7 @@ use harrow_charter::Urgency;
 
 use super::Handset;
 use crate::airtime::Scarcity;
-use crate::hop::{Held, Parked, lists, offer_life};
+use crate::hop::{Held, OFFER_LIFE, Parked};
 use crate::route::Journey;
 use crate::wire::{End, Manifest, Mark, Piece, Place};
 
@@ -25,7 +25,7 @@ pub struct Bag(VecDeque<(Parked, u64, Piece)>);
 impl Bag {
     fn put(&mut self, parked: Parked, piece: Piece) {
         let gist = piece.gist();
-        self.0.retain(|&(kept, other, _)| other != gist && parked.offered.since(kept.offered) < offer_life());
+        self.0.retain(|&(kept, other, _)| other != gist && parked.offered.since(kept.offered) < OFFER_LIFE);
         self.0.push_back((parked, gist, piece));
         while self.0.iter().map(|(.., piece)| piece.bytes.len() + LABEL_BYTES).sum::<usize>() > BYTES_MAX {
             self.0.pop_front();
@@ -39,7 +39,7 @@ impl Handset {
         let journey = Journey::of_piece(&self.core.atlas, self.locator.place().spot, &held.piece);
         let Some(journey) = journey.filter(|journey| held.own && journey.is_homeward) else { return };
         let scarcity = self.core.neighbours.usual_scarcity(now);
-        let way = self.ways.get(&journey).filter(|(at, _)| now.since(*at) < offer_life() / 2);
+        let way = self.ways.get(&journey).filter(|(at, _)| now.since(*at) < OFFER_LIFE / 2);
         let scarcity = way.map_or(scarcity, |&(_, way)| way.max(scarcity));
         if held.piece.is_offered {
             held.parked = Some(Parked::new(now, journey, held.urgency, scarcity));
@@ -80,10 +80,10 @@ impl Handset {
         };
         let mut manifest = Manifest::default();
         for (parked, gist, piece) in core::mem::take(&mut self.bag.0) {
-            if parked.journey != made || now.since(parked.offered) >= offer_life() {
+            if parked.journey != made || now.since(parked.offered) >= OFFER_LIFE {
                 continue;
             }
-            if piece.urgency == Urgency::Text && lists() {
+            if piece.urgency == Urgency::Text {
                 manifest.marks.push(Mark::of(gist));
             }
             if piece.to.pocket() == Some(self.pocket()) {

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::{Answer, Command, Frame, Purpose, SpreadingFactor, TURNAROUND, Tuning};
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::HandsetId;
+use harrow_charter::{HandsetId, Urgency};
 use rand::Rng;
 
 use crate::Atlas;
@@ -19,6 +19,8 @@ use crate::wire::{Echo, Opened};
 /// come to 0.27%.
 const GIFT_SHARE: f32 = 0.0012;
 const GIFT_SAVED_MAX: Duration = Duration::from_secs(130);
+/// The part of that which is not spent on texts.
+const GIFT_FOR_PAYMENTS: Duration = Duration::from_secs(90);
 /// What an echo leaves for the handset's owner.
 const OWN_RESERVE: Duration = Duration::from_millis(2500);
 /// Long enough to sense every channel that echoes use.
@@ -91,8 +93,10 @@ impl Echoes {
     ) -> Option<()> {
         let channels = core.atlas.channels.echoes()?;
         let airtime = echo.span(bytes.len(), echo.copies);
-        let can_afford =
-            airtime <= self.gift(now) && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom;
+        let is_payment = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
+        let kept = if is_payment { Duration::ZERO } else { GIFT_FOR_PAYMENTS };
+        let can_afford = airtime + kept <= self.gift(now)
+            && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom;
         // A frame that it is still waiting a slot for has most likely been taken by now.
         let is_free = self.task.as_ref().is_none_or(|task| matches!(task.stage, Stage::Waiting(_)));
         let is_sound =

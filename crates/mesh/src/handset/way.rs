@@ -28,6 +28,7 @@ const HANDSET_PRICE: f32 = 0.06;
 const OFFERS: u8 = 2;
 /// How many more tries a piece gets that was brought to a market. Its handset may be in a room.
 const BROUGHT_TRIES: u8 = 2;
+/// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
 const CROWD_PAUSE_S: f32 = 6.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
 
@@ -154,12 +155,9 @@ impl Handset {
                 if self.direct_way(now, &mut held).is_some_and(|(_, tries)| held.pocket_misses == tries) {
                     self.offer_or_park(now, &mut held);
                 }
+                let is_elsewhere = held.pocket_misses > 1 && !is_payment && self.in_crowd(now);
                 (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
-                    + if held.pocket_misses > 1 && !is_payment && self.in_crowd(now) {
-                        CROWD_PAUSE_S
-                    } else {
-                        0.0
-                    }
+                    + if is_elsewhere { CROWD_PAUSE_S } else { 0.0 }
             } else if is_payment && self.in_crowd(now) {
                 0.3 * f32::from(3u16.pow(held.sendings.saturating_sub(2).min(5).into()))
             } else if is_payment || flight.is_prompt {

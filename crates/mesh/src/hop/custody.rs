@@ -14,10 +14,14 @@ use crate::wire::{End, Hop, Piece, Receipt, Who};
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
 
-/// After this long among the errands, a text's ack joins the queue of texts.
-const ACK_HANDICAP: Duration = Duration::from_secs(10800);
-/// A text that may yet be brought by hand queues as if it had come this much later.
+/// A text queues as if it had come this much later than it did, so that the ledger's receipts pass a backlog.
+const POST_HANDICAP: Duration = Duration::from_secs(1800);
+/// And this much later again if it may yet be brought by hand.
 const OFFERED_HANDICAP: Duration = Duration::from_secs(1500);
+/// After this long among the errands, one of the ledger's joins the queue of texts.
+const LEDGER_ERRAND_WAIT: Duration = Duration::from_secs(2700);
+/// And a text's ack. At 15 minutes they took a tenth of the busiest relays from the texts.
+const ACK_WAIT: Duration = Duration::from_secs(10_800);
 /// A probe is a byte longer, and can wait.
 const ACK_BYTES_MAX: usize = 5;
 /// Too short for a signature: one witness's question to another, or the answer.
@@ -33,10 +37,8 @@ pub struct Held {
     pub own: bool,
     /// The ward whose seats a word to all in earshot is meant for.
     pub audience: Option<WardId>,
-    /// It is said once to a handset nearby, and not acked.
+    /// It is said once to whoever is in earshot, and not acked.
     pub is_for_earshot: bool,
-    /// It is a copy, to be said once to a crowd.
-    pub is_offer: bool,
     pub parked: Option<Parked>,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
@@ -64,7 +66,6 @@ impl Held {
             own: false,
             audience: None,
             is_for_earshot: false,
-            is_offer: false,
             parked: None,
             urgency: piece.urgency,
             since: now,
@@ -84,13 +85,16 @@ impl Held {
     /// which a witness catches up, since the rest may be in vain until it has.
     fn rank(&self) -> (Urgency, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
-            || self.is_offer
+            || self.is_for_earshot && self.piece.is_offered
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
         let is_brief = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
             && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
-        let handicap =
-            if self.piece.is_offered && !self.is_offer { OFFERED_HANDICAP } else { Duration::ZERO };
+        let handicap = match self.piece.port {
+            Port::Ledger => Duration::ZERO,
+            Port::Post if self.piece.is_offered => POST_HANDICAP + OFFERED_HANDICAP,
+            Port::Post => POST_HANDICAP,
+        };
         (self.urgency, !is_brief, !goes_ahead, self.since + handicap)
     }
 
@@ -114,8 +118,9 @@ impl Held {
         self.route = route;
     }
 
-    pub fn offer(now: Time, piece: Piece) -> Self {
-        Self { is_offer: true, ..Self::new(now, piece) }
+    /// Whether it was sent to several takers, for whose ack an echo can stand.
+    pub fn has_takers(&self) -> bool {
+        self.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
     }
 
     pub fn parked_until(&self) -> Time {
@@ -219,16 +224,12 @@ impl Custody {
         self.flights.extract_if(.., |flight| flight.until <= now).collect()
     }
 
-    /// A text's ack that starves is asked for again and again, which costs more than carrying it.
-    pub fn promote_old_acks(&mut self, now: Time) {
+    /// An errand that starves is asked for again and again, which costs more than carrying it.
+    pub fn promote_old_errands(&mut self, now: Time) {
         let errands = self.waiting.partition_point(|held| held.urgency < Urgency::Errand);
-        if self.waiting.get(errands).is_none_or(|oldest| now.since(oldest.since) < ACK_HANDICAP) {
-            return;
-        }
-        let is_due = |held: &mut Held| {
-            now.since(held.since) >= ACK_HANDICAP
-                && held.piece.port == Port::Post
-                && held.piece.bytes.len() <= ACK_BYTES_MAX
+        let is_due = |held: &mut Held| match held.piece.port {
+            Port::Ledger => now.since(held.since) >= LEDGER_ERRAND_WAIT,
+            Port::Post => now.since(held.since) >= ACK_WAIT && held.piece.bytes.len() <= ACK_BYTES_MAX,
         };
         for held in self.waiting.extract_if(errands.., is_due).collect::<Vec<_>>() {
             self.hold(Held { urgency: Urgency::Text, since: now, ..held });

@@ -54,7 +54,7 @@ impl Draft {
 
     /// Takes the waiting piece at `index` if it fits.
     pub fn add_piece(&mut self, core: &mut Core, index: usize, route: Route, allowed: Duration) -> bool {
-        // The first piece decides the echo, and takers count on the one that they were chosen for.
+        // The first piece decides the echo, and takers count on the one that they were chosen for. Others only ride.
         if self.taken.is_empty() {
             self.body.echo = route.echo;
         } else if route.echo != self.body.echo

@@ -4,27 +4,21 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::{Core, Held};
+use super::{Core, Held, patience};
 use crate::airtime::Scarcity;
 use crate::route::Journey;
 use crate::wire::{Manifest, Mark, Piece};
 
 /// How long a crowd keeps what was offered to it.
-const OFFER_LIFE: Duration = Duration::from_secs(3000);
-pub fn offer_life() -> Duration {
-    OFFER_LIFE
-}
+pub const OFFER_LIFE: Duration = Duration::from_secs(3000);
 /// How long a text is parked when the relays on its way are spending all that they have.
 const PARKING: Duration = Duration::from_secs(1000);
 /// Below this scarcity the relays are left to carry everything.
 const OFFER_SCARCITY: f32 = 0.4;
+/// And how many times longer at most, when they have a backlog.
 const JAM_FACTOR: f32 = 2.0;
 /// Errands are in no manifest. One is taken to have been brought once so many have gone its way.
 const TRAVELLERS: u8 = 2;
-const LISTS: u8 = 1;
-pub fn lists() -> bool {
-    LISTS > 0
-}
 /// A traveller has left about this long before the date of its word.
 const NOTICING: Duration = Duration::from_secs(45);
 
@@ -39,7 +33,8 @@ pub struct Parked {
 impl Parked {
     /// `scarcity` is that of the relays on the piece's way.
     pub fn new(now: Time, journey: Journey, urgency: Urgency, scarcity: Scarcity) -> Self {
-        let share = (scarcity.share() - OFFER_SCARCITY) / (0.9 - OFFER_SCARCITY);
+        let share = (scarcity.share() - OFFER_SCARCITY)
+            / (Scarcity::from_level(Scarcity::BUSY).share() - OFFER_SCARCITY);
         let span = if urgency == Urgency::Errand {
             OFFER_LIFE
         } else {
@@ -64,24 +59,16 @@ impl Core {
     /// Lets go of what a traveller has brought. `None` if this is not fresh word of a journey.
     pub fn hear_traveller(&mut self, now: Time, word: &Piece) -> Option<(Journey, Manifest)> {
         let made = Journey::of_word(&self.atlas, word)?;
-        self.seen.insert(now, !word.gist(), OFFER_LIFE / 8).then_some(())?;
+        self.seen.insert(now, !word.gist(), patience::memory(Urgency::Text)).then_some(())?;
         let manifest = Manifest::parse(&word.bytes);
         self.custody.let_go(|held| {
             let suits =
                 || held.parked.map_or_else(|| made.suits(&self.atlas, &held.piece), |it| it.journey == made);
             held.piece.is_offered && manifest.marks.contains(&Mark::of(held.gist)) && suits()
         });
-        self.custody.waiting.retain_mut(|Held { parked, urgency, ready, due, .. }| {
-            let Some(parked) = parked.as_mut().filter(|it| it.journey == made) else { return true };
-            if *urgency == Urgency::Text && LISTS > 0 {
-                return true;
-            }
-            let is_done = parked.count(now, word);
-            if parked.travellers > 0 {
-                parked.until = parked.until.max(now + PARKING * 2);
-                (*ready, *due) = (parked.until, parked.until);
-            }
-            !is_done
+        self.custody.waiting.retain_mut(|Held { parked, urgency, .. }| {
+            let errand = parked.as_mut().filter(|it| it.journey == made && *urgency == Urgency::Errand);
+            !errand.is_some_and(|parked| parked.count(now, word))
         });
         Some((made, manifest))
     }

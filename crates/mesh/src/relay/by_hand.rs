@@ -4,6 +4,7 @@
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
 
 use super::Relay;
 use crate::airtime::Scarcity;
@@ -31,8 +32,8 @@ impl Relay {
         let Some(made) = Journey::of_word(&self.core.atlas, word) else { return };
         let is_fresh = self.core.hear_traveller(now, word).is_some();
         let mut manifest = Manifest::parse(&word.bytes);
+        manifest.scarcity = manifest.scarcity.max(self.scarcity_at(now));
         let Travel { ways, brought } = &mut self.travel;
-        manifest.scarcity = manifest.scarcity.max(self.scarcity);
         ways.insert(made, (now, manifest.scarcity));
         brought.retain(|_, at| now.since(*at) < BROUGHT_MEMORY);
         manifest.marks.retain(|&mark| {
@@ -49,7 +50,7 @@ impl Relay {
         };
         let journey = Journey { village: self.core.atlas.village(home.spot), is_homeward: true };
         let at = self.travel.brought.get(&(journey, Mark::of(held.gist)));
-        held.urgency == harrow_charter::Urgency::Text && at.is_some_and(|&at| now.since(at) < BROUGHT_MEMORY)
+        held.urgency == Urgency::Text && at.is_some_and(|&at| now.since(at) < BROUGHT_MEMORY)
     }
 
     /// Says a piece for the market to a village that is on its way there, and parks it.
@@ -66,7 +67,7 @@ impl Relay {
         {
             held.piece.is_offered = true;
             held.parked = Some(Parked::new(held.due, journey, held.urgency, scarcity));
-            self.core.hold(now, Held { due: held.due, ..Held::offer(now, held.piece.clone()) });
+            self.core.hold(now, Held { is_for_earshot: true, parked: None, ..held.clone() });
         }
     }
 }

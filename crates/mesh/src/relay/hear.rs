@@ -74,7 +74,7 @@ impl Relay {
         }
         if is_fresh {
             self.hear_express(now, last_end, &frame);
-            self.take_pieces(now, heard.tuning, frame);
+            self.take_pieces(now, last_end, heard.tuning, frame);
         }
         true
     }
@@ -84,8 +84,7 @@ impl Relay {
         let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) else { return false };
         self.core.neighbours.count_echo(now, echo.spot, 0.0, true);
         self.core.custody.let_go(|held| {
-            held.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
-                && held.last.is_some_and(|(receipt, _)| receipt == frame.receipt)
+            held.has_takers() && held.last.is_some_and(|(receipt, _)| receipt == frame.receipt)
         });
         true
     }
@@ -164,7 +163,7 @@ impl Relay {
         [Some(near), far].iter().position(|&relay| relay == Some(self.id))
     }
 
-    fn take_pieces(&mut self, now: Time, tuning: Tuning, frame: Opened) {
+    fn take_pieces(&mut self, now: Time, last_end: Time, tuning: Tuning, frame: Opened) {
         let Some(proof) = frame.body.pieces.iter().find_map(|(hop, _)| self.place_in(*hop)) else { return };
         let standing = self.fairness.charge(self.core.atlas.charter(), now, &frame, proof);
         if standing == Standing::Refused {
@@ -185,7 +184,7 @@ impl Relay {
                 continue;
             }
             match far.filter(|&far| far != self.id && !self.is_end_of(held.piece.to)) {
-                Some(far) => self.stand_by(now, frame.receipt, far, held),
+                Some(far) => self.stand_by(last_end, frame.receipt, far, held),
                 None => self.take(now, held),
             }
         }
@@ -221,6 +220,7 @@ impl Relay {
     }
 
     /// Keeps a piece as if this relay had sent it to `far`, and so forwards it only if `far` does not ack.
+    /// `now` is when the frame's last copy will have ended.
     fn stand_by(&mut self, now: Time, receipt: Receipt, far: RelayId, mut held: Held) {
         let (taker, urgency) = (Who::Relay(far), held.piece.urgency);
         held.last = Some((receipt, taker));
@@ -229,7 +229,7 @@ impl Relay {
             taker,
             far: None,
             chance: None,
-            settled: now + patience::SLACK * if urgency == Urgency::Payment { 1 } else { 15 },
+            settled: now + patience::SLACK,
             until: now + patience::far_wait(urgency, self.core.neighbours.scarcity_of(now, far)),
             is_prompt: urgency == Urgency::Payment,
             pieces: [held].into(),

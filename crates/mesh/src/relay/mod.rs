@@ -2,8 +2,8 @@
 
 mod acks;
 mod beacons;
-mod claims;
 mod by_hand;
+mod claims;
 mod cry;
 mod express;
 mod fairness;
@@ -21,8 +21,8 @@ use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::Acks;
 use self::beacons::Beacons;
-use self::claims::Claims;
 use self::by_hand::Travel;
+use self::claims::Claims;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
@@ -124,7 +124,7 @@ impl Relay {
             self.retry(now, flight);
         }
         self.core.give_up_stale(now);
-        self.core.custody.promote_old_acks(now);
+        self.core.custody.promote_old_errands(now);
     }
 
     fn sender(&self, now: Time) -> Sender<'_> {

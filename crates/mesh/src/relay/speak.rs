@@ -8,7 +8,7 @@ use rand::Rng;
 use super::Relay;
 use super::acks::Owed;
 use super::claims::Claim;
-use crate::airtime::Allowance;
+use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Core, Draft, patience};
 use crate::route::{Route, cost};
@@ -80,9 +80,7 @@ impl Relay {
         }
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
-        let backlog =
-            waiting().filter(|held| held.urgency != Urgency::Errand).map(|held| held.piece.bytes.len() + 8);
-        self.scarcity = self.core.shares.scarcity(now, SpreadingFactor::Sf7.time_on_air(backlog.sum()));
+        self.scarcity = self.scarcity_at(now);
 
         if let Some(draft) = self.draft_for_claim(now, allowance) {
             return Some(draft);
@@ -102,6 +100,17 @@ impl Relay {
         self.fill(now, &mut draft, allowance, longest);
         self.claims.ride(&self.core.atlas, &mut draft, allowance.headroom);
         Some(draft)
+    }
+
+    pub(super) fn scarcity_at(&self, now: Time) -> Scarcity {
+        let due = self
+            .core
+            .custody
+            .waiting
+            .iter()
+            .filter(|held| held.due <= now && held.urgency != Urgency::Errand);
+        let backlog = SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum());
+        self.core.shares.scarcity(now, backlog)
     }
 
     fn empty_draft(&self, tuning: Tuning) -> Draft {
@@ -277,7 +286,7 @@ impl Relay {
         }) {
             return Some(route);
         }
-        if held.is_offer {
+        if held.is_for_earshot {
             return Some(Route { channel: Some(COMMON), ..Route::direct(Hop::All, SpreadingFactor::Sf7) });
         }
         let mut held = held.clone();

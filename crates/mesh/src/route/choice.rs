@@ -4,10 +4,11 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
-use harrow_charter::{RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{Link, RelayId, SiteId, Urgency, WardId};
 
 use super::Neighbours;
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
+use super::leap::Leap;
 use super::slope::Slope;
 use crate::channels::COMMON;
 use crate::wire::{AVOID_MAX, Echo, End, Hop, Piece};
@@ -22,8 +23,6 @@ const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 /// Each time that a handset does not answer, the link to it counts as this much weaker.
 const POCKET_MISS_DB: f32 = 2.0;
 
-const TEXT_ECHO: u8 = 1;
-const ECHO_COST: f32 = 0.004;
 const UNREACHED_PRICE: f32 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,18 +63,14 @@ pub struct Sender<'a> {
 }
 
 /// A relay in earshot that is downhill.
-struct Step {
-    relay: RelayId,
-    chances: [(SpreadingFactor, f32); 4],
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub relay: RelayId,
+    pub chances: [(SpreadingFactor, f32); 4],
     height: f32,
     price: f32,
     /// From there to the end.
     cost_ms: f32,
-}
-
-struct Leap {
-    echo: Echo,
-    far: Step,
 }
 
 impl Sender<'_> {
@@ -144,34 +139,30 @@ impl Sender<'_> {
         self.atlas.relay_at(self.site).map_or(f32::INFINITY, |this| slope.height(this))
     }
 
+    /// `None` unless the link leads downhill to a relay that is up.
+    pub(super) fn step(&self, link: &Link, size: f32, slope: &Slope, prices: &[f32]) -> Option<Step> {
+        let relay = RelayId(link.to.0);
+        let (height, price, cost_ms) = (slope.height(relay), prices[relay.index()], slope.cost(relay) * size);
+        (height < self.height(slope) && (price + cost_ms).is_finite()).then(|| {
+            let chances = self.neighbours.chances(self.atlas, self.now, link);
+            Step { relay, chances, height, price, cost_ms }
+        })
+    }
+
     fn cheapest(&self, piece: &Piece, slope: &Slope, prices: &[f32], pocket_misses: u8) -> Option<Route> {
         let size = airtime_ms(Sf7, piece.bytes.len() + OVERHEAD_BYTES) / airtime_ms(Sf7, USUAL_BYTES);
-        let steps: Vec<_> = (self.atlas.relay_links(self.site).iter())
-            .map(|link| (link, RelayId(link.to.0)))
-            .filter(|&(_, relay)| slope.height(relay) < self.height(slope) && slope.cost(relay).is_finite())
-            .filter(|&(_, relay)| prices[relay.index()].is_finite())
-            .map(|(link, relay)| Step {
-                relay,
-                chances: self.neighbours.chances(self.atlas, self.now, link),
-                height: slope.height(relay),
-                price: prices[relay.index()],
-                cost_ms: slope.cost(relay) * size,
-            })
-            .collect();
+        let links = self.atlas.relay_links(self.site).iter();
+        let steps: Vec<_> = links.filter_map(|link| self.step(link, size, slope, prices)).collect();
         // The crowd that a traveller has left must hear what was brought.
         let has_manifest = matches!(piece.to, End::Around(_)) && !piece.bytes.is_empty();
         let channel = self.answer_channel(piece, pocket_misses).or(has_manifest.then_some(COMMON));
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        let is_express = (piece.urgency == Urgency::Payment || TEXT_ECHO == 2 && self.listening.is_none())
-            && self.names_takers;
+        let is_express = piece.urgency == Urgency::Payment && self.names_takers;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
-        let leaps = if by_any.is_none() && piece.urgency != Urgency::Payment && TEXT_ECHO == 1 {
-            self.leaps(size, slope, prices)
-        } else {
-            Vec::new()
-        };
+        let leaps =
+            if piece.urgency == Urgency::Payment { Vec::new() } else { self.leaps(size, slope, prices) };
         for near in steps.iter().filter(|_| by_any.is_none()) {
             self.weigh(piece, size, near, &steps, &leaps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
@@ -214,42 +205,6 @@ impl Sender<'_> {
         Some(Route { cost_ms: airtime * size * self.price, ..Route::direct(hop, sf) })
     }
 
-    fn leaps(&self, size: f32, slope: &Slope, prices: &[f32]) -> Vec<Leap> {
-        let mut leaps = Vec::new();
-        if self.listening.is_some() || self.atlas.channels.echoes().is_none() {
-            return leaps;
-        }
-        for link in self.atlas.spot_links(self.site) {
-            let sent = self.neighbours.echo_chance(self.atlas, self.now, self.site, link);
-            for hearer in self.atlas.crowds.hearers(link.to).iter().filter(|_| sent > 0.5) {
-                let relay = hearer.relay;
-                if slope.height(relay) >= self.height(slope)
-                    || !(slope.cost(relay) + prices[relay.index()]).is_finite()
-                {
-                    continue;
-                }
-                let Some(direct) = self.atlas.link(self.site, relay) else { continue };
-                let plain = self.atlas.chance_over(direct, Sf7, 0.0);
-                for sf in [SpreadingFactor::Sf9, SpreadingFactor::Sf10] {
-                    let chance = 1.0 - (1.0 - plain) * (1.0 - sent * self.atlas.copy_chance(Echo { spot: link.to, sf, copies: 1 }, hearer.relay, self.neighbours.weather_db()));
-                    if chance > plain + 0.2 {
-                        leaps.push(Leap {
-                            echo: Echo { spot: link.to, sf, copies: 1 },
-                            far: Step {
-                                relay,
-                                chances: [(Sf7, chance); 4],
-                                height: slope.height(relay),
-                                price: prices[relay.index()],
-                                cost_ms: slope.cost(relay) * size,
-                            },
-                        });
-                    }
-                }
-            }
-        }
-        leaps
-    }
-
     /// Offers every way of sending by `near`.
     fn weigh(
         &self,
@@ -263,6 +218,7 @@ impl Sender<'_> {
         let Some(back) = self.atlas.link(near.relay, self.site) else { return };
         let chance_back = |sf| self.atlas.chance_over(back, sf, self.neighbours.weather_db());
         let (least_ack_sf, _) = cost::ack_way(chance_back);
+        let is_beyond = |far: &Step| far.height < near.height && far.cost_ms < near.cost_ms;
         for (way, &(sf, chance)) in near.chances.iter().enumerate() {
             let ack_sf = self.listening.unwrap_or(least_ack_sf.max(sf));
             let ack_chance = chance_back(ack_sf);
@@ -283,20 +239,23 @@ impl Sender<'_> {
                 cost_ms: hop_ms + onward_ms,
             };
             offer(route(None, near.cost_ms));
-            for far in steps.iter().filter(|far| far.height < near.height && far.cost_ms < near.cost_ms) {
+            for far in steps.iter().filter(|far| is_beyond(far)) {
                 if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[way].1) {
                     offer(route(Some(far.relay), onward_ms));
                 }
             }
+            // A frame that is to be echoed goes on the common channel.
             if sf != Sf7 || self.atlas.market_drowns(self.site, near.relay) {
                 continue;
             }
-            for Leap { echo, far } in
-                leaps.iter().filter(|it| it.far.height < near.height && it.far.cost_ms < near.cost_ms)
-            {
-                if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[0].1) {
-                    let echo_ms = ECHO_COST * size * airtime_ms(echo.sf, USUAL_BYTES) * (9.0 + self.price);
-                    offer(Route { echo: Some(*echo), ..route(Some(far.relay), onward_ms + echo_ms) });
+            for leap in leaps.iter().filter(|leap| is_beyond(&leap.far)) {
+                if let Some(onward_ms) =
+                    self.onward_ms(piece.urgency, size, near, &leap.far, leap.far.chances[way].1)
+                {
+                    offer(Route {
+                        echo: Some(leap.echo),
+                        ..route(Some(leap.far.relay), onward_ms + leap.cost_ms)
+                    });
                 }
             }
         }

@@ -7,6 +7,7 @@ mod choice;
 pub mod cost;
 mod hush;
 mod journey;
+mod leap;
 mod neighbours;
 mod reach;
 mod slope;

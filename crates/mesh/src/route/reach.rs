@@ -64,7 +64,7 @@ impl Sender<'_> {
         price * RIDING_ACK_MS / 2.0 + self.echo_price() * airtime_ms(sf, ACK_FRAME_BYTES) * f32::from(copies)
     }
 
-    fn is_relay(&self) -> bool {
+    pub(super) fn is_relay(&self) -> bool {
         self.atlas.relay_at(self.site).is_some()
     }
 

@@ -1,3 +1,4 @@
+mod by_hand;
 mod duty;
 mod faults;
 mod stories;

@@ -1,0 +1,58 @@
+//! A text *leaps* when an echo takes it to a far relay that seldom hears the frame itself. A near relay stands by as
+//! on any hop, so a lost echo loses nothing. Texts that trusted the echo as payments do were lost too often.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor::{Sf7, Sf9, Sf10};
+
+use super::Sender;
+use super::choice::Step;
+use super::cost::{USUAL_BYTES, airtime_ms};
+use super::slope::Slope;
+use crate::wire::Echo;
+
+/// A spot is not asked unless its echo is this likely to be sent.
+const SENT_MIN: f32 = 0.5;
+/// Nor unless it adds this much to the far relay's chance.
+const GAIN_MIN: f32 = 0.2;
+/// What a millisecond of an echo is worth. At a quarter of this, handsets sent 4% more and texts were no sooner.
+const ECHO_PRICE: f32 = 0.06;
+
+pub(super) struct Leap {
+    pub echo: Echo,
+    /// Its chance at SF7 includes the echo.
+    pub far: Step,
+    pub cost_ms: f32,
+}
+
+impl Sender<'_> {
+    pub(super) fn leaps(&self, size: f32, slope: &Slope, prices: &[f32]) -> Vec<Leap> {
+        let mut leaps = Vec::new();
+        if !self.is_relay() || self.atlas.channels.echoes().is_none() {
+            return leaps;
+        }
+        for link in self.atlas.spot_links(self.site) {
+            let sent = self.neighbours.echo_chance(self.atlas, self.now, self.site, link);
+            for hearer in self.atlas.crowds.hearers(link.to).iter().filter(|_| sent > SENT_MIN) {
+                // A label can name only a relay that the survey links to this one.
+                let direct = self.atlas.link(self.site, hearer.relay);
+                let Some(mut far) = direct.and_then(|link| self.step(link, size, slope, prices)) else {
+                    continue;
+                };
+                let plain = far.chances[0].1;
+                for sf in [Sf9, Sf10] {
+                    let echo = Echo { spot: link.to, sf, copies: 1 };
+                    let gain = (1.0 - plain)
+                        * sent
+                        * self.atlas.copy_chance(echo, far.relay, self.neighbours.weather_db());
+                    far.chances[0] = (Sf7, plain + gain);
+                    let cost_ms = ECHO_PRICE * size * airtime_ms(sf, USUAL_BYTES);
+                    if gain > GAIN_MIN {
+                        leaps.push(Leap { echo, far, cost_ms });
+                    }
+                }
+            }
+        }
+        leaps
+    }
+}
