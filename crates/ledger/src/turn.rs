@@ -16,6 +16,7 @@ use crate::wallet::Notice;
 const QUEUEING: f32 = 0.85;
 /// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
 const QUEUE_FACTOR: u32 = 4;
+const FULL_FRAME: Duration = Duration::from_millis(330);
 
 /// The chatter from which questions to those nearby begin to be put off, and from which nearly all are.
 const CHATTER: (f32, f32) = (0.25, 0.4);
@@ -76,6 +77,11 @@ impl Turn<'_> {
 
     pub fn is_queueing(&self) -> bool {
         self.carrier.scarcity() >= QUEUEING
+    }
+
+    /// Whether this node has too little airtime in hand to send a full frame, as after a start.
+    pub fn is_dry(&self) -> bool {
+        self.carrier.reserve() < FULL_FRAME
     }
 
     /// How long to wait for what would take `wait` if relays had airtime. To ask again sooner only

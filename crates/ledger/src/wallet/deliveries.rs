@@ -20,6 +20,8 @@ const DELIVERIES: Table<(MemberId, Seq), (Order, Certificate, Option<RequestId>)
 
 /// Where a clerk calls the certificate out, the payer steps in only if no receipt follows within this.
 const CLERKS_CALLS: Duration = Duration::from_secs(7);
+/// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
+const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(8, 90);
 /// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
@@ -106,7 +108,9 @@ impl Deliveries {
         request: Option<RequestId>,
         bustle: &Bustle,
     ) {
-        let due = if bustle.is_called_out(turn, &certificate) {
+        let due = if request.is_none() && turn.is_dry() {
+            turn.after_about(FORGOTTEN_WAIT)
+        } else if bustle.is_called_out(turn, &certificate) {
             turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now))
         } else {
             turn.now

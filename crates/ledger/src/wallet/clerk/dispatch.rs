@@ -76,7 +76,9 @@ impl Sent {
 
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
         let ticket = Ticket::of(&self.submission.batch);
-        for _ in 0..=usize::from(bustle.is_thronged(turn)) {
+        // A handset that has just started needs all that it earns for the batch itself.
+        let calls = if turn.is_dry() { 0 } else { 1 + usize::from(bustle.is_thronged(turn)) };
+        for _ in 0..calls {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ticket });
         }
         turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });

@@ -39,8 +39,6 @@ const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
 const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
 /// From one sign that a peer was heard to giving up on whatever should have come with it.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
-/// With less airtime than this in hand, its own question will be a while in leaving.
-const SPEAKING_RESERVE: Duration = Duration::from_millis(300);
 /// A peer that keeps answering and gives nothing is passed over for another.
 const FRUITLESS_MAX: u32 = 16;
 /// After so many silences a peer is taken to be down, or to have lost what it named.
@@ -335,7 +333,7 @@ impl Witness {
 }
 
 fn is_slow(turn: &Turn) -> bool {
-    turn.is_queueing() || turn.carrier.reserve() < SPEAKING_RESERVE
+    turn.is_queueing() || turn.is_dry()
 }
 
 fn wait_until(turn: &mut Turn, urgency: Urgency, silences: u32) -> Time {
