@@ -150,7 +150,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Compare {
             ward,
             closed: Some(until),
-            question: Question { is_waking: true, of: trip.visited, holding },
+            question: Question { is_waking: true, of: trip.visited, holding, locks: vec![batch] },
         },
         Message::Compared { ward, lacks: Some(lacks), tag },
         Message::Fetch { ward, is_waking: true, salt: tag, records: vec![batch], papers: vec![batch] },

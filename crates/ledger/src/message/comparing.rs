@@ -19,6 +19,8 @@ pub struct Question {
     /// Who is to answer.
     pub of: Seats,
     pub holding: Holding,
+    /// From a waking witness, with its first stretch: a sketch of its locks.
+    pub locks: Vec<Reference>,
 }
 
 /// What a witness holds of one stretch of the log.
@@ -38,7 +40,7 @@ pub struct Lacks {
     pub records: Vec<Reference>,
     /// Where to ask again from, if there are too many to name.
     pub rest: Option<Position>,
-    /// For a waking witness's first stretch: all that the peer holds locks on.
+    /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
 }
 
@@ -51,13 +53,18 @@ impl Wire for Question {
         emit_position(to, Some(*from).filter(|&from| from > 0));
         emit_position(to, *until);
         sketch.emit(to, charter);
+        self.locks.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (is_waking, of, salt) = (from.flag()?, Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
         let holding = Holding { salt, from: start, until, sketch: Wire::parse(from, charter)? };
-        until.is_none_or(|until| start <= until).then_some(Self { is_waking, of, holding }).ok_or(Malformed)
+        let locks = Wire::parse(from, charter)?;
+        until
+            .is_none_or(|until| start <= until)
+            .then_some(Self { is_waking, of, holding, locks })
+            .ok_or(Malformed)
     }
 }
 

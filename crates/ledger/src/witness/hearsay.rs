@@ -154,7 +154,7 @@ impl Witness {
     }
 
     /// Said to all, with no ack, where the peer will most likely hear it.
-    pub(super) fn aloud_to(&self, peer: Seat) -> Address {
+    fn aloud_to(&self, peer: Seat) -> Address {
         if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
     }
 

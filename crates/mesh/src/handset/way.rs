@@ -122,7 +122,8 @@ impl Handset {
             _ => {}
         }
         // A handset that has just started takes half a minute to earn each try.
-        let is_dry = self.core.shares.allowance(now, false).headroom < patience::PROMPT_FRAME && !self.in_crowd(now);
+        let is_dry =
+            self.core.shares.allowance(now, false).headroom < patience::PROMPT_FRAME && !self.in_crowd(now);
         match self.direct_way(now, held) {
             Some((place, tries)) if held.pocket_misses < if is_dry { 1 } else { tries } => {
                 return Some(Route::direct(Hop::Pocket, place.sf));

@@ -1,6 +1,7 @@
 //! What a witness tells and gives a peer that is catching up. Waking witnesses answer too, so a ward that lost
 //! power all at once comes back.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
@@ -9,7 +10,7 @@ use harrow_charter::Urgency;
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{BRISK_RECORDS, FETCH_MAX, sketch};
 use crate::message::{Holding, Lacks, Message, Nonce, Position, Question};
-use crate::papers::{Record, Reference, Seat, Stamp, Wire};
+use crate::papers::{RecordKey, Reference, Seat, Stamp, Wire};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::books::position;
@@ -32,7 +33,9 @@ impl Witness {
         question: &Question,
     ) {
         self.hear_of_waking(turn, peer, question.is_waking);
-        if !question.of.contains(self.seat) || question.holding.sketch.len() > SKETCH_LENGTH_MAX {
+        if !question.of.contains(self.seat)
+            || question.holding.sketch.len() + question.locks.len() > 2 * SKETCH_LENGTH_MAX
+        {
             return;
         }
         // It may be heard on its way and again at its end, or be asked again while the answer is in a queue.
@@ -54,20 +57,19 @@ impl Witness {
 
     fn lacks(&self, question: &Question) -> Option<Lacks> {
         let Holding { salt, from, until, ref sketch } = question.holding;
-        // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
-        let mut open = if question.is_waking && from == 0 { self.locks.names() } else { Vec::new() };
         let mut records: Vec<_> =
             self.books.stretch(from, until).map(|key| (name(key, salt), position(key))).collect();
-        let sketched_locks = if until.is_none() { &open[..] } else { &[] };
-        let names: Vec<_> = records.iter().map(|(name, _)| name).chain(sketched_locks).copied().collect();
+        let names: Vec<_> = records.iter().map(|(name, _)| *name).collect();
         match sketch::lacking(sketch, &names) {
-            Some(lacking) => {
-                records.retain(|(name, _)| lacking.contains(name));
-                open.retain(|name| until.is_some() || lacking.contains(name));
-            }
+            Some(lacking) => records.retain(|(name, _)| lacking.contains(name)),
             // To name them all is no dearer than a longer sketch.
             None if names.len() <= 2 * sketch.len() => {}
             None => return None,
+        }
+        // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
+        let mut open = if question.is_waking && from == 0 { self.locks.names() } else { Vec::new() };
+        if let Some(lacking) = sketch::lacking(&question.locks, &open) {
+            open.retain(|name| lacking.contains(name));
         }
         let rest = records.iter().skip(RECORDS_NAMED_MAX).map(|(_, at)| *at).find(|&at| at > records[0].1);
         records.retain(|(_, at)| rest.is_none_or(|rest| *at < rest));
@@ -105,31 +107,25 @@ impl Witness {
         self.hear_of_waking(turn, peer, is_waking);
         let keys = self.books.stretch(0, None).filter(|key| records.contains(&name(key, salt)));
         let shown = keys.filter_map(|key| Some(Message::Show { record: self.books.record(key)?.clone() }));
+        let ended = if papers.is_empty() { BTreeMap::new() } else { self.ended_locks() };
         let mut papers: Vec<_> =
-            papers.iter().take(FETCH_MAX).filter_map(|&it| self.show_paper(it)).collect();
+            papers.iter().take(FETCH_MAX).filter_map(|&it| self.show_paper(it, &ended)).collect();
         papers.dedup();
         let messages: Vec<_> = shown.chain(papers).take(FETCH_MAX).collect();
 
         let supplied = &mut self.catch_up.supplied[peer];
         *supplied = supplied.saturating_add(records.len());
-        // A relay that has just started can hardly afford an ack.
-        let (to, urgency) = if is_waking && (records.is_empty() || *supplied <= BRISK_RECORDS) {
-            (self.aloud_to(peer), Urgency::Payment)
-        } else {
-            (self.address_of(peer), Urgency::Text)
-        };
-        messages.iter().for_each(|message| turn.send(to, urgency, message));
+        let is_brisk = is_waking && (records.is_empty() || *supplied <= BRISK_RECORDS);
+        let urgency = if is_brisk { Urgency::Payment } else { Urgency::Text };
+        messages.iter().for_each(|message| turn.send(self.address_of(peer), urgency, message));
     }
 
     /// The paper behind a lock, or the certificate that has ended it since it was listed.
-    fn show_paper(&self, name: Reference) -> Option<Message> {
+    fn show_paper(&self, name: Reference, ended: &BTreeMap<Reference, RecordKey>) -> Option<Message> {
         match self.locks.papers().values().find(|paper| paper.names().contains(&name)).cloned() {
             Some(Paper::Opening(opening)) => Some(Message::Open { opening }),
             Some(Paper::Submission(submission)) => Some(Message::Submit { submission }),
-            None => {
-                let certificate = self.hearsay.certificate(name, &self.books)?.clone();
-                Some(Message::Show { record: Record::Certificate(certificate) })
-            }
+            None => Some(Message::Show { record: self.books.record(ended.get(&name)?)?.clone() }),
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::witness::books::{Books, position};
 
 /// The lengths of sketch that are tried in turn before a stretch is cut in two. Most routine comparisons find
 /// nothing, a restart on market day finds a dozen records, and the last fills a frame.
-const SKETCH_LENGTHS: [usize; 3] = [4, 24, 54];
+const SKETCH_LENGTHS: [usize; 3] = [4, 22, 46];
 /// A stretch that cannot be cut gets this. Only a cheat can put so many records at one position.
 pub const SKETCH_LENGTH_MAX: usize = 160;
 
@@ -68,11 +68,9 @@ impl Comparison {
             == (other.salt, other.stretches.last(), other.failures)
     }
 
-    /// A sketch of the whole log covers `locks` as well.
-    pub fn next_question(&self, books: &Books, locks: Vec<Reference>) -> Option<Holding> {
+    pub fn next_question(&self, books: &Books) -> Option<Holding> {
         let &(from, until) = self.stretches.last()?;
-        let mut names: Vec<_> = books.stretch(from, until).map(|key| name(key, self.salt)).collect();
-        names.extend(locks.into_iter().filter(|_| (from, until) == (0, None)));
+        let names: Vec<_> = books.stretch(from, until).map(|key| name(key, self.salt)).collect();
         let length =
             SKETCH_LENGTHS.get(self.failures).copied().unwrap_or(SKETCH_LENGTH_MAX).min(names.len() + 1);
         Some(Holding { salt: self.salt, from, until, sketch: sketch(names, length) })

@@ -34,10 +34,12 @@ const FETCH_MAX: usize = 6;
 const BRISK_RECORDS: usize = 60;
 /// An answer that has stood in a queue is as good as a prompt one.
 const QUESTIONS_KEPT: usize = 16;
+/// Where locks differ by more, a peer lists all of its own.
+const LOCKS_SKETCH_LENGTH: usize = 10;
 const BRISK_WAIT: Backoff = Backoff::secs(30, 240);
 const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
 const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
-/// From one sign that a peer was heard to giving up on whatever should have come with it.
+/// From the answer of the furthest peer to giving up on those that were to overhear the question.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
 /// A peer that keeps answering and gives nothing is passed over for another.
 const FRUITLESS_MAX: u32 = 16;
@@ -223,9 +225,11 @@ impl Witness {
     /// The question goes to the furthest, and the others overhear it on its way.
     fn ask(&mut self, turn: &mut Turn, furthest: Seat, of: Seats) {
         let (address, state) = (self.address_of(furthest), &mut self.catch_up);
-        let locks = if state.is_waking { self.locks.names() } else { Vec::new() };
-        let Some(holding) = state.comparisons[&furthest].next_question(&self.books, locks) else { return };
-        let question = Question { is_waking: state.is_waking, of, holding };
+        let Some(holding) = state.comparisons[&furthest].next_question(&self.books) else { return };
+        let names = (state.is_waking && holding.from == 0).then(|| self.locks.names());
+        let locks =
+            names.map(|names| sketch::sketch(names.iter().copied(), LOCKS_SKETCH_LENGTH.min(names.len())));
+        let question = Question { is_waking: state.is_waking, of, holding, locks: locks.unwrap_or_default() };
         state.asked.push_front((question.clone(), furthest));
         state.asked.truncate(QUESTIONS_KEPT);
         let urgency = if state.is_waking { Urgency::Payment } else { Urgency::Text };
@@ -250,7 +254,13 @@ impl Witness {
         state.fetched += records.len();
         let is_brisk = state.is_waking && (records.is_empty() || state.fetched <= BRISK_RECORDS);
         let urgency = if is_brisk { Urgency::Payment } else { Urgency::Text };
-        comparison.awaited_until = Some(wait_until(turn, urgency, comparison.silences));
+        // The mesh carries only one of each, so to ask for it again costs little.
+        let again = turn.allow_for_queues(BRISK_WAIT.after(comparison.silences));
+        comparison.awaited_until = Some(if is_brisk {
+            turn.after_about(again)
+        } else {
+            wait_until(turn, urgency, comparison.silences)
+        });
         state.fetching = Some((peer, [&records[..], &papers].concat()));
         let (is_waking, salt) = (state.is_waking, comparison.salt);
         turn.send(address, urgency, &Message::Fetch { ward: self.ward, is_waking, salt, records, papers });
@@ -300,15 +310,8 @@ impl Witness {
         {
             (comparison.silences, comparison.fruitless) = (0, 0);
             names.retain(|name| comparison.records.contains(name) || comparison.papers.contains(name));
-            let is_brisk = state.is_waking && state.fetched <= BRISK_RECORDS;
-            comparison.awaited_until = if names.is_empty() {
-                state.fetching = None;
-                None
-            } else if is_brisk && !turn.is_queueing() {
-                Some(turn.now + STRAGGLER_WAIT)
-            } else {
-                Some(wait_until(turn, Urgency::Text, 0).max(comparison.awaited_until.unwrap_or_default()))
-            };
+            comparison.awaited_until = comparison.awaited_until.filter(|_| !names.is_empty());
+            state.fetching.take_if(|(_, names)| names.is_empty());
         }
         self.go_on_comparing(turn);
     }

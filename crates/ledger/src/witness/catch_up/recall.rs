@@ -8,7 +8,8 @@ use core::cmp::Reverse;
 use harrow_charter::SEATS;
 
 use super::answers::PAPERS_NAMED_MAX;
-use crate::papers::{Order, Record, Reference, Seats};
+use crate::papers::{Certificate, Order, Record, RecordKey, Reference, Seats};
+use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::locks::{Paper, vote_name};
@@ -16,6 +17,8 @@ use crate::witness::terms::Footing;
 
 /// A peer that missed a certificate still lists its batch. That is known for what it is so many records back.
 const RECENT_RECORDS: usize = 200;
+/// And its votes so many numbers back: a whole chain.
+const RECENT_NUMBERS: Seq = 4;
 const PAPERS_MAX: usize = PAPERS_NAMED_MAX * SEATS;
 
 impl Witness {
@@ -41,7 +44,7 @@ impl Witness {
         for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)).take(room) {
             state.papers.insert(submission.batch.reference(), Paper::Submission(submission.clone()));
         }
-        let mut known = self.ended_names();
+        let mut known: BTreeSet<_> = self.ended_locks().into_keys().collect();
         known.extend(self.locks.votes().map(|(round, order, _)| vote_name(round, order)));
         known.extend(self.locks.papers().keys());
         known.extend(self.catch_up.papers.values().flat_map(Paper::names));
@@ -53,19 +56,20 @@ impl Witness {
             .collect()
     }
 
-    fn ended_names(&self) -> BTreeSet<Reference> {
-        let books = &self.books;
-        let last_order = |payer| books.settled(payer, books.account(payer).next.checked_sub(1)?);
-        let mut names: BTreeSet<_> =
-            books.accounts().filter_map(last_order).map(|it| vote_name(0, it)).collect();
-        for key in books.stretch(0, None).rev().take(RECENT_RECORDS) {
-            if let Some(Record::Certificate(it)) = books.record(key)
-                && it.batch.orders.iter().all(|order| order.seq < books.account(order.payer).next)
-            {
-                names.insert(it.batch.reference());
-            }
+    /// The names that locks had before their numbers were lately settled, and the records that settled them.
+    pub(super) fn ended_locks(&self) -> BTreeMap<Reference, RecordKey> {
+        let (books, mut ended) = (&self.books, BTreeMap::new());
+        let is_settled = |order: &Order| order.seq < books.account(order.payer).next;
+        let last_of = |payer| books.settling(payer, books.account(payer).next.checked_sub(1)?).next();
+        let recent = books.stretch(0, None).rev().take(RECENT_RECORDS).copied();
+        for key in recent.chain(books.accounts().filter_map(last_of)).collect::<BTreeSet<_>>() {
+            let Some(Record::Certificate(Certificate { batch, .. })) = books.record(&key) else { continue };
+            let settled = batch.orders.iter().filter(|order| is_settled(order));
+            let is_recent = |order: &&Order| books.account(order.payer).next - order.seq <= RECENT_NUMBERS;
+            ended.extend(settled.filter(is_recent).map(|order| (vote_name(0, order), key)));
+            ended.extend(batch.orders.iter().all(is_settled).then(|| (batch.reference(), key)));
         }
-        names
+        ended
     }
 
     /// Peers may have voted for one order in different batches.
