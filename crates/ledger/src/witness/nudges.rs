@@ -56,11 +56,11 @@ impl Witness {
             self.nudges.0.remove(&payer);
             return;
         };
-        if self.nudges.0.get(&payer).is_none_or(|watch| watch.seq != seq) {
-            let place = 1 + (self.seat + payer.index()) % SEATS;
-            self.nudges
-                .0
-                .insert(payer, Watch { seq, due: turn.now + SEAT_GAP * place as u32, sent: 0, put_offs: 0 });
+        let due = turn.now + SEAT_GAP * (1 + (self.seat + payer.index()) % SEATS) as u32;
+        match self.nudges.0.get_mut(&payer).filter(|watch| watch.seq == seq) {
+            // Some device of the member's is still at it.
+            Some(watch) => watch.due = watch.due.max(due),
+            None => _ = self.nudges.0.insert(payer, Watch { seq, due, sent: 0, put_offs: 0 }),
         }
     }
 

@@ -8,6 +8,7 @@
 //! each thing once. Once awake it does the same with one peer now and then, to pick up what it did not overhear.
 
 mod answers;
+mod asking;
 mod comparison;
 mod recall;
 mod sketch;
@@ -16,37 +17,22 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::{QUORUM, SEATS, Urgency};
-use rand::Rng;
+use harrow_charter::SEATS;
 
 use self::answers::Gist;
 use self::comparison::Comparison;
-use super::Witness;
 use super::locks::Paper;
-use crate::message::{Lacks, Message, Nonce, Question};
-use crate::papers::{RecordKey, Reference, Seat, Seats};
+use crate::message::Question;
+use crate::papers::{Reference, Seat};
 use crate::turn::{Backoff, Turn};
 
-const PEERS_NEEDED: usize = QUORUM - 1;
 /// The most that is asked for at once: a restarted peer earns that much in a few minutes.
 const FETCH_MAX: usize = 6;
 /// So many records go to a waking witness as fast as payments, which may all be waiting for it. More are a whole log.
 const BRISK_RECORDS: usize = 60;
-/// An answer that has stood in a queue is as good as a prompt one.
-const QUESTIONS_KEPT: usize = 16;
-/// Where locks differ by more, a peer lists all of its own.
-const LOCKS_SKETCH_LENGTH: usize = 10;
-const BRISK_WAIT: Backoff = Backoff::secs(30, 240);
-const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
-const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
-/// From the answer of the furthest peer to giving up on those that were to overhear the question.
-const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
-/// A peer that keeps answering and gives nothing is passed over for another.
-const FRUITLESS_MAX: u32 = 16;
-/// After so many silences a peer is taken to be down, or to have lost what it named.
-const SILENCES_MAX: u32 = 2;
 const ROUTINE_GAP: Duration = Duration::from_secs(3600);
-const SUSPICION_GAP: Duration = Duration::from_secs(120);
+/// It grows with each comparison in a row that brings nothing.
+const SUSPICION_GAP: Backoff = Backoff::secs(120, 900);
 /// How long a peer is taken to be waking after it said so.
 const WAKING_MEMORY: Duration = Duration::from_secs(120);
 
@@ -64,6 +50,7 @@ pub struct CatchUp {
     /// When the next comparison begins, and when the last did.
     next_at: Time,
     last_began: Time,
+    in_vain: u32,
     peers_waking_until: [Time; SEATS],
     /// The records that each peer has asked for since it was last heard to be awake.
     supplied: [usize; SEATS],
@@ -82,6 +69,7 @@ impl CatchUp {
             papers: BTreeMap::new(),
             next_at: if is_waking { turn.now } else { turn.after_about(ROUTINE_GAP) },
             last_began: turn.now,
+            in_vain: 0,
             peers_waking_until: [Time::ZERO; SEATS],
             supplied: [0; SEATS],
             answered: [None; SEATS],
@@ -106,8 +94,9 @@ impl CatchUp {
     /// Brings the next routine comparison forward.
     pub fn suspect_gap(&mut self, turn: &Turn) {
         if self.comparisons.is_empty() {
-            self.next_at =
-                self.next_at.min(turn.now.max(self.last_began + turn.allow_for_queues(SUSPICION_GAP)));
+            self.next_at = self.next_at.min(
+                turn.now.max(self.last_began + turn.allow_for_queues(SUSPICION_GAP.after(self.in_vain))),
+            );
         }
     }
 
@@ -131,219 +120,8 @@ impl CatchUp {
     }
 
     fn end(&mut self, turn: &mut Turn) {
+        self.in_vain = if self.is_waking || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
         (self.is_waking, self.comparisons, self.fetching) = (false, BTreeMap::new(), None);
         (self.asked, self.fetched, self.next_at) = (VecDeque::new(), 0, turn.after_about(ROUTINE_GAP));
     }
-}
-
-impl Witness {
-    pub(super) fn tend_catch_up(&mut self, turn: &mut Turn) {
-        if turn.now < self.catch_up.due() {
-            return;
-        }
-        if self.catch_up.comparisons.is_empty() {
-            self.begin_comparisons(turn);
-        }
-        let state = &mut self.catch_up;
-        for (&peer, comparison) in &mut state.comparisons {
-            if comparison.awaited_until.take_if(|until| *until <= turn.now).is_none() {
-                continue;
-            }
-            let silences = comparison.silences + 1;
-            // A lock that has ended since it was listed is never supplied.
-            if state.fetching.take_if(|(from, _)| *from == peer).is_some() && silences >= SILENCES_MAX {
-                *comparison = Comparison::new(Nonce(turn.dice.random()), state.is_waking);
-            }
-            comparison.silences = silences;
-        }
-        self.go_on_comparing(turn);
-    }
-
-    fn begin_comparisons(&mut self, turn: &mut Turn) {
-        let (salt, is_waking) = (Nonce(turn.dice.random()), !self.is_awake());
-        let mut peers: Vec<_> = self.peers().collect();
-        if !is_waking {
-            peers.retain(|&peer| turn.carrier.price_of(self.seats[peer]).is_some());
-            peers = peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
-        }
-        self.catch_up.comparisons =
-            peers.into_iter().map(|it| (it, Comparison::new(salt, is_waking))).collect();
-        self.catch_up.last_began = turn.now;
-    }
-
-    /// Fetches what is known to be lacking, or else asks what is, or else has finished.
-    fn go_on_comparing(&mut self, turn: &mut Turn) {
-        let peers = self.peers_to_go_on_with(turn);
-        if peers.is_empty() {
-            self.take_peers_locks(turn);
-            return self.catch_up.end(turn);
-        }
-        let comparisons = &self.catch_up.comparisons;
-        let mut free = peers.into_iter().filter(|peer| comparisons[peer].awaited_until.is_none());
-        if self.catch_up.fetching.is_some() {
-            // Each thing that comes makes the next answer shorter.
-        } else if let Some(peer) = free.clone().find(|peer| comparisons[peer].owes_anything()) {
-            self.fetch(turn, peer);
-        } else if let Some(first) = free.next() {
-            // A peer that has missed a question is asked on its own.
-            let goes_along = |peer: &Seat| {
-                comparisons[peer].is_level_with(&comparisons[&first]) && comparisons[peer].silences == 0
-            };
-            let others: Vec<_> = free.filter(goes_along).collect();
-            self.ask(
-                turn,
-                others.last().copied().unwrap_or(first),
-                others.into_iter().chain([first]).collect(),
-            );
-            self.go_on_comparing(turn);
-        }
-    }
-
-    /// As many as are still needed, the most promising first.
-    fn peers_to_go_on_with(&self, turn: &mut Turn) -> Vec<Seat> {
-        let comparisons = &self.catch_up.comparisons;
-        let mut left: Seats =
-            comparisons.iter().filter(|(_, it)| !it.is_done()).map(|(&peer, _)| peer).collect();
-        let mut needed = PEERS_NEEDED.saturating_sub(comparisons.len() - left.count());
-        if self.is_awake() || needed == 0 && self.is_in_doubt(turn) {
-            left = left.iter().filter(|peer| comparisons[peer].silences < SILENCES_MAX).collect();
-            needed = left.count();
-        }
-        let mut peers = Vec::new();
-        while let Some(peer) = self.cheapest_peer(turn, left.others()) {
-            peers.push(peer);
-            left = left.without(peer);
-        }
-        peers.sort_by_key(|peer| {
-            let it = &comparisons[peer];
-            (it.awaited_until.is_none(), it.silences, !it.owes_anything())
-        });
-        peers.truncate(needed);
-        peers
-    }
-
-    /// The question goes to the furthest, and the others overhear it on its way.
-    fn ask(&mut self, turn: &mut Turn, furthest: Seat, of: Seats) {
-        let (address, state) = (self.address_of(furthest), &mut self.catch_up);
-        let Some(holding) = state.comparisons[&furthest].next_question(&self.books) else { return };
-        let names = (state.is_waking && holding.from == 0).then(|| self.locks.names());
-        let locks =
-            names.map(|names| sketch::sketch(names.iter().copied(), LOCKS_SKETCH_LENGTH.min(names.len())));
-        let question = Question { is_waking: state.is_waking, of, holding, locks: locks.unwrap_or_default() };
-        state.asked.push_front((question.clone(), furthest));
-        state.asked.truncate(QUESTIONS_KEPT);
-        let urgency = if state.is_waking { Urgency::Payment } else { Urgency::Text };
-        let until = wait_until(turn, urgency, state.comparisons[&furthest].silences);
-        for (_, comparison) in state.comparisons.iter_mut().filter(|(peer, _)| of.contains(**peer)) {
-            comparison.awaited_until = Some(until);
-        }
-        turn.send(
-            address,
-            urgency,
-            &Message::Compare { ward: self.ward, closed: self.books.closed_until(), question },
-        );
-    }
-
-    fn fetch(&mut self, turn: &mut Turn, peer: Seat) {
-        let (address, state) = (self.address_of(peer), &mut self.catch_up);
-        let Some(comparison) = state.comparisons.get_mut(&peer) else { return };
-        // Records come first, since they end many of the locks.
-        let records: Vec<_> = comparison.records.iter().take(FETCH_MAX).copied().collect();
-        let papers: Vec<_> =
-            comparison.papers.iter().take(FETCH_MAX).filter(|_| records.is_empty()).copied().collect();
-        state.fetched += records.len();
-        let is_brisk = state.is_waking && (records.is_empty() || state.fetched <= BRISK_RECORDS);
-        let urgency = if is_brisk { Urgency::Payment } else { Urgency::Text };
-        // The mesh carries only one of each, so to ask for it again costs little.
-        let again = turn.allow_for_queues(BRISK_WAIT.after(comparison.silences));
-        comparison.awaited_until = Some(if is_brisk {
-            turn.after_about(again)
-        } else {
-            wait_until(turn, urgency, comparison.silences)
-        });
-        state.fetching = Some((peer, [&records[..], &papers].concat()));
-        let (is_waking, salt) = (state.is_waking, comparison.salt);
-        turn.send(address, urgency, &Message::Fetch { ward: self.ward, is_waking, salt, records, papers });
-    }
-
-    pub(super) fn hear_compared(&mut self, turn: &mut Turn, peer: Seat, lacks: Option<Lacks>, tag: Nonce) {
-        let Some(comparison) = self.catch_up.comparisons.get(&peer).filter(|it| !it.owes_anything()) else {
-            return;
-        };
-        let is_answered = |(question, _): &&(Question, Seat)| {
-            question.of.contains(peer)
-                && comparison.is_at(&question.holding)
-                && tag == self.answer_tag(turn, peer, peer, question, &lacks)
-        };
-        let Some((question, furthest)) = self.catch_up.asked.iter().find(is_answered).cloned() else {
-            return;
-        };
-        let state = &mut self.catch_up;
-        let Some(comparison) = state.comparisons.get_mut(&peer) else { return };
-        match lacks {
-            Some(lacks) => comparison.hear_lacks(&question.holding, lacks, &self.books),
-            None => comparison.hear_too_short(&question.holding, &self.books),
-        }
-        (comparison.awaited_until, comparison.fruitless) = (None, comparison.fruitless + 1);
-        comparison.silences += u32::from(comparison.fruitless > FRUITLESS_MAX);
-        if peer == furthest && !is_slow(turn) {
-            question.of.iter().for_each(|other| state.hurry(other, turn.now + STRAGGLER_WAIT));
-        }
-        self.take_stock(turn, Seats::default().with(peer));
-    }
-
-    pub(super) fn note_record(&mut self, turn: &mut Turn, key: &RecordKey) {
-        let comparisons = self.catch_up.comparisons.iter_mut();
-        let givers = comparisons.filter_map(|(&peer, it)| it.cross_off(key).then_some(peer)).collect();
-        self.take_stock(turn, givers);
-    }
-
-    /// Something has come, which `givers` owed or which may end a lock.
-    fn take_stock(&mut self, turn: &mut Turn, givers: Seats) {
-        let givers: Seats = givers.iter().chain(self.cross_off_papers().iter()).collect();
-        if givers.count() == 0 {
-            return;
-        }
-        let state = &mut self.catch_up;
-        if let Some((peer, names)) = state.fetching.as_mut().filter(|(peer, _)| givers.contains(*peer))
-            && let Some(comparison) = state.comparisons.get_mut(peer)
-        {
-            (comparison.silences, comparison.fruitless) = (0, 0);
-            names.retain(|name| comparison.records.contains(name) || comparison.papers.contains(name));
-            comparison.awaited_until = comparison.awaited_until.filter(|_| !names.is_empty());
-            state.fetching.take_if(|(_, names)| names.is_empty());
-        }
-        self.go_on_comparing(turn);
-    }
-
-    fn hear_of_waking(&mut self, turn: &Turn, peer: Seat, is_waking: bool) {
-        let state = &mut self.catch_up;
-        // That peer is back, so there is no need to sit out a long wait.
-        if is_waking
-            && !state.is_waking(turn.now, peer)
-            && state.comparisons.get(&peer).is_some_and(|it| it.silences > 0)
-        {
-            state.hurry(peer, turn.now + turn.allow_for_queues(BRISK_WAIT.first));
-        }
-        state.note_waking(turn, peer, is_waking);
-    }
-
-    /// The mesh has found no way to this peer.
-    pub(super) fn hear_stranded_question(&mut self, turn: &Turn, peer: Seat, of: Seats) {
-        let is_first = self.catch_up.comparisons.get(&peer).is_some_and(|it| it.silences == 0);
-        of.iter().filter(|_| is_first).for_each(|peer| self.catch_up.hurry(peer, turn.now + STRAGGLER_WAIT));
-    }
-}
-
-fn is_slow(turn: &Turn) -> bool {
-    turn.is_queueing() || turn.is_dry()
-}
-
-fn wait_until(turn: &mut Turn, urgency: Urgency, silences: u32) -> Time {
-    let wait = match urgency {
-        Urgency::Payment if is_slow(turn) => QUEUED_WAIT.after(silences),
-        Urgency::Payment => BRISK_WAIT.after(silences),
-        _ => turn.allow_for_queues(PATIENT_WAIT.after(silences)),
-    };
-    turn.after_about(wait)
 }
