@@ -240,8 +240,10 @@ impl Wire for Spare {
 pub struct Step {
     pub batch: Reference,
     pub trip: Trip,
-    /// The seats that have called out the batch.
-    pub callers: Seats,
+    /// The batch has just been called out, and an echo may yet bring it to those who lack it.
+    pub is_being_called: bool,
+    /// The speaker is still catching up, and has not voted.
+    pub is_from_waking: bool,
     /// Who is to go on, the first that can. Empty in a step that is sent to one seat.
     pub takers: Vec<Seat>,
     pub spare: Spare,
@@ -256,7 +258,8 @@ impl Wire for Step {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.batch.emit(to, charter);
         self.trip.emit(to, charter);
-        self.callers.emit(to, charter);
+        to.flag(self.is_being_called);
+        to.flag(self.is_from_waking);
         to.index(self.takers.len(), Self::TAKERS_MAX + 1);
         self.takers.iter().for_each(|&seat| to.index(seat, SEATS));
         self.spare.emit(to, charter);
@@ -264,12 +267,12 @@ impl Wire for Step {
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (batch, trip, callers) =
-            (Wire::parse(from, charter)?, Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (batch, trip) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (is_being_called, is_from_waking) = (from.flag()?, from.flag()?);
         let takers =
             (0..from.index(Self::TAKERS_MAX + 1)?).map(|_| from.index(SEATS)).collect::<Result<_, _>>()?;
         let (spare, tally) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { batch, trip, callers, takers, spare, tally })
+        Ok(Self { batch, trip, is_being_called, is_from_waking, takers, spare, tally })
     }
 }
 

@@ -81,7 +81,7 @@ impl Atlas {
             keepers: Vec::new(),
             listening: Vec::new(),
             markets: markets.iter().map(|spots| spots[0]).collect(),
-            channels: Channels::new(charter.band.channels),
+            channels: Channels::new(&charter),
             key: NetworkKey::new(&charter.network_key),
             one_frame_bytes: wire::one_frame_bytes(&charter),
             charter: charter.clone(),
@@ -157,6 +157,12 @@ impl Atlas {
             pairs.map(|(from, to)| self.charter.survey.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db));
         // A frame from beyond the useful links is heard only by great luck, which is no surprise in itself.
         surveyed.map(|db| (snr_db - db.max(USEFUL_DB_MIN)).abs()).fold(f32::INFINITY, f32::min)
+    }
+
+    /// Whether a spot is a market, or so close to one that a handset there can take it for either.
+    pub(crate) fn is_in_square(&self, spot: SiteId) -> bool {
+        const EARSHOT_CHANCE: f32 = 0.5;
+        self.markets.iter().any(|&market| self.chance(spot, market, SpreadingFactor::Sf7) > EARSHOT_CHANCE)
     }
 
     pub(crate) fn nearest_market(&self, spot: SiteId) -> Option<Place> {

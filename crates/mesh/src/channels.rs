@@ -1,9 +1,10 @@
 //! What each channel of the band is for.
 
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use harrow_base::Dice;
-use harrow_charter::WardId;
+use harrow_charter::{Charter, WardId};
 use rand::Rng;
 
 use crate::wire::Pocket;
@@ -15,30 +16,37 @@ pub const COMMON: u8 = 0;
 /// share a channel unless the band leaves no choice.
 pub struct Channels {
     rooms: Range<u8>,
+    /// Each ward's place in order of size, the largest first.
+    ward_ranks: Vec<u16>,
     uplinks: Range<u8>,
     trunks: Range<u8>,
 }
 
 impl Channels {
-    pub fn new(count: u8) -> Self {
-        match count {
-            0 | 1 => Self { rooms: 0..1, uplinks: 0..1, trunks: 0..1 },
-            2 => Self { rooms: 0..1, uplinks: 1..2, trunks: 1..2 },
-            3 => Self { rooms: 1..2, uplinks: 2..3, trunks: 2..3 },
-            _ => {
-                let quarter = count / 4;
-                let (uplinks, trunks) = (count - 2 * quarter, count - quarter);
-                Self { rooms: 1..trunks, uplinks: uplinks..trunks, trunks: trunks..count }
+    pub fn new(charter: &Charter) -> Self {
+        let (rooms, uplinks, trunks) = match charter.band.channels {
+            0 | 1 => (0..1, 0..1, 0..1),
+            2 => (0..1, 1..2, 1..2),
+            3 => (1..2, 2..3, 2..3),
+            count => {
+                let (uplinks, trunks) = (count - 2 * (count / 4), count - count / 4);
+                (1..trunks, uplinks..trunks, trunks..count)
             }
-        }
+        };
+        let sizes: Vec<_> = charter.wards.iter().map(|ward| ward.members.len()).zip(0u16..).collect();
+        let ward_ranks =
+            sizes.iter().map(|size| sizes.iter().filter(|&other| other > size).count() as u16).collect();
+        Self { rooms, ward_ranks, uplinks, trunks }
     }
 
     pub fn is_single(&self) -> bool {
         self.trunks.contains(&COMMON)
     }
 
+    /// In a rush a large ward fills a channel. So it is the smallest that share one, with each other or with the uplinks.
     pub fn room(&self, ward: WardId) -> u8 {
-        nth(&self.rooms, ward.0)
+        let (rank, count) = (self.ward_ranks[ward.index()], self.rooms.len() as u16);
+        nth(&self.rooms, if rank / count % 2 == 0 { rank } else { count - 1 - rank % count })
     }
 
     /// For a handset's frame to a relay.

@@ -120,8 +120,15 @@ fn messages(charter: &Charter) -> Vec<Message> {
         taken: vec![member],
         successor: Some(member),
     };
-    let step =
-        Step { batch, trip, callers: seats, spare: Spare::PLENTY, takers: vec![6], tally: tally.clone() };
+    let step = Step {
+        batch,
+        trip,
+        is_being_called: true,
+        is_from_waking: true,
+        spare: Spare::PLENTY,
+        takers: vec![6],
+        tally: tally.clone(),
+    };
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
         Message::Roll { call },

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::Heard;
 use super::bustle::Bustle;
-use super::clerk::{ASSURANCE_GAP, Assurance, Handover, Manner};
+use super::clerk::{ASSURANCE_GAP, Assurance, Handover};
 use super::purse::Purse;
 use crate::message::Message;
 use crate::papers::{Batch, Grounds, Opening, Order, Reports, Stamp, Submission};
@@ -49,6 +49,7 @@ pub struct Attempt {
     /// When the ward was last seen to be silent, which excuses a clerk.
     stalled_at: Time,
     objections: u32,
+    lacked_funds: bool,
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
     is_unlocking: bool,
@@ -65,6 +66,7 @@ impl Attempt {
             has_asked: false,
             stalled_at: now,
             objections: 0,
+            lacked_funds: false,
             told_settled: 0,
 
             is_unlocking,
@@ -111,7 +113,7 @@ impl Purse {
             return;
         }
         (attempt.tries, attempt.began, attempt.has_asked) = (attempt.tries + 1, Some(turn.now), false);
-        let Attempt { tries, objections, told_settled, .. } = *attempt;
+        let Attempt { tries, objections, told_settled, lacked_funds, .. } = *attempt;
         if attempt.is_unlocking {
             return self.open_round(turn);
         }
@@ -120,19 +122,31 @@ impl Purse {
             self.prove_funds(turn);
         }
         self.sign_ahead(turn);
-        let is_thronged = bustle.is_thronged(turn);
-        let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1 && !is_thronged;
-        let is_answering = !bustle.lane(self.ward).is_silent(turn.now);
-        let is_wary = tries > WARY_FROM_TRY && is_answering && turn.dice.random_bool(WARY_CHANCE);
-        let manner = if is_owed_haste || is_wary || told_settled > 1 {
-            Manner::Alone
-        } else if self.till.is_trading(turn.now) {
-            Manner::Stallholder
-        } else {
-            Manner::Sociable
-        };
+        let lane = bustle.lane(self.ward);
+        // Where many were turned down for one reason, they had better try again together.
+        let is_own_fault = !bustle.is_thronged(turn) || lacked_funds && lane.strain(turn.now) <= 1.0;
+        let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1 && is_own_fault;
+        let is_wary =
+            tries > WARY_FROM_TRY && !lane.is_silent(turn.now) && turn.dice.random_bool(WARY_CHANCE);
+        self.hand_over(turn, order, is_owed_haste || is_wary || told_settled > 1, tries == 1);
+    }
+
+    /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
+    pub(super) fn lengthen_order(&mut self, turn: &mut Turn) {
+        let before = self.account.ahead.len();
+        let is_first_round =
+            self.attempt.as_ref().is_some_and(|it| !it.is_unlocking) && self.handover.is_none();
+        if let Some(order) = self.account.signed.filter(|_| is_first_round) {
+            self.sign_ahead(turn);
+            if self.account.ahead.len() > before {
+                self.hand_over(turn, order, false, true);
+            }
+        }
+    }
+
+    fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool, is_first_try: bool) {
         let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
-        self.handover = Some(Handover::Order { order, manner, is_first_try: tries == 1 });
+        self.handover = Some(Handover::Order { order, is_alone, is_first_try });
     }
 
     /// The order is not tried again for as long as its clerk is seeing to it.
@@ -165,6 +179,7 @@ impl Purse {
         attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
+        attempt.lacked_funds = objections.contains(&Objection::Funds);
         let is_repeated = attempt.objections > 1;
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Settled) && is_repeated {

@@ -13,7 +13,7 @@ use crate::turn::Turn;
 
 /// How far apart a ward's batches leave on a market day, unless they are full sooner. `journal/gathering.md`
 /// has the trials.
-const HEADWAY: Duration = Duration::from_secs(40);
+const HEADWAY: Duration = Duration::from_secs(56);
 /// Payments are counted over about this long.
 const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
@@ -109,14 +109,15 @@ impl Bustle {
         if stretched > HEADWAY { stretched.max(headway) } else { headway }.max(least)
     }
 
-    /// When the ward's next batch is to leave: a headway after the last. `None` if an order can leave at once.
+    /// When a batch that is begun now is to leave. `None` if an order can leave at once.
     pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
         let headway = self.headway(turn, ward);
+        // In a throng, a room with no clerk is one whose batch has only just left.
+        if self.is_thronged(turn) {
+            return Some(turn.now + headway);
+        }
         let is_crowded = self.is_brisk(turn.now) || turn.is_queueing();
-        let after_last =
-            self.lane(ward).left_at.map(|at| at + headway).filter(|&at| is_crowded && at > turn.now);
-        // In a throng the last was most likely missed.
-        after_last.or(self.is_thronged(turn).then_some(turn.now + headway))
+        self.lane(ward).left_at.map(|at| at + headway).filter(|&at| is_crowded && at > turn.now)
     }
 
     /// Whether a clerk calls this certificate out, so that payees in earshot need not be shown it.

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 
-use super::drawer::Drawer;
+use super::drawer::{Drawer, Held};
 use super::till::Till;
 use crate::message::Message;
 use crate::papers::{Certificate, Closing, Record, Stamp, Wire};
@@ -33,19 +33,21 @@ impl Shown {
 
     /// What one more record can raise this to at best, and that record.
     fn best_step(&self, drawer: &Drawer, turn: &Turn) -> Option<(Self, Record)> {
-        let unshown = drawer.held.iter().filter(|(payment, _)| !self.payments.contains(payment));
+        // One certificate may hold several payments to the member.
+        let mut unshown: BTreeMap<&[u8], Vec<&Held>> = BTreeMap::new();
+        for (_, held) in drawer.held.iter().filter(|(payment, _)| !self.payments.contains(payment)) {
+            unshown.entry(&held.taking.certificate).or_default().push(held);
+        }
+        let worth =
+            |takings: &[&Held]| takings.iter().map(|held| i128::from(held.taking.amount)).sum::<i128>();
         let by_certificate =
-            unshown.max_by_key(|(_, held)| held.taking.amount).and_then(|(payment, held)| {
-                let mut after = self.clone();
-                after.payments.insert(*payment);
-                after.oldest = Some(after.oldest.map_or(held.stamp, |oldest| oldest.min(held.stamp)));
-                after.certified += i128::from(held.taking.amount);
-                Some((
-                    after,
-                    Record::Certificate(
-                        Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?,
-                    ),
-                ))
+            unshown.iter().max_by_key(|(_, takings)| worth(takings)).and_then(|(bytes, takings)| {
+                let certificate = Certificate::from_bytes(bytes, turn.charter).ok()?;
+                let (mut after, stamp) = (self.clone(), certificate.batch.stamp);
+                after.payments.extend(takings.iter().map(|held| (held.taking.payer, held.taking.seq)));
+                after.oldest = Some(after.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
+                after.certified += worth(takings);
+                Some((after, Record::Certificate(certificate)))
             });
         let by_statement = (drawer.statement.clone()).map(|statement| {
             (Self { stated: statement.figures.least, ..self.clone() }, Record::Statement(statement))

@@ -8,8 +8,8 @@ use crate::message::{Spare, Ticket};
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
 const ROUND_TRIP: Duration = Duration::from_secs(12);
-/// Beside half as much again as the usual round trip, before a batch is taken to be lost.
-const LOST_MARGIN: Duration = Duration::from_secs(14);
+/// Beside a third as much again as the usual round trip, before a batch is taken to be lost.
+const LOST_MARGIN: Duration = Duration::from_secs(10);
 /// A slow round trip that was timed longer ago than this says nothing about the next.
 const MEMORY: Duration = Duration::from_secs(600);
 /// One batch that stays away is lost. With this many the ward is out of reach, or the way is jammed.
@@ -19,6 +19,8 @@ const SAID_AGAIN: Duration = Duration::from_secs(5);
 /// How much the headway is stretched where a witness has under 1, 2, 3… seconds of airtime in hand. One that
 /// runs dry makes every tour dearer, so the pace must slacken well before.
 const STRAINS: [f32; 5] = [6.0, 5.0, 3.5, 2.2, 1.4];
+/// And where the ward has been silent so long that batches are queueing for it.
+const LONG_SILENCE: Duration = Duration::from_secs(180);
 const SILENT_STRAIN: f32 = 3.0;
 const BATCHES_MAX: usize = 8;
 
@@ -90,7 +92,7 @@ impl Lane {
 
     /// How long a batch is away before it is taken to be lost.
     pub fn patience(&self, now: Time) -> Duration {
-        self.round_trip(now) * 3 / 2 + LOST_MARGIN
+        self.round_trip(now) * 4 / 3 + LOST_MARGIN
     }
 
     /// For how long the ward has been silent, if it is.
@@ -113,7 +115,7 @@ impl Lane {
         let spare =
             self.spare.filter(|&(at, _)| now.since(at) < MEMORY).map_or(Spare::PLENTY, |(_, spare)| spare);
         let strain = STRAINS.get(spare.seconds()).copied().unwrap_or(1.0);
-        if self.is_silent(now) { strain.max(SILENT_STRAIN) } else { strain }
+        if self.silence(now) > Some(LONG_SILENCE) { strain.max(SILENT_STRAIN) } else { strain }
     }
 
     /// The handset is about to stop listening, and will miss the answers that are on their way.

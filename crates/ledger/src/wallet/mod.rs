@@ -159,12 +159,16 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        let is_stallholder = self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
                 purse.advance(turn, &self.bustle);
+                if clerk.is_gathering(turn.now, purse.member) {
+                    purse.lengthen_order(turn);
+                }
                 if let Some(handover) = purse.handover.take() {
-                    clerk.take(turn, handover, &mut self.bustle);
+                    clerk.take(turn, handover, is_stallholder, &mut self.bustle);
                 } else if purse.attempt.is_none() {
                     clerk.withdraw(purse.member);
                 }

@@ -34,6 +34,8 @@ const OFFERS_MAX: u32 = 10;
 const LOOK_AGAIN: Duration = Duration::from_millis(2500);
 /// A new clerk stays at least this long, in case the room has one already.
 const STAY_MIN: Duration = Duration::from_millis(1500);
+/// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
+const CHECKS_MAX: u32 = 4;
 /// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
 const SPARE_BYTES: usize = 8;
 
@@ -63,6 +65,7 @@ struct Desk {
     name: u8,
     called_at: Time,
     call_at: Option<Time>,
+    checks: u32,
     /// The payers who have offered lately, and in how many more calls to name each, since one may be missed.
     taken: BTreeMap<MemberId, u8>,
 }
@@ -103,6 +106,10 @@ impl Room {
         matches!(self.duty, Duty::Offering(_) | Duty::Clerk(_))
     }
 
+    pub fn holds(&self, payer: MemberId) -> bool {
+        self.tray.iter().any(|held| held.order.payer == payer)
+    }
+
     pub fn due(&self) -> Option<Time> {
         match &self.duty {
             Duty::Away => None,
@@ -112,7 +119,7 @@ impl Room {
     }
 
     pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, leaves_at: Time, is_reluctant: bool) {
-        self.withdraw(order.order.payer);
+        self.tray.retain(|held| held.order.payer != order.order.payer);
         self.tray.push(order);
         match self.duty {
             Duty::Clerk(_) if Self::is_full(&self.tray, turn) => self.close(turn, None),
@@ -198,12 +205,14 @@ impl Room {
         if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
             return;
         }
-        match self.tray.iter().find(|held| held.order.payer == payer) {
-            // Signatures are not checked here, so a forged offer must not be able to push out a true one.
-            Some(held) if *held != offer => return,
-            Some(_) => {}
-            None if Self::is_full(&self.tray, turn) && is_reluctant => return,
-            None if Self::is_full(&self.tray, turn) => return self.close(turn, Some(payer)),
+        let is_full = Self::is_full(&self.tray, turn);
+        match self.tray.iter_mut().find(|held| held.order.payer == payer) {
+            Some(held) if *held == offer => {}
+            Some(held) if !is_full && desk.may_replace(turn, held, &offer) => *held = offer,
+            Some(_) if !is_full => return,
+            Some(_) => return self.close(turn, None),
+            None if is_full && is_reluctant => return,
+            None if is_full => return self.close(turn, Some(payer)),
             None => self.tray.push(offer),
         }
         desk.taken.insert(payer, NAMINGS);
@@ -246,7 +255,8 @@ impl Room {
     fn take_over(&mut self, turn: &mut Turn) {
         self.leaves_at = self.leaves_at.max(turn.now + STAY_MIN);
         let (name, called_at) = (turn.dice.random(), turn.now);
-        self.duty = Duty::Clerk(Desk { name, called_at, call_at: None, taken: Default::default() });
+        self.duty =
+            Duty::Clerk(Desk { name, called_at, call_at: None, checks: 0, taken: Default::default() });
         self.call_roll(turn, None, false);
     }
 
@@ -294,6 +304,16 @@ impl Room {
 }
 
 impl Desk {
+    /// Signatures are not checked as a rule, but a forged offer must not be able to push out a true one.
+    fn may_replace(&mut self, turn: &Turn, held: &SignedOrder, offer: &SignedOrder) -> bool {
+        let reach = |signed: &SignedOrder| (signed.order.seq, signed.chain().len());
+        if reach(offer) <= reach(held) || self.checks >= CHECKS_MAX {
+            return false;
+        }
+        self.checks += 1;
+        turn.verifier.verify(&[offer.claim(turn.charter)], &offer.signature)
+    }
+
     fn call_soon(&mut self) {
         self.call_at = Some(self.called_at + CALL_GAP);
     }

@@ -31,7 +31,7 @@ const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
 /// How often a question that no payment waits for is put off because relays are queueing.
 const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
-const TRADING_MEMORY: Duration = Duration::from_secs(1200);
+const TRADING_MEMORY: Duration = Duration::from_secs(3600);
 
 pub struct Till {
     member: MemberId,

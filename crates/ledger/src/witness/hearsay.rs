@@ -1,21 +1,21 @@
 //! Every witness needs every batch and every seal, and gets most of them by overhearing. What it has
-//! missed it asks one peer for, aloud, so that the answer serves all who missed the same.
+//! missed it asks for: see `supplies.rs`.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, QUORUM, Urgency};
+use harrow_charter::{Address, QUORUM};
 
 use super::Witness;
 use super::books::Books;
-use crate::message::{Message, Spare, Want};
+use crate::message::Want;
 use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
-use crate::rules::Seq;
+
 use crate::turn::{Backoff, Turn};
 
 /// From the last sign of a tour to asking how it ended.
-const PATIENCE: Backoff = Backoff::secs(8, 120);
+const PATIENCE: Backoff = Backoff::secs(12, 120);
 const ASKS_MAX: u32 = 3;
 const BATCHES_MAX: usize = 128;
 
@@ -33,6 +33,7 @@ struct Rumour {
     sealed: Option<RecordKey>,
     /// The peers that were heard to have a hand in its tour.
     involved: Seats,
+    called_at: Option<Time>,
     ask_at: Option<Time>,
     asks: u32,
 }
@@ -61,6 +62,23 @@ impl Hearsay {
     /// Whether any peer was heard to tour this batch since `time`.
     pub fn is_touring_since(&self, batch: Reference, time: Time) -> bool {
         self.0.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)
+    }
+
+    pub fn note_call(&mut self, now: Time, batch: Reference) {
+        self.rumour(now, batch).called_at.get_or_insert(now);
+    }
+
+    pub fn was_called_since(&self, batch: Reference, time: Time) -> bool {
+        self.0.get(&batch).is_some_and(|rumour| rumour.called_at >= Some(time))
+    }
+
+    /// The answer to a peer's question may do for this witness too.
+    pub fn hear_want(&mut self, turn: &mut Turn, want: Want) {
+        if let Want::Seal(batch) | Want::Batch(batch) = want
+            && let Some(ask_at) = self.0.get_mut(&batch).and_then(|rumour| rumour.ask_at.as_mut())
+        {
+            *ask_at = turn.after_about(PATIENCE.first).max(*ask_at);
+        }
     }
 
     pub fn note_sealed(&mut self, now: Time, batch: Reference, key: RecordKey) {
@@ -99,12 +117,18 @@ impl Witness {
         if let Some(tally) = rumour.tally.take() {
             self.hear_seal(turn, None, batch, tally);
         }
+        self.guests.hear_batch(turn.now, batch);
         self.resume_tours(turn);
         true
     }
 
+    pub(super) fn hear_call(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
+        self.hearsay.note_call(turn.now, submission.batch.reference());
+        self.hear_batch(turn, submission, clerk);
+    }
+
     pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
-        self.tours.forget(batch);
+        self.guests.forget(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {
             rumour.ask_at = None;
@@ -145,59 +169,8 @@ impl Witness {
         }
     }
 
-    pub(super) fn want(&self, turn: &mut Turn, of: Seat, want: Want) {
-        turn.send(
-            self.aloud_to(of),
-            Urgency::Payment,
-            &Message::Want { ward: self.ward, of: Seats::default().with(of), want },
-        );
-    }
-
     /// Said to all, with no ack, where the peer will most likely hear it.
-    fn aloud_to(&self, peer: Seat) -> Address {
+    pub(super) fn aloud_to(&self, peer: Seat) -> Address {
         if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
-    }
-
-    pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, want: Want) {
-        let (ward, to) = (self.ward, self.aloud_to(peer));
-        let message = match want {
-            Want::Account(payer, next, held) => return self.supply_account(turn, to, payer, next, held),
-            Want::Seal(batch) => self.hearsay.certificate(batch, &self.books).map(|it| Message::Seal {
-                ward,
-                batch,
-                tally: it.tally.clone(),
-                spare: Spare::of(turn.carrier.reserve()),
-            }),
-            Want::Batch(batch) => {
-                match (self.hearsay.certificate(batch, &self.books), self.hearsay.submission(batch)) {
-                    (Some(certificate), _) => {
-                        Some(Message::Show { record: Record::Certificate(certificate.clone()) })
-                    }
-                    (None, heard) => {
-                        heard.cloned().map(|(submission, clerk)| Message::Call { submission, clerk })
-                    }
-                }
-            }
-        };
-        if let Some(message) = message {
-            turn.send(to, Urgency::Payment, &message);
-        }
-    }
-
-    pub(super) fn want_account(&self, payer: MemberId) -> Want {
-        let mut latest = self.books.latest_takings(payer).map(|key| key.hash[0]);
-        Want::Account(
-            payer,
-            self.books.account(payer).next,
-            Reference(core::array::from_fn(|_| latest.next().unwrap_or(0))),
-        )
-    }
-
-    fn supply_account(&mut self, turn: &mut Turn, to: Address, payer: MemberId, next: Seq, held: Reference) {
-        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(2).collect();
-        if keys.is_empty() {
-            keys.extend(self.books.latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
-        }
-        self.send_records(turn, to, Urgency::Payment, keys);
     }
 }

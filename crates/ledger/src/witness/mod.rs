@@ -5,12 +5,14 @@ pub(crate) mod books;
 mod catch_up;
 mod closing;
 mod copying;
+mod guests;
 mod hearsay;
 mod inquiry;
 mod lobby;
 pub(crate) mod locks;
 mod nudges;
 mod statements;
+mod supplies;
 mod terms;
 mod tour;
 mod trips;
@@ -25,11 +27,12 @@ use self::books::Books;
 use self::catch_up::CatchUp;
 use self::closing::Closer;
 use self::copying::Copyist;
+use self::guests::Guests;
 use self::hearsay::Hearsay;
 use self::lobby::Lobby;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
-use self::tour::Tours;
+use self::supplies::Supplies;
 use self::trips::Trips;
 use crate::message::{LOG_END, Message, Position, Step, is_device};
 use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
@@ -47,7 +50,8 @@ pub struct Witness {
     books: Books,
     locks: Locks,
     hearsay: Hearsay,
-    tours: Tours,
+    supplies: Supplies,
+    guests: Guests,
     lobby: Lobby,
     trips: Trips,
     catch_up: CatchUp,
@@ -78,7 +82,8 @@ impl Witness {
             books,
             locks,
             hearsay: Hearsay::default(),
-            tours: Tours::default(),
+            supplies: Supplies::default(),
+            guests: Guests::default(),
             lobby: Lobby::default(),
             trips: Trips::new(turn.charter, ward),
             catch_up: CatchUp::new(turn, start),
@@ -145,6 +150,7 @@ impl Witness {
                 self.learn(turn, record.clone());
             }
         } else if let Some(peer) = self.seat_of(from) {
+            self.supplies.hear_peer(message);
             self.handle_peer(turn, peer, message.clone());
         }
     }
@@ -163,7 +169,7 @@ impl Witness {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
             Message::Show { record } if self.learn(turn, record.clone()) => {
-                turn.send(Address::Nearby, Urgency::Payment, &Message::Show { record });
+                turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
             }
             _ => {}
         }
@@ -171,7 +177,7 @@ impl Witness {
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
         match message {
-            Message::Call { submission, clerk } => _ = self.hear_batch(turn, submission, clerk),
+            Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
             Message::Tour { step, .. } => self.hear_step(turn, peer, step, true),
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, Some(peer), batch, tally),
             Message::Show { record } => _ = self.learn(turn, record),
@@ -186,9 +192,10 @@ impl Witness {
                 );
             }
             Message::Want { of, want, .. } => {
-                self.tours.note_want(turn.now, peer);
+                self.guests.hear_want(turn.now, peer);
+                self.hearsay.hear_want(turn, want);
                 if of.contains(self.seat) {
-                    self.supply(turn, peer, want);
+                    self.supply(turn, peer, of, want);
                 }
             }
             Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
@@ -218,7 +225,7 @@ impl Witness {
                 _ = self.hear_batch(turn, submission, turn.carrier.locate(from))
             }
             Message::Tour { step, .. } => _ = peer.inspect(|&peer| self.hear_step(turn, peer, step, false)),
-            Message::Call { submission, clerk } => _ = self.hear_batch(turn, submission, clerk),
+            Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
             Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
             Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
@@ -254,6 +261,7 @@ impl Witness {
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.tend_tours(turn);
         self.ask_for_the_missed(turn);
+        self.send_supplies(turn);
         self.tend_catch_up(turn);
         self.tend_closing(turn);
         self.tend_copying(turn);
@@ -262,9 +270,10 @@ impl Witness {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
-            self.tours.due(),
+            self.guests.due(),
             self.lobby.due(),
             self.hearsay.due(),
+            self.supplies.due(),
             Some(self.catch_up.due()),
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),

@@ -35,10 +35,6 @@ const EARSHOT_CHANCE: f32 = 0.7;
 const TAKER_CHANCE_MIN: f32 = 0.55;
 /// A step that the mesh must carry, with acks and perhaps by way of other relays, costs this many times more.
 const DETOUR: f32 = 2.0;
-/// A batch is called out again if the next seat has this chance of lacking it,
-const CALL_FOR_NEXT: f32 = 0.6;
-/// or if that is expected to tell this many seats, each of which would otherwise have to ask.
-const CALL_FOR_OTHERS: f32 = 1.1;
 
 pub struct Trips {
     /// How far each lap had got when it was last here.
@@ -85,6 +81,16 @@ impl Trips {
         self.hears[one][other].min(self.hears[other][one]) >= EARSHOT_CHANCE
     }
 
+    pub fn in_earshot_of(&self, seat: Seat) -> Seats {
+        (0..SEATS).filter(|&other| other != seat && self.is_in_earshot(seat, other)).collect()
+    }
+
+    /// How many of these seats are better placed than `seat` to answer `asker`, and be heard by the rest doing it.
+    pub fn place_among(&self, asked: Seats, seat: Seat, asker: Seat) -> u32 {
+        let merit = |seat: Seat| self.hears[seat][asker] * self.hears[seat].iter().sum::<f32>();
+        asked.iter().filter(|&other| (merit(other), other) > (merit(seat), seat)).count() as u32
+    }
+
     /// Whom to name in a step that is said aloud, out of seats in order of preference. None of them, if
     /// the first is out of earshot.
     pub fn takers(&self, from: Seat, ranked: &[Seat]) -> Vec<Seat> {
@@ -102,17 +108,10 @@ impl Trips {
         takers
     }
 
-    /// Whether to call out the batch before a step: if the next seat may well lack it, or enough others do.
-    pub fn is_worth_calling(&self, from: Seat, callers: Seats, visited: Seats, next: Seat) -> bool {
-        let lacks = |seat: Seat| callers.iter().map(|caller| 1.0 - self.hears[caller][seat]).product::<f32>();
-        let told: f32 = visited.others().iter().map(|seat| lacks(seat) * self.hears[from][seat]).sum();
-        lacks(next) > CALL_FOR_NEXT || told > CALL_FOR_OTHERS
-    }
-
     /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
     /// branch that is ahead goes on from here. Left alone, forks multiply just when airtime is shortest.
     pub fn is_ahead(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
-        let progress = signatures * (SEATS + 1) + trip.visited.count();
+        let progress = progress_of(trip, signatures);
         if self.progress.len() >= REMEMBERED_MAX {
             let oldest = self.progress.iter().min_by_key(|(_, (at, _))| *at).map(|(lap, _)| *lap);
             oldest.map(|lap| self.progress.remove(&lap));
@@ -122,6 +121,12 @@ impl Trips {
             self.progress.insert((subject, trip.lap), (now, progress));
         }
         is_ahead
+    }
+
+    /// Notes how far a peer has got, and says whether the lap is known to have got further.
+    pub fn hear_progress(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
+        let best = self.progress.get(&(subject, trip.lap)).map_or(0, |&(_, best)| best);
+        !self.is_ahead(now, subject, trip, signatures) && progress_of(trip, signatures) < best
     }
 
     /// The cheapest way to visit `stops` more seats from `from` and leave.
@@ -137,6 +142,10 @@ impl Trips {
     fn plan_through(&self, from: Seat, next: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
         prices.sending[from] * self.hops[from][next] + self.plan(next, free.without(next), stops - 1, prices)
     }
+}
+
+fn progress_of(trip: Trip, signatures: usize) -> usize {
+    signatures * (SEATS + 1) + trip.visited.count()
 }
 
 /// What a millisecond of each seat's airtime is worth just now.

@@ -326,6 +326,7 @@ impl Exchange {
         };
         let to = match to {
             Address::Ward(ward) => entry(ward).unwrap_or(to),
+            Address::Seats(_) => Address::Nearby,
             Address::HandsetAt { handset, .. } | Address::InEarshot(handset) => Address::Handset(handset),
             _ => to,
         };

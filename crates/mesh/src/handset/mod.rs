@@ -121,9 +121,7 @@ impl Handset {
         let is_asking = parcel.urgency == Urgency::Payment
             && parcel.purpose != Purpose::Certificates
             && matches!(to, End::Ward(_) | End::Relay(_));
-        if is_asking
-            && (self.core.atlas.markets.contains(&self.locator.place().spot) || self.was_in_crowd(now))
-        {
+        if is_asking && self.core.atlas.is_in_square(self.locator.place().spot) {
             let is_jammed = self.core.neighbours.usual_scarcity(now).level() > Scarcity::BACKLOG_LONG;
             self.answer_due = now
                 + if is_jammed && parcel.bytes.len() > patience::BATCH_BYTES {

@@ -177,7 +177,7 @@ impl Sender<'_> {
     fn answer_channel(&self, piece: &Piece, pocket_misses: u8) -> Option<u8> {
         let (End::Relay(_), End::Pocket(pocket, place)) = (piece.from, piece.to) else { return None };
         let is_awaited = piece.urgency == Urgency::Payment
-            && self.atlas.markets.contains(&place.spot)
+            && self.atlas.is_in_square(place.spot)
             && pocket_misses % 4 != 3;
         is_awaited.then(|| self.atlas.channels.answer(pocket))
     }

@@ -11,7 +11,7 @@ use rand::Rng;
 
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
-use crate::papers::{Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::{Backoff, Turn};
 use crate::wallet::bustle::Bustle;
 
@@ -50,8 +50,8 @@ impl Sent {
         self.assure_at.map_or(self.send_at, |at| at.min(self.send_at))
     }
 
-    fn is_shared(&self) -> bool {
-        self.orders.len() > 1
+    pub fn is_shared(&self) -> bool {
+        self.submission.batch.chains().nth(1).is_some()
     }
 
     fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
@@ -170,7 +170,8 @@ impl Clerk {
         Some(certificate)
     }
 
-    pub(super) fn pass_on(&mut self, turn: &mut Turn, certificate: &Certificate) {
+    /// Forgets the orders that some other batch has settled, and says whether there were any.
+    pub(super) fn strike_off(&mut self, turn: &Turn, certificate: &Certificate) -> bool {
         let is_settled = |held: &SignedOrder| {
             certificate
                 .certified()
@@ -178,17 +179,12 @@ impl Clerk {
         };
         let is_news = self.sent.iter().flat_map(|sent| &sent.orders).any(is_settled);
         if !is_news || !certificate.is_genuine(turn.charter, turn.verifier) {
-            return;
+            return false;
         }
-        let mut is_for_others = false;
         self.sent.retain_mut(|sent| {
-            let settled = sent.orders.extract_if(.., |held| is_settled(held)).count();
-            is_for_others |= settled > 0 && sent.submission.batch.orders.len() > 1;
-            settled == 0 || !sent.orders.is_empty()
+            sent.orders.extract_if(.., |held| is_settled(held)).count() == 0 || !sent.orders.is_empty()
         });
-        if is_for_others {
-            self.call_out(turn.now, Message::Show { record: Record::Certificate(certificate.clone()) });
-        }
+        true
     }
 
     /// An aggregate signature does not say which order spoiled it, so now each is checked, and the rest go again.

@@ -18,28 +18,17 @@ use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
 const RETRY_GATHERING: Duration = Duration::from_secs(10);
+/// An order can be lengthened until this long before its batch leaves.
+const LAST_OFFER: Duration = Duration::from_secs(3);
 /// The pauses between the calls of a certificate. One call misses about one hearer in ten.
 const CALL_GAPS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(3)];
 
 /// What a purse wants sent to its ward.
 pub enum Handover {
-    Order {
-        order: SignedOrder,
-        manner: Manner,
-        is_first_try: bool,
-    },
+    /// It goes with whoever is gathering, or else at once and alone.
+    Order { order: SignedOrder, is_alone: bool, is_first_try: bool },
     /// A round after the first goes alone.
     Ballot(Submission),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Manner {
-    /// With whoever is gathering.
-    Sociable,
-    /// Likewise, but with somebody else as the clerk if at all possible.
-    Stallholder,
-    /// At once, and alone.
-    Alone,
 }
 
 /// Word that an order is in a batch which its clerk is still seeing to.
@@ -79,24 +68,33 @@ impl Clerk {
         earliest([self.room.due(), sent.min(), calls.min()])
     }
 
+    /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
+    pub fn is_gathering(&self, now: Time, payer: MemberId) -> bool {
+        let is_in_time = |it: &Entrusted| it.payer == payer && now + LAST_OFFER < it.leaves_at;
+        self.room.holds(payer) || self.entrusted.iter().any(is_in_time)
+    }
+
     pub fn is_in_room(&self) -> bool {
         self.room.is_inside()
     }
 
-    pub fn take(&mut self, turn: &mut Turn, handover: Handover, bustle: &mut Bustle) {
-        let (order, manner, is_first_try) = match handover {
+    pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_stallholder: bool, bustle: &mut Bustle) {
+        let (order, is_alone, is_first_try) = match handover {
             Handover::Ballot(submission) => return self.dispatch(turn, submission, Vec::new()),
-            Handover::Order { order, manner, is_first_try } => (order, manner, is_first_try),
+            Handover::Order { order, is_alone, is_first_try } => (order, is_alone, is_first_try),
         };
         self.is_first_try = is_first_try;
-        self.withdraw(order.order.payer);
+        self.entrusted.retain(|entrusted| entrusted.payer != order.order.payer);
         let with_others = (!is_first_try).then_some(turn.now + RETRY_GATHERING);
-        match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| manner != Manner::Alone) {
+        match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| !is_alone) {
             Some(leaves_at) => {
                 bustle.stop_listening(turn.now);
-                self.room.enter(turn, order, leaves_at, manner == Manner::Stallholder);
+                self.room.enter(turn, order, leaves_at, is_stallholder);
             }
-            None => self.dispatch_orders(turn, [order].into()),
+            None => {
+                self.room.withdraw(order.order.payer);
+                self.dispatch_orders(turn, [order].into());
+            }
         }
     }
 
@@ -122,20 +120,26 @@ impl Clerk {
                 }
             }
             Message::Departed { .. } | Message::Delayed {} => {
-                let ours = self.entrusted.iter().filter(|entrusted| entrusted.clerk == from);
-                self.assurances.extend(ours.map(|it| Assurance {
-                    payer: it.payer,
-                    at: turn.now,
-                    is_hearsay: true,
-                }));
+                for entrusted in self.entrusted.iter_mut().filter(|entrusted| entrusted.clerk == from) {
+                    entrusted.leaves_at = turn.now;
+                    self.assurances.push(Assurance {
+                        payer: entrusted.payer,
+                        at: turn.now,
+                        is_hearsay: true,
+                    });
+                }
                 return !self.assurances.is_empty();
             }
             Message::Spoiled { batch } => self.weed(turn, *batch),
+            Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
             Message::Show { record: Record::Certificate(certificate) }
                 if matches!(from, Address::Relay(_)) =>
             {
-                self.pass_on(turn, certificate);
+                let is_for_others = self.sent.iter().any(Sent::is_shared);
+                if self.strike_off(turn, certificate) && is_for_others {
+                    self.call_out(turn.now, message.clone());
+                }
             }
             _ => return false,
         }
