@@ -154,6 +154,10 @@ impl Charter {
         self.stewardship.retired.iter().filter(|retired| self.sat_in(ward, retired.holder)).count()
     }
 
+    pub fn was_replaced(&self, relay: RelayId) -> bool {
+        self.stewardship.retired.iter().any(|retired| retired.holder == Holder::Relay(relay))
+    }
+
     /// The keys in the ward's seats at each bench, from the founding one to today's.
     pub fn benches(&self, ward: WardId) -> Vec<[&PublicKey; SEATS]> {
         let seats = self.ward(ward).seats;

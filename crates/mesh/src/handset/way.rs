@@ -31,6 +31,10 @@ const BROUGHT_TRIES: u8 = 2;
 /// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
 const CROWD_PAUSE_S: f32 = 6.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
+/// A relay that has left so many sendings unacked may be stolen or have a new key, however well it is heard.
+const SENDINGS_TO_SHUN: u8 = 6;
+/// An hour's worth. Its sender then hears of it, and may find out why.
+const SENDINGS_MAX: u8 = 18;
 
 impl Handset {
     pub(super) fn sender(&self, now: Time) -> Sender<'_> {
@@ -134,6 +138,13 @@ impl Handset {
             _ => {}
         }
         let sender = self.sender(now);
+        if let Some((_, Who::Relay(last))) = held.last
+            && held.sendings.saturating_sub(held.pocket_misses) >= SENDINGS_TO_SHUN
+            && !self.in_crowd(now)
+            && let Some(route) = sender.route_shunning(&held.piece, last)
+        {
+            return Some(route);
+        }
 
         // In a crowd, relays that do not ack are spent or drowned, and longer frames only drown them more.
         let retries =
@@ -175,7 +186,8 @@ impl Handset {
             let same_way = held.route.filter(|_| is_asked_again);
             held.try_again(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
             held.route = same_way;
-            if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX {
+            let is_unheeded = held.own && held.sendings.saturating_sub(held.pocket_misses) >= SENDINGS_MAX;
+            if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX || is_unheeded {
                 self.core.give_up(now, held);
             } else {
                 self.core.hold(now, held);

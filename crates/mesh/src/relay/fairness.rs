@@ -5,10 +5,10 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::{Charter, MemberId, RelayId};
 
 use crate::hop::{Proofs, digest};
-use crate::wire::{Hop, Opened, Piece, Speaker};
+use crate::wire::{End, Hop, Opened, Piece, Speaker};
 
 /// A share is a byte in this time: a twentieth of what a relay can send.
 const BYTE_TIME: Duration = Duration::from_millis(3000);
@@ -46,12 +46,14 @@ impl Share {
 
 pub struct Fairness {
     pub proofs: Proofs<MemberId>,
+    id: RelayId,
     shares: BTreeMap<MemberId, Share>,
+    unproved: Share,
 }
 
 impl Fairness {
-    pub fn new(secret: Secret) -> Self {
-        Self { proofs: Proofs::new(secret), shares: BTreeMap::new() }
+    pub fn new(id: RelayId, secret: Secret) -> Self {
+        Self { proofs: Proofs::new(secret), id, shares: BTreeMap::new(), unproved: Share::default() }
     }
 
     /// Charges a frame to the member who sent it. `proof` is the place of this relay's among its proofs.
@@ -65,7 +67,10 @@ impl Fairness {
         let pieces = &frame.body.pieces;
         let expected = self.proofs.make(member, &charter.member(member).key, frame.ticks, digest(pieces));
         if frame.body.proofs.get(proof) != Some(&expected) && !cfg!(fuzzing) {
-            return Standing::Refused;
+            // A handset that hears no other relay can learn of this one's new key only by asking it.
+            let is_question = |(_, piece): &(Hop, Piece)| piece.to == End::Relay(self.id);
+            let may_ask = charter.was_replaced(self.id) && pieces.iter().any(is_question);
+            return if may_ask { self.unproved.charge(now, pieces) } else { Standing::Refused };
         }
         self.shares.entry(member).or_default().charge(now, pieces)
     }

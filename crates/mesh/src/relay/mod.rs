@@ -70,7 +70,7 @@ impl Relay {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
             travel: Travel::default(),
-            fairness: Fairness::new(secret.clone()),
+            fairness: Fairness::new(id, secret.clone()),
             posers: Posers::new(id, secret),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),

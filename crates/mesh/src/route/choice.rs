@@ -97,6 +97,13 @@ impl Sender<'_> {
         Some(route)
     }
 
+    /// A first hop to some other relay than this one.
+    pub fn route_shunning(&self, piece: &Piece, shunned: RelayId) -> Option<Route> {
+        let mut prices = self.prices();
+        prices[shunned.index()] = f32::INFINITY;
+        self.cheapest(piece, &self.slope(piece.to, &piece.avoid, &prices), &prices, 0)
+    }
+
     /// The pieces of one parcel must all go to the same witness, so the sender picks it.
     pub fn nearest_seat(&self, ward: WardId) -> Option<RelayId> {
         let costs = self.atlas.charter().ward(ward).seats.into_iter().filter_map(|seat| {

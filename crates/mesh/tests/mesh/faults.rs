@@ -213,3 +213,31 @@ fn a_handset_cannot_send_in_the_name_of_another() {
             .any(|(.., it)| matches!(it, Event::Overheard { from, .. } if *from == address(5)))
     );
 }
+
+/// A relay goes on speaking to a handset and takes nothing from it, as one does whose new key it has not heard of.
+fn write_past_a_deaf_relay(valley: &mut Valley, handset: usize, relay: usize) {
+    valley.start(relay, Role::Relay { id: RelayId::at(relay), secret: secret(MEG) }, Start::Founding);
+    valley.send(handset, address(relay), Text, b"any news?");
+    for _ in 0..360 {
+        valley.send(relay, address(handset), Payment, b"I am here");
+        valley.run(30);
+    }
+}
+
+#[test]
+fn a_text_goes_round_a_relay_that_is_heard_well_and_takes_nothing() {
+    always(|valley| {
+        write_past_a_deaf_relay(valley, MAX, 3);
+        assert!(valley.has(3, b"any news?"));
+    });
+}
+
+#[test]
+fn a_text_that_the_only_relay_in_earshot_will_not_take_is_handed_back() {
+    always(|valley| {
+        write_past_a_deaf_relay(valley, HAL, 5);
+        let is_handed_back =
+            |(_, node, it): &(_, usize, Event)| *node == HAL && matches!(it, Event::Stranded { .. });
+        assert!(valley.events.iter().any(is_handed_back));
+    });
+}
