@@ -8,7 +8,7 @@ use harrow_charter::{SiteId, Survey};
 
 use crate::audience::Audience;
 use crate::event::{Event, Refusal};
-use crate::radio::{Kind, NEVER, Power, Radio, RadioId};
+use crate::radio::{Kind, Power, Radio, RadioId};
 use crate::terrain::Terrain;
 use crate::transmission::{Reception, Signal, Transmission};
 
@@ -72,7 +72,7 @@ impl Medium {
         self.resettle(id, |radio| radio.tuning = None);
         let radio = &mut self.radios[id.index()];
         (radio.power, radio.busy_with, radio.unread) = (Power::Off, None, None);
-        radio.deafen_until(NEVER);
+        radio.deafen_until(Time::NEVER);
         for channel in &mut self.on_air {
             channel.retain(|transmission| transmission.sender != id);
         }
@@ -83,7 +83,7 @@ impl Medium {
         let radio = &mut self.radios[id.index()];
         if radio.power == Power::On {
             radio.power = Power::Paused;
-            radio.deafen_until(NEVER);
+            radio.deafen_until(Time::NEVER);
         }
     }
 

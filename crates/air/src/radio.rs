@@ -8,7 +8,6 @@ use crate::duty::Duty;
 
 /// How many frames an SX1302 takes in at once.
 const DEMODULATORS: usize = 16;
-pub const NEVER: Time = Time::from_micros(u64::MAX);
 
 /// Radios are numbered from 0 in the order they were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,7 +61,7 @@ impl Radio {
             site,
             power: Power::Off,
             tuning: None,
-            listening_from: NEVER,
+            listening_from: Time::NEVER,
             sending_until: Time::ZERO,
             busy_with: None,
             unread: None,

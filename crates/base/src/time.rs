@@ -11,6 +11,7 @@ pub struct Time(u64);
 
 impl Time {
     pub const ZERO: Self = Self(0);
+    pub const NEVER: Self = Self(u64::MAX);
 
     pub const fn from_micros(micros: u64) -> Self {
         Self(micros)

@@ -156,7 +156,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         self.carry_out(&mut node, &mut store)?;
         loop {
             let timeout = [node.poll_timeout(), self.radio.poll_timeout()].into_iter().flatten().min();
-            let wake_at = timeout.unwrap_or(Time::from_micros(u64::MAX));
+            let wake_at = timeout.unwrap_or(Time::NEVER);
             let (due, input) = match self.next_input(wake_at) {
                 Ok((came, input)) => (came + self.set_back, Some(input)),
                 Err(RecvTimeoutError::Timeout) => (wake_at.max(self.now), None),
