@@ -9,13 +9,15 @@ use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 
 use crate::channels::Channels;
 use crate::crowds::Crowds;
-use crate::route::cost;
+use crate::route::{Odds, cost};
 use crate::wire::{self, Echo, NetworkKey, Place};
 
 /// A link weaker than this is of no use at any spreading factor.
 const USEFUL_DB_MIN: f32 = -17.0;
 /// What a link that the survey did not find counts as, among those of a market's other spots.
 const UNHEARD_DB: f32 = -21.0;
+/// And as a source of noise.
+const SILENT_DB: f32 = -28.0;
 /// A spot listens at the lowest spreading factor at which some relay reaches it this often.
 const LISTENING_CHANCE_MIN: f32 = 0.6;
 
@@ -54,6 +56,7 @@ pub struct Atlas {
     /// For each spot, the relay that it hears best.
     keepers: Vec<Option<RelayId>>,
     listening: Vec<SpreadingFactor>,
+    chatter_db: Vec<f32>,
     pub(crate) markets: Vec<SiteId>,
     pub(crate) crowds: Crowds,
     pub(crate) channels: Channels,
@@ -80,12 +83,14 @@ impl Atlas {
             parishes: Vec::new(),
             keepers: Vec::new(),
             listening: Vec::new(),
+            chatter_db: Vec::new(),
             markets: markets.iter().map(|spots| spots[0]).collect(),
             channels: Channels::new(&charter),
             key: NetworkKey::new(&charter.network_key),
             one_frame_bytes: wire::one_frame_bytes(&charter),
             charter: charter.clone(),
         };
+        atlas.chatter_db = sites().map(|site| atlas.find_chatter_db(site)).collect();
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
         atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
@@ -119,27 +124,16 @@ impl Atlas {
         &self.links(from)[self.relay_links(from).len()..]
     }
 
-    /// That a spot's residents echo a frame, if all is as surveyed.
-    pub(crate) fn echo_chance(&self, speaker: SiteId, to: &Link, weaker_db: f32) -> f32 {
-        /// The share of frames that find the common channel clear at a spot, and at one beside a market.
-        const CLEAR: (f32, f32) = (0.95, 0.55);
-        let listens = self.listening[to.to.index()] == SpreadingFactor::Sf7 && !self.markets.contains(&to.to);
-        if !listens || self.channels.echoes().is_none() {
-            return 0.0;
-        }
-        let clear = if self.relay_at(speaker).is_some() && self.market_drowns(speaker, to.to) {
-            CLEAR.1
-        } else {
-            CLEAR.0
-        };
-        clear * self.crowds.any_hears(to.to, self.chance_over(to, SpreadingFactor::Sf7, weaker_db))
+    /// A market's handsets have enough to do, and a spot that listens above SF7 would cost a relay too much.
+    pub(crate) fn can_echo(&self, spot: SiteId) -> bool {
+        self.listening[spot.index()] == SpreadingFactor::Sf7
+            && !self.markets.contains(&spot)
+            && self.channels.echoes().is_some()
     }
 
-    /// That a relay hears an echo that is sent.
-    pub(crate) fn copy_chance(&self, echo: Echo, relay: RelayId, weaker_db: f32) -> f32 {
-        let hearers = self.crowds.hearers(echo.spot);
-        let hearer = hearers.binary_search_by_key(&relay, |hearer| hearer.relay).map(|found| &hearers[found]);
-        hearer.map_or(0.0, |it| it.chance(echo.copies, |link| self.chance_over(link, echo.sf, weaker_db)))
+    /// How loud the loudest market is at a site.
+    pub(crate) fn chatter_db(&self, site: SiteId) -> f32 {
+        self.chatter_db[site.index()]
     }
 
     /// That one relay's ack gets to another by way of the best spot.
@@ -222,17 +216,15 @@ impl Atlas {
         const CAPTURE_DB: f32 = 6.0;
         let to = to.into();
         let wanted_db = self.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db);
-        let mut chatter = self.markets.iter().filter_map(|&market| self.link(market, to));
-        chatter.any(|link| link.snr_db + CAPTURE_DB > wanted_db)
+        self.chatter_db(to) + CAPTURE_DB > wanted_db
     }
 
     fn find_hops_into(&self, relay: RelayId) -> Vec<Way> {
         let way = |from: RelayId| {
             let plain_ms = cost::hop_ms(self, from, relay).unwrap_or(f32::INFINITY);
-            let by_spot = |link: &Link| {
-                self.echo_chance(from.into(), link, 0.0)
-                    * self.copy_chance(Echo::of_acks(link.to), relay, 0.0)
-            };
+            let odds = Odds::surveyed(self);
+            let by_spot =
+                |link: &Link| odds.crowd(from.into(), link) * odds.copies(Echo::of_acks(link.to), relay);
             let echo_chance = self.spot_links(from.into()).iter().map(by_spot).fold(0.0, f32::max);
             let airtime_ms = plain_ms.min(cost::echoed_hop_ms(echo_chance));
             let km = self.charter.survey.km(from.into(), relay.into()) as f32;
@@ -253,6 +245,15 @@ impl Atlas {
             *villages.entry(self.village(handset.home)).or_default() += chance - PARISH_SHARE;
         }
         villages.into_iter().filter(|&(_, above)| above > 0.0).map(|(village, _)| village).collect()
+    }
+
+    fn find_chatter_db(&self, site: SiteId) -> f32 {
+        let mean_db = |market: &SiteId| {
+            let spots = &self.groups[market.index()];
+            let links = spots.iter().map(|&spot| self.charter.survey.link(spot, site));
+            links.map(|link| link.map_or(SILENT_DB, |link| link.snr_db)).sum::<f32>() / spots.len() as f32
+        };
+        self.markets.iter().map(mean_db).fold(SILENT_DB, f32::max)
     }
 
     fn find_keeper(&self, spot: SiteId) -> Option<RelayId> {

@@ -9,8 +9,6 @@ use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 const HEARER_DB_MIN: f32 = -18.5;
 /// The share of a spot's residents that are at home, listening and willing, on a market day.
 const AT_HOME_SHARE: f32 = 0.6;
-/// The share of copies that are not lost to a collision, or to a relay that is sending.
-const COPY_CLEAR: f32 = 0.92;
 
 /// A relay that can hear a spot.
 pub struct Hearer {
@@ -22,7 +20,7 @@ pub struct Hearer {
 impl Hearer {
     /// That it gets at least one of so many frames, each of which crosses a link with `chance`.
     pub fn chance(&self, frames: u8, chance: impl Fn(&Link) -> f32) -> f32 {
-        let any = |link| 1.0 - libm::powf(1.0 - COPY_CLEAR * chance(link), frames.into());
+        let any = |link| 1.0 - libm::powf(1.0 - chance(link), frames.into());
         self.links.iter().flatten().map(any).sum::<f32>() / self.links.len() as f32
     }
 }
@@ -67,6 +65,11 @@ impl Crowds {
 
     pub fn hearers(&self, spot: SiteId) -> &[Hearer] {
         &self.hearers[spot.index()]
+    }
+
+    pub fn hearer(&self, spot: SiteId, relay: RelayId) -> Option<&Hearer> {
+        let hearers = self.hearers(spot);
+        hearers.binary_search_by_key(&relay, |hearer| hearer.relay).ok().map(|found| &hearers[found])
     }
 
     /// That one resident is there and hears a frame that gets to the spot with `chance`.

@@ -18,11 +18,18 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 const TRADE: std::ops::Range<u64> = 1200..8400;
-const HEADWAY_S: u64 = 55;
+const HEADWAY: Duration = Duration::from_secs(55);
+const RUSH_HEADWAY: Duration = Duration::from_secs(13);
+/// Each rush takes this part of its period.
+const RUSH: std::ops::Range<u64> = 1300..1540;
+const RUSH_EVERY_S: u64 = 1800;
 /// The rest of the crowd is switched off, and these chatter for them.
-const SHOPPERS: usize = 120;
-/// About a quarter of the common channel.
-const CHATTER_EVERY: Duration = Duration::from_millis(600);
+const SHOPPERS: usize = 300;
+const CLERKS: usize = 100;
+/// About a quarter of the common channel, and a twentieth of each room.
+const CHATTER_EVERY: Duration = Duration::from_millis(280);
+/// Most of the common channel, and half of each room.
+const RUSH_CHATTER_EVERY: Duration = Duration::from_millis(50);
 const SEAL_BYTES: usize = 55;
 const STEP_BYTES: usize = 62;
 /// The first byte of a batch or a seal, and of a batch that a seat calls out.
@@ -48,6 +55,7 @@ struct Bench {
     scenario: Scenario,
     atlas: Arc<Atlas>,
     forwards: bool,
+    has_rushes: bool,
     medium: Medium,
     nodes: Vec<Option<Mesh>>,
     wakes: Vec<Option<Time>>,
@@ -67,7 +75,9 @@ fn main() {
     let mut bench =
         Bench::new(Scenario::load(folder.as_ref(), None).expect("a sound scenario"), !has("selfish"));
     let shoppers = bench.gather();
-    bench.plan_trade(&shoppers, has("rush"));
+    bench.has_rushes = has("rush");
+    bench.plan_chatter(&shoppers[CLERKS..]);
+    bench.plan_batches(&shoppers[..CLERKS]);
     bench.medium.fade(if has("rain") { 3.0 } else { 0.0 });
     for second in TRADE.step_by(60).filter(|_| has("outages")) {
         let relay = bench.dice.random_range(0..bench.scenario.charter.relays.len());
@@ -85,6 +95,7 @@ impl Bench {
             medium: Medium::new(&charter.survey, charter.band, scenario.seed),
             atlas: Arc::new(Atlas::new(charter)),
             forwards,
+            has_rushes: false,
             nodes: (0..count).map(|_| None).collect(),
             wakes: vec![None; count],
             agenda: BinaryHeap::new(),
@@ -135,25 +146,45 @@ impl Bench {
         self.serve(now, node);
     }
 
-    fn plan_trade(&mut self, shoppers: &[usize], has_rush: bool) {
+    fn plan_chatter(&mut self, shoppers: &[usize]) {
         let (wards, mut now) = (self.scenario.charter.wards.len(), Time::ZERO);
         while now < Time::from_secs(TRADE.end) {
-            now += CHATTER_EVERY.mul_f32(2.0 * self.dice.random::<f32>());
+            let is_rush = self.is_measured(now) && self.has_rushes;
+            let every = if is_rush { RUSH_CHATTER_EVERY } else { CHATTER_EVERY };
+            now += every.mul_f32(2.0 * self.dice.random::<f32>());
+            let room = Address::Room(WardId::at(self.dice.random_range(0..wards)));
+            let to =
+                if self.dice.random_bool(if is_rush { 0.7 } else { 0.55 }) { room } else { Address::Nearby };
             let speaker = *shoppers.choose(&mut self.dice).expect("a scenario with a market");
-            self.say(now, speaker, Address::Nearby, Purpose::Texts, vec![0; 70]);
+            self.say(now, speaker, to, Purpose::Texts, vec![0; 65]);
         }
-        let steady = TRADE.step_by(HEADWAY_S as usize).flat_map(|at| (0..wards).map(move |ward| (at, ward)));
-        let rush = (0..60).filter(|_| has_rush).map(|n| (TRADE.end - 600 + n as u64 * 2, n % wards));
-        for (number, (second, ward)) in steady.chain(rush).enumerate() {
-            let at = Time::from_secs(second) + Duration::from_millis(self.dice.random_range(0..40_000));
-            let (ward, clerk) = (WardId::at(ward), shoppers[number % shoppers.len()]);
-            let bytes = label(
-                number,
-                self.dice.random_range(110..=self.nodes[0].as_ref().unwrap().one_frame_bytes()),
-            );
-            self.say(at, clerk, Address::Ward(ward), Purpose::Orders, bytes);
-            self.trips.push(Trip { ward, clerk, times: vec![at] });
+    }
+
+    fn plan_batches(&mut self, clerks: &[usize]) {
+        let (wards, full) =
+            (self.scenario.charter.wards.len(), self.nodes[0].as_ref().map_or(0, Mesh::one_frame_bytes));
+        let (mut now, mut headway) = (Time::from_secs(TRADE.start), HEADWAY);
+        while now < Time::from_secs(TRADE.end) {
+            for ward in (0..wards).map(WardId::at) {
+                let at = now + headway.mul_f32(self.dice.random());
+                let (number, length) = (self.trips.len(), self.dice.random_range(110..=full));
+                let clerk = clerks[number % clerks.len()];
+                self.say(at, clerk, Address::Ward(ward), Purpose::Orders, label(number, length));
+                self.trips.push(Trip { ward, clerk, times: vec![at] });
+            }
+            now += headway;
+            headway = match (self.has_rushes, self.is_measured(now)) {
+                (false, _) => HEADWAY,
+                (true, false) => 2 * HEADWAY,
+                (true, true) => RUSH_HEADWAY,
+            };
         }
+    }
+
+    /// With rushes, the figures are for those alone.
+    fn is_measured(&self, now: Time) -> bool {
+        let Some(trading) = now.as_secs().checked_sub(TRADE.start) else { return false };
+        !self.has_rushes || RUSH.contains(&(trading % RUSH_EVERY_S))
     }
 
     fn say(&mut self, at: Time, node: usize, to: Address, purpose: Purpose, bytes: Vec<u8>) {
@@ -186,7 +217,9 @@ impl Bench {
 
     fn deliver(&mut self, now: Time, event: harrow_air::Event) {
         match event {
-            harrow_air::Event::Began { sender, frame } if now.as_secs() >= TRADE.start => {
+            harrow_air::Event::Began { sender, frame }
+                if self.is_measured(now) || self.is_measured(now - Duration::from_secs(60)) =>
+            {
                 let seconds = frame.tuning.sf.time_on_air(frame.bytes.len()).as_secs_f64();
                 self.airtime[sender.index()] += seconds;
                 let name = match frame.purposes.first() {
@@ -270,13 +303,14 @@ impl Bench {
     }
 
     fn report(&self) {
-        let (trips, span) = (self.trips.len() as f64, (TRADE.end - TRADE.start) as f64);
+        let measured = self.trips.iter().filter(|trip| self.is_measured(trip.times[0]));
+        let (trips, span) = (measured.clone().count() as f64, (TRADE.end - TRADE.start) as f64);
         print!("{:4.0} ms a batch:", self.uses.values().map(|it| it.1).sum::<f64>() * 1000.0 / trips);
         for (name, (frames, seconds)) in &self.uses {
             print!(" {name} {:.2} ({:.0})", f64::from(*frames) / trips, seconds * 1000.0 / trips);
         }
         for (name, from) in [("out", 0), ("back", 2)] {
-            let begun = self.trips.iter().filter(|trip| trip.times.len() > from);
+            let begun = measured.clone().filter(|trip| trip.times.len() > from);
             let wait = |trip: &Trip| Some(trip.times.get(from + 1)?.since(trip.times[from]).as_secs_f64());
             let mut waits: Vec<_> = begun.clone().filter_map(wait).collect();
             waits.sort_by(f64::total_cmp);
@@ -284,7 +318,7 @@ impl Bench {
             let share = 100.0 * waits.len() as f64 / begun.count() as f64;
             print!(" | {name} {share:.1}% p50 {:.1} p99 {:.1} s", at(50), at(99));
         }
-        print!(" | a call reaches {:.1} of 6", self.calls_heard as f64 / trips);
+        print!(" | a call reaches {:.1} of 6", self.calls_heard as f64 / self.trips.len() as f64);
         let (relays, handsets) = self.airtime.split_at(self.scenario.charter.relays.len());
         let mut relays: Vec<_> = relays.iter().zip(&self.scenario.nodes).collect();
         relays.sort_by(|a, b| b.0.total_cmp(a.0));

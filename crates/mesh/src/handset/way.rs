@@ -7,7 +7,7 @@ use harrow_charter::Urgency;
 
 use super::Handset;
 use crate::hop::{Flight, Held, patience};
-use crate::route::{Route, Sender};
+use crate::route::{Din, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
 
 /// People come and go at a market, so older word of a contact's place is not relied on.
@@ -49,6 +49,7 @@ impl Handset {
             price,
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
+            din: Din::in_market(self.access.load(now)),
             names_takers: self.was_in_crowd(now) && atlas.channels.echoes().is_some(),
         }
     }

@@ -131,7 +131,7 @@ impl Draft {
             let (taker, far) = match (route.hop, held.piece.to.pocket()) {
                 (Hop::Relay { near, far }, _) => (Who::Relay(near), far),
                 (Hop::Any(takers), _) => {
-                    // The echo is the ack, so no taker is waited for.
+                    // No taker is waited for until the echo has been heard.
                     let turns = if route.echo.is_some() { 0 } else { takers.iter().count() as u32 };
                     flights.extend(express_flight(takers, route, held, ended + slot * turns, receipt));
                     continue;
@@ -189,7 +189,7 @@ fn express_flight(
         receipt,
         taker,
         far: None,
-        chance: Some(route.chance),
+        chance: route.echo.is_none().then_some(route.chance),
         settled: until,
         until,
         is_prompt: false,

@@ -12,7 +12,7 @@ use crate::Atlas;
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
 use crate::route::cost::{ACK_FRAME_BYTES, airtime_ms};
-use crate::route::{Ack, Earshot, Hush, Route};
+use crate::route::{Ack, Earshot, Hush, Odds, Route};
 use crate::wire::{Echo, Hop, Piece, Receipt};
 
 const CLAIMS_MAX: usize = 64;
@@ -134,22 +134,23 @@ impl Relay {
         rides: bool,
     ) -> (Option<(SpreadingFactor, Option<SiteId>)>, f32) {
         let (atlas, neighbours, sender) = (&self.core.atlas, &self.core.neighbours, self.sender(now));
+        let odds = sender.odds();
         let stakes = (rivals.later.iter().map(|&taker| (taker, LATER_HEARS)))
             .chain(rivals.sender.map(|sender| (sender, 1.0)));
         let earshots: Vec<_> = stakes
             .map(|(rival, share)| {
                 let stake_ms =
                     share * Hush::fork_ms(rivals.bytes) * neighbours.scarcity_of(now, rival).price();
-                (rival, self.earshot(rival, rivals, forward), stake_ms)
+                (rival, self.earshot(odds, rival, rivals, forward), stake_ms)
             })
             .collect();
         let own_ms = if rides { 0.0 } else { sender.price * airtime_ms(Sf7, ACK_FRAME_BYTES + 1) };
         let weigh = |link: Option<&Link>| {
-            let sent = link.map_or(0.0, |link| neighbours.echo_chance(atlas, now, self.id.into(), link));
+            let sent = link.map_or(0.0, |link| sender.echo_chance(link));
             let mut hush = Hush::default();
             for &(rival, earshot, stake_ms) in &earshots {
-                let echoed = link.map_or(0.0, |link| sent * self.hears_echo(rival, Echo::of_acks(link.to)));
-                let direct = if rides { 0.0 } else { Earshot::of(atlas, self.id, rival.into(), 0.0).forward };
+                let echoed = link.map_or(0.0, |link| sent * odds.copies(Echo::of_acks(link.to), rival));
+                let direct = if rides { 0.0 } else { Earshot::of(odds, self.id, rival.into()).forward };
                 hush.add(Earshot { echo: 1.0 - (1.0 - echoed) * (1.0 - direct), ..earshot }, stake_ms);
             }
             let echo_ms = link.map_or(f32::INFINITY, |_| own_ms + sender.ack_echo_ms(sender.price));
@@ -164,23 +165,18 @@ impl Relay {
             .fold(weigh(None), |best, other| if other.1 < best.1 { other } else { best })
     }
 
-    fn earshot(&self, rival: RelayId, rivals: &Rivals, forward: Option<Route>) -> Earshot {
-        let earshot = Earshot::of(&self.core.atlas, self.id, rival.into(), self.core.neighbours.weather_db());
+    fn earshot(&self, odds: Odds, rival: RelayId, rivals: &Rivals, forward: Option<Route>) -> Earshot {
+        let earshot = Earshot::of(odds, self.id, rival.into());
         let forward = match forward {
             None => 0.0,
             Some(Route { echo: Some(echo), .. }) => {
                 let is_in_time =
                     rivals.are_patient && echo.span(rivals.bytes, 1) < patience::PATIENT_SLOT * 2 / 3;
-                let echoed =
-                    if is_in_time { self.hears_echo(rival, Echo { copies: 1, ..echo }) } else { 0.0 };
+                let echoed = if is_in_time { odds.copies(Echo { copies: 1, ..echo }, rival) } else { 0.0 };
                 1.0 - (1.0 - earshot.forward) * (1.0 - echoed)
             }
             Some(route) => earshot.acks[(route.sf as usize - Sf7 as usize).min(earshot.acks.len() - 1)],
         };
         Earshot { forward, ..earshot }
-    }
-
-    pub(super) fn hears_echo(&self, relay: RelayId, echo: Echo) -> f32 {
-        self.core.atlas.copy_chance(echo, relay, self.core.neighbours.weather_db())
     }
 }

@@ -89,7 +89,7 @@ impl Relay {
                     let rivals = Rivals {
                         receipt: frame.receipt,
                         later: takers.iter().skip(place + 1).collect(),
-                        sender: speaker.filter(|_| frame.body.echo.is_none()),
+                        sender: speaker.filter(|_| frame.body.echo.is_none_or(|echo| !echo.is_ack)),
                         bytes: piece.bytes.len() + OVERHEAD_BYTES,
                         are_patient: patience::is_patient(&self.core.atlas, frame.speaker, frame.body.echo),
                     };

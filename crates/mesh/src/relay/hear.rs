@@ -33,8 +33,15 @@ impl Relay {
                 (Some(echo), None) => patience::echo_wait(echo, heard.bytes.len()),
                 (None, _) => Duration::ZERO,
             };
+        let airtime = heard.tuning.sf.time_on_air(heard.bytes.len());
+        let is_trade = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
+        match (frame.copies_left, frame.speaker) {
+            (Some(_), _) => self.din.hear_copy(now, airtime),
+            (None, Speaker::Relay { .. }) => self.din.hear_relay(now, airtime, is_trade),
+            (None, _) => {}
+        }
         if frame.speaker.who() == Who::Relay(self.id) {
-            return is_fresh && self.hear_own_echo(now, &frame);
+            return is_fresh && self.hear_own_echo(now, last_end, &frame);
         }
         if frame.copies_left.is_some() && !is_fresh {
             self.express.retime(frame.receipt, last_end);
@@ -54,7 +61,7 @@ impl Relay {
             }
             return true;
         }
-        if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment) {
+        if is_trade {
             self.core.shares.hear_trade(now);
         }
         let is_from_market = |piece: &Piece| matches!(piece.from, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
@@ -79,13 +86,25 @@ impl Relay {
         true
     }
 
-    /// The echo stands for the ack of every piece that named takers.
-    fn hear_own_echo(&mut self, now: Time, frame: &Opened) -> bool {
+    fn hear_own_echo(&mut self, now: Time, last_end: Time, frame: &Opened) -> bool {
         let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) else { return false };
         self.core.neighbours.count_echo(now, echo.spot, 0.0, true);
-        self.core.custody.let_go(|held| {
-            held.has_takers() && held.last.is_some_and(|(receipt, _)| receipt == frame.receipt)
-        });
+        if echo.is_ack {
+            self.core.custody.let_go(|held| {
+                held.has_takers() && held.last.is_some_and(|(receipt, _)| receipt == frame.receipt)
+            });
+        }
+        for flight in self.core.custody.flights.iter_mut().filter(|flight| flight.receipt == frame.receipt) {
+            let Some((route, _)) =
+                flight.pieces.first().filter(|held| held.has_takers()).and_then(|held| held.route)
+            else {
+                continue;
+            };
+            flight.until = last_end
+                + patience::PATIENT_SLOT * route.hop.relays().count() as u32
+                + patience::PROMPT_FRAME;
+            (flight.settled, flight.chance) = (flight.until, Some(route.chance));
+        }
         true
     }
 

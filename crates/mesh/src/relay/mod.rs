@@ -30,7 +30,7 @@ use self::speak::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, patience};
-use crate::route::{Sender, Whereabouts};
+use crate::route::{DinMeter, Sender, Whereabouts};
 use crate::wire::{End, Hop, Pocket, Who};
 
 /// Room for guests, beside every handset of the directory.
@@ -58,6 +58,7 @@ pub struct Relay {
     claims: Claims,
     beacons: Beacons,
     crowd: Crowd,
+    din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
     /// Someone else's answer is due on the air, or a handset is still retuning.
@@ -78,6 +79,7 @@ impl Relay {
             claims: Claims::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
+            din: DinMeter::default(),
             scarcity: Scarcity::default(),
             quiet_until: now,
             core,
@@ -138,6 +140,7 @@ impl Relay {
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: None,
             names_takers: true,
+            din: self.din.read(now),
         }
     }
 
@@ -179,9 +182,14 @@ impl Relay {
 
     fn retry(&mut self, now: Time, mut flight: Flight) {
         // An echo that was not heard says nothing of the takers.
-        for mut held in flight.pieces.extract_if(.., |held| {
-            held.route.is_some_and(|(route, _)| route.echo.is_some() && matches!(route.hop, Hop::Any(_)))
-        }) {
+        let is_unechoed = |held: &mut Held| {
+            held.route.is_some_and(|(route, _)| route.echo.is_some())
+                && held.has_takers()
+                && flight.chance.is_none()
+        };
+        for mut held in
+            flight.pieces.extract_if(.., |held| is_unechoed(held) && held.sendings < PAYMENT_SENDINGS_MAX)
+        {
             held.put_off(now);
             self.core.hold(now, held);
         }

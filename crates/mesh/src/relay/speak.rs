@@ -10,7 +10,7 @@ use super::acks::Owed;
 use super::claims::Claim;
 use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
-use crate::hop::{Core, Draft, patience};
+use crate::hop::{Draft, patience};
 use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, Speaker};
 
@@ -320,12 +320,11 @@ impl Relay {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
         }
         if let Some(echo) = draft.body.echo {
-            let heard = self.hears_echo(self.id, echo);
-            let Core { atlas, neighbours, .. } = &mut self.core;
-            let sent = atlas
-                .link(self.id, echo.spot)
-                .map_or(0.0, |link| atlas.echo_chance(self.id.into(), link, neighbours.weather_db()));
-            neighbours.count_echo(now, echo.spot, sent * heard, false);
+            let odds = self.sender(now).odds();
+            let sent =
+                odds.atlas.link(self.id, echo.spot).map_or(0.0, |link| odds.crowd(self.id.into(), link));
+            let expected = sent * odds.copies(echo, self.id);
+            self.core.neighbours.count_echo(now, echo.spot, expected, false);
         }
         if draft.tuning.channel == COMMON {
             self.beacons.spoke(now, draft.tuning.sf);

@@ -15,7 +15,7 @@ use super::hush::{Earshot, Hush};
 use super::reach::Reach;
 use super::slope::Slope;
 use super::{Route, Sender};
-use crate::wire::{self, Hop, Piece, Takers};
+use crate::wire::{self, Echo, Hop, Piece, Takers};
 
 /// A relay that hears less often than this is not worth its bits.
 const TAKER_CHANCE_MIN: f32 = 0.1;
@@ -41,6 +41,17 @@ struct Candidate {
     later: Vec<Earshot>,
 }
 
+/// All but the choice of takers.
+#[derive(Clone, Copy)]
+struct Plan<'a> {
+    bytes: usize,
+    /// The cheapest first.
+    candidates: &'a [Candidate],
+    reach: &'a Reach,
+    /// Whether the echo is to stand for the ack.
+    is_trusted: bool,
+}
+
 /// What becomes of one frame.
 #[derive(Default)]
 struct Outcome {
@@ -54,7 +65,8 @@ struct Outcome {
 impl Sender<'_> {
     /// `size` is what the slope's costs are to be multiplied by for this piece.
     pub(super) fn by_any(&self, piece: &Piece, size: f32, slope: &Slope, prices: &[f32]) -> Option<Route> {
-        let reaches = self.reaches(piece.bytes.len() + OVERHEAD_BYTES);
+        let bytes = piece.bytes.len() + OVERHEAD_BYTES;
+        let reaches = self.reaches(bytes);
         let is_useful = |&relay: &RelayId| {
             slope.height(relay) < self.height(slope)
                 && (slope.cost(relay) + prices[relay.index()]).is_finite()
@@ -62,12 +74,13 @@ impl Sender<'_> {
         };
         let mut relays: Vec<_> = self.atlas.relays().filter(is_useful).collect();
         relays.sort_by(|&a, &b| slope.cost(a).total_cmp(&slope.cost(b)));
+        let odds = self.odds();
         let earshot = |from, to: SiteId| Earshot {
             echo: self
                 .atlas
                 .relay_at(to)
-                .map_or(0.0, |to| ACK_ECHO_SHARE * self.atlas.ack_echo_chance(from, to)),
-            ..Earshot::of(self.atlas, from, to, self.neighbours.weather_db())
+                .map_or(0.0, |to| ACK_ECHO_SHARE * odds.echo_clear() * self.atlas.ack_echo_chance(from, to)),
+            ..Earshot::of(odds, from, to)
         };
         let candidate = |(place, &relay): (usize, &RelayId)| Candidate {
             relay,
@@ -80,21 +93,20 @@ impl Sender<'_> {
         let candidates: Vec<_> = relays.iter().enumerate().map(candidate).collect();
         // Each taker takes room in the frame, and a full piece may leave too little for them all.
         (1..=Takers::MAX).rev().find_map(|most| {
-            let routes = reaches.iter().filter_map(|reach| self.best_takers(piece, &candidates, reach, most));
+            let verified = reaches.iter().filter(|_| self.is_relay()).map(|reach| (reach, false));
+            let trusted = reaches.iter().filter(|reach| reach.echo.is_some()).map(|reach| (reach, true));
+            let routes = (verified.chain(trusted)).filter_map(|(reach, is_trusted)| {
+                self.best_takers(Plan { bytes, candidates: &candidates, reach, is_trusted }, most)
+            });
             let best = routes.min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms));
             best.is_none_or(|best| wire::fits_alone(self.atlas, self.site, best.hop, best.echo, piece))
                 .then_some(best)
         })?
     }
 
-    /// Adds whichever taker helps most, for as long as any does. `candidates` are the cheapest first.
-    fn best_takers(
-        &self,
-        piece: &Piece,
-        candidates: &[Candidate],
-        reach: &Reach,
-        most: usize,
-    ) -> Option<Route> {
+    /// Adds whichever taker helps most, for as long as any does.
+    fn best_takers(&self, plan: Plan, most: usize) -> Option<Route> {
+        let Plan { candidates, reach, .. } = plan;
         let chances: Vec<_> = candidates.iter().map(|it| reach.chance(it.relay)).collect();
         let (mut chosen, mut best): (Vec<usize>, Option<Route>) = (Vec::new(), None);
         let mut takers = Vec::new();
@@ -105,7 +117,7 @@ impl Sender<'_> {
             {
                 takers.clone_from(&chosen);
                 takers.insert(chosen.partition_point(|&other| other < extra), extra);
-                let route = self.weigh_takers(piece, candidates, &takers, &chances, reach);
+                let route = self.weigh_takers(plan, &takers, &chances);
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
                     (best, better) = (Some(route), Some(extra));
                 }
@@ -114,39 +126,26 @@ impl Sender<'_> {
             chosen.insert(chosen.partition_point(|&other| other < extra), extra);
         }
         // Silence is taken for success only where there is a sign of life, or a cut would swallow pieces for ever.
-        let is_trusted = reach.echo.is_none() || chosen.iter().any(|&it| candidates[it].is_heard_lately);
-        best.filter(|route| is_trusted && route.chance >= ANY_CHANCE_MIN)
+        let is_sound = !plan.is_trusted || chosen.iter().any(|&it| candidates[it].is_heard_lately);
+        best.filter(|route| is_sound && route.chance >= ANY_CHANCE_MIN)
     }
 
-    fn weigh_takers(
-        &self,
-        piece: &Piece,
-        candidates: &[Candidate],
-        takers: &[usize],
-        chances: &[f32],
-        reach: &Reach,
-    ) -> Route {
-        let bytes = piece.bytes.len() + OVERHEAD_BYTES;
-        let Outcome { cost_ms, untaken, answered } = self.outcome(bytes, candidates, takers, chances, reach);
-        let (chance, cost_ms) = if reach.echo.is_some() {
-            let lost_ms = LOST_FRAMES * airtime_ms(Sf7, bytes) * self.usual_price;
-            let cost_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed + cost_ms;
-            (reach.confirmed * (1.0 - untaken), (cost_ms + untaken * lost_ms) / (1.0 - untaken))
-        } else {
-            (answered, (reach.cost_ms + cost_ms + untaken * DELAY_MS) / (1.0 - untaken))
+    fn weigh_takers(&self, plan: Plan, takers: &[usize], chances: &[f32]) -> Route {
+        let Plan { bytes, candidates, reach, is_trusted } = plan;
+        let Outcome { cost_ms, untaken, answered } = self.outcome(plan, takers, chances);
+        let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
+        let (chance, untaken_ms) = match is_trusted {
+            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, bytes) * self.usual_price),
+            false => (answered, DELAY_MS),
         };
+        let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);
         let hop = Hop::Any(takers.iter().map(|&taker| candidates[taker].relay).collect());
-        Route { echo: reach.echo, ack_sf: Sf7, chance, cost_ms, ..Route::direct(hop, reach.sf) }
+        let echo = reach.echo.map(|echo| Echo { is_ack: is_trusted, ..echo });
+        Route { echo, ack_sf: Sf7, chance, cost_ms, ..Route::direct(hop, reach.sf) }
     }
 
-    fn outcome(
-        &self,
-        bytes: usize,
-        candidates: &[Candidate],
-        takers: &[usize],
-        chances: &[f32],
-        reach: &Reach,
-    ) -> Outcome {
+    fn outcome(&self, plan: Plan, takers: &[usize], chances: &[f32]) -> Outcome {
+        let Plan { bytes, candidates, reach, is_trusted } = plan;
         let mut outcome = Outcome { untaken: 1.0, ..Outcome::default() };
         for (place, &index) in takers.iter().enumerate() {
             let (taker, mut hush) = (&candidates[index], Hush::default());
@@ -154,7 +153,7 @@ impl Sender<'_> {
                 let fork_ms = chances[later] * candidates[later].price * Hush::fork_ms(bytes);
                 hush.add(taker.later[later - index - 1], fork_ms);
             }
-            if reach.echo.is_none() {
+            if !is_trusted {
                 let again_ms = reach.cost_ms + taker.price * airtime_ms(Sf7, ACK_FRAME_BYTES);
                 hush.add(taker.back, again_ms / (0.3 + 0.7 * taker.back.acks[1].max(taker.back.echo)));
             }

@@ -6,10 +6,10 @@ use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
 use harrow_charter::{Link, RelayId, SiteId, Urgency, WardId};
 
-use super::Neighbours;
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::leap::Leap;
 use super::slope::Slope;
+use super::{Din, Neighbours};
 use crate::channels::COMMON;
 use crate::wire::{AVOID_MAX, Echo, End, Hop, Piece};
 use crate::{Atlas, Port};
@@ -60,6 +60,7 @@ pub struct Sender<'a> {
     pub listening: Option<SpreadingFactor>,
     /// Whether it may name several takers. A handset then waits for no ack, so it must be sure where it is.
     pub names_takers: bool,
+    pub din: Din,
 }
 
 /// A relay in earshot that is downhill.

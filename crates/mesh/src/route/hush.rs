@@ -5,15 +5,12 @@
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9};
 use harrow_charter::{RelayId, SiteId};
 
+use super::Odds;
 use super::cost::{ACK_FRAME_BYTES, airtime_ms};
-use crate::Atlas;
 
 const ACK_FACTORS: [SpreadingFactor; 3] = [Sf7, Sf8, Sf9];
 /// A second copy of a piece goes on for a hop or so, and must then be hushed itself.
 const FORK_FRAMES: f32 = 1.6;
-/// The share of frames on the common channel that get through other relays', and through a market's chatter.
-const THROUGH_RELAYS: f32 = 0.93;
-const THROUGH_CHATTER: f32 = 0.65;
 
 /// How often a taker is heard at one site.
 #[derive(Clone, Copy, Default)]
@@ -26,11 +23,11 @@ pub struct Earshot {
 
 impl Earshot {
     /// With a forward at SF7 on the common channel, and no echo.
-    pub fn of(atlas: &Atlas, taker: RelayId, site: SiteId, weaker_db: f32) -> Self {
-        let Some(link) = atlas.link(taker, site) else { return Self::default() };
-        let acks = ACK_FACTORS.map(|sf| atlas.chance_over(link, sf, weaker_db));
-        let through = if atlas.market_drowns(taker, site) { THROUGH_CHATTER } else { THROUGH_RELAYS };
-        Self { forward: through * acks[0], acks, echo: 0.0 }
+    pub fn of(odds: Odds, taker: RelayId, site: SiteId) -> Self {
+        let Some(link) = odds.atlas.link(taker, site) else { return Self::default() };
+        let chances = ACK_FACTORS.map(|sf| odds.atlas.chance_over(link, sf, odds.weaker_db));
+        let forward = odds.common_clear(taker.into(), link) * chances[0];
+        Self { forward, acks: chances.map(|chance| odds.trunk_clear() * chance), echo: 0.0 }
     }
 
     /// That the forward or the ack is heard.

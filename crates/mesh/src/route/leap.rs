@@ -32,7 +32,7 @@ impl Sender<'_> {
             return leaps;
         }
         for link in self.atlas.spot_links(self.site) {
-            let sent = self.neighbours.echo_chance(self.atlas, self.now, self.site, link);
+            let sent = self.echo_chance(link);
             for hearer in self.atlas.crowds.hearers(link.to).iter().filter(|_| sent > SENT_MIN) {
                 // A label can name only a relay that the survey links to this one.
                 let direct = self.atlas.link(self.site, hearer.relay);
@@ -41,10 +41,8 @@ impl Sender<'_> {
                 };
                 let plain = far.chances[0].1;
                 for sf in [Sf9, Sf10] {
-                    let echo = Echo { spot: link.to, sf, copies: 1 };
-                    let gain = (1.0 - plain)
-                        * sent
-                        * self.atlas.copy_chance(echo, far.relay, self.neighbours.weather_db());
+                    let echo = Echo { spot: link.to, sf, copies: 1, is_ack: false };
+                    let gain = (1.0 - plain) * sent * self.odds().copies(echo, far.relay);
                     far.chances[0] = (Sf7, plain + gain);
                     let cost_ms = ECHO_PRICE * size * airtime_ms(sf, USUAL_BYTES);
                     if gain > GAIN_MIN {

@@ -124,12 +124,10 @@ impl Neighbours {
         echoes.heard += f32::from(u8::from(is_heard));
     }
 
-    /// That the spot at the end of a link will echo a frame. Its residents may be away, spent or unwilling.
-    pub fn echo_chance(&self, atlas: &Atlas, now: Time, from: SiteId, link: &Link) -> f32 {
-        let Echoes { expected, heard, .. } =
-            self.echoes.get(&link.to).copied().unwrap_or_default().as_of(now);
-        let record = (heard + SURVEY_ECHOES) / (expected + SURVEY_ECHOES);
-        (record * atlas.echo_chance(from, link, self.weather_db())).min(0.98)
+    /// A spot's echoes as a share of what was expected. Its residents may be away, spent or unwilling.
+    pub fn echo_record(&self, now: Time, spot: SiteId) -> f32 {
+        let Echoes { expected, heard, .. } = self.echoes.get(&spot).copied().unwrap_or_default().as_of(now);
+        (heard + SURVEY_ECHOES) / (expected + SURVEY_ECHOES)
     }
 
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {

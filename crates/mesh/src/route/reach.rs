@@ -5,13 +5,11 @@ use alloc::vec::Vec;
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9};
 use harrow_charter::{Link, RelayId};
 
-use super::Sender;
 use super::cost::{ACK_FRAME_BYTES, RIDING_ACK_MS, airtime_ms};
+use super::{Odds, Sender};
 use crate::crowds::{ECHO_STRENGTHS, Hearer};
 use crate::wire::Echo;
 
-/// The share of frames on the common channel that a relay hears, and one beside a market.
-const CLEAR: (f32, f32) = (0.92, 0.6);
 /// However many copies there are, a relay may be down.
 const RELAY_UP: f32 = 0.98;
 /// A spot is not asked unless its echo is this likely to be sent and heard.
@@ -20,6 +18,8 @@ const CONFIRMED_MIN: f32 = 0.45;
 const ECHO_DELAY_PRICE: f32 = 0.03;
 /// and it fills a channel and drains a battery, which counts beside the price of relays' airtime.
 const ECHO_AIRTIME_PRICE: f32 = 0.005;
+/// It costs more where it is likely to spoil another.
+const ECHO_CROWDING_PRICE: f32 = 0.02;
 
 pub struct Reach {
     pub sf: SpreadingFactor,
@@ -38,92 +38,90 @@ impl Reach {
     }
 }
 
-impl Sender<'_> {
-    pub(super) fn reaches(&self, bytes: usize) -> Vec<Reach> {
-        let plain = self.plain(bytes, Sf7);
-        let mut reaches = Vec::new();
-        for link in self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site) {
-            let sent = self.neighbours.echo_chance(self.atlas, self.now, self.site, link);
-            let echoes = ECHO_STRENGTHS.map(|(sf, copies)| Echo { spot: link.to, sf, copies });
-            let echoes = echoes.into_iter().filter(|_| sent >= CONFIRMED_MIN);
-            reaches.extend(echoes.filter_map(|echo| self.echoed(bytes, echo, sent, &plain)));
-        }
-        if self.is_relay() {
-            reaches.extend([plain, self.plain(bytes, Sf8), self.plain(bytes, Sf9)]);
-        } else {
-            // A lone frame can be lost at every taker at once, by one collision.
-            let strengths = ECHO_STRENGTHS.into_iter().filter(|&(_, frames)| frames > 1);
-            reaches.extend(strengths.map(|(sf, frames)| self.repeated(bytes, sf, frames)));
-        }
-        reaches
+impl<'a> Sender<'a> {
+    pub fn odds(&self) -> Odds<'a> {
+        Odds { atlas: self.atlas, weaker_db: self.neighbours.weather_db(), din: self.din }
+    }
+
+    /// That the spot at the end of a link will echo a frame.
+    pub fn echo_chance(&self, link: &Link) -> f32 {
+        (self.neighbours.echo_record(self.now, link.to) * self.odds().crowd(self.site, link)).min(RELAY_UP)
     }
 
     /// What it costs a taker whose airtime has this price to have an ack echoed that rides on its forward.
     pub fn ack_echo_ms(&self, price: f32) -> f32 {
-        let Echo { sf, copies, .. } = Echo::of_acks(self.site);
-        price * RIDING_ACK_MS / 2.0 + self.echo_price() * airtime_ms(sf, ACK_FRAME_BYTES) * f32::from(copies)
+        price * RIDING_ACK_MS / 2.0 + self.copies_ms(Echo::of_acks(self.site), ACK_FRAME_BYTES)
+    }
+
+    pub(super) fn reaches(&self, bytes: usize) -> Vec<Reach> {
+        let (odds, mut reaches) = (self.odds(), Vec::new());
+        let common = self.plain(bytes, Sf7, |link| odds.common_clear(self.site, link));
+        let echo = |spot, (sf, copies)| Echo { spot, sf, copies, is_ack: true };
+        for link in self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site) {
+            let sent = self.echo_chance(link);
+            let strengths = ECHO_STRENGTHS.into_iter().filter(|_| sent >= CONFIRMED_MIN);
+            reaches.extend(strengths.filter_map(|it| self.echoed(bytes, echo(link.to, it), sent, &common)));
+        }
+        if self.is_relay() {
+            reaches.extend([Sf7, Sf8, Sf9].map(|sf| self.plain(bytes, sf, |_| odds.trunk_clear())));
+        } else {
+            // A lone frame can be lost at every taker at once, by one collision.
+            let strengths = ECHO_STRENGTHS.into_iter().filter(|&(_, frames)| frames > 1);
+            reaches.extend(strengths.map(|it| self.repeated(bytes, echo(self.site, it))));
+        }
+        reaches
     }
 
     pub(super) fn is_relay(&self) -> bool {
         self.atlas.relay_at(self.site).is_some()
     }
 
-    fn plain(&self, bytes: usize, sf: SpreadingFactor) -> Reach {
+    fn plain(&self, bytes: usize, sf: SpreadingFactor, clear: impl Fn(&Link) -> f32) -> Reach {
         let chance = |link: &Link| {
-            (
-                RelayId(link.to.0),
-                self.neighbours.chances(self.atlas, self.now, link)[sf as usize - Sf7 as usize].1,
-            )
+            let (_, chance) = self.neighbours.chances(self.atlas, self.now, link)[sf as usize - Sf7 as usize];
+            (RelayId(link.to.0), chance * clear(link))
         };
         let chances = self.atlas.relay_links(self.site).iter().map(chance).collect();
         Reach { sf, echo: None, cost_ms: self.price * airtime_ms(sf, bytes), confirmed: 1.0, chances }
     }
 
     fn echoed(&self, bytes: usize, echo: Echo, sent: f32, plain: &Reach) -> Option<Reach> {
-        let copy_chance = |relay| self.atlas.copy_chance(echo, relay, self.neighbours.weather_db());
+        let odds = self.odds();
         // A handset cannot hear the echo, and so never learns that there was none.
         let (confirmed, sent) = match self.atlas.relay_at(self.site) {
-            Some(this) => (sent * copy_chance(this), 1.0),
-            None => (1.0, sent * CLEAR.0),
+            Some(this) => (sent * odds.copies(echo, this), 1.0),
+            None => (1.0, sent),
         };
-        let chance = |hearer: &Hearer| {
-            let is_drowned = self.is_relay() && self.atlas.market_drowns(self.site, hearer.relay);
-            let mut direct = plain.chance(hearer.relay) * if is_drowned { CLEAR.1 } else { CLEAR.0 };
-            if !self.is_relay() {
-                // Its own copy, at least, does not fail together with the crowd's.
-                direct = direct.max(self.atlas.copy_chance(
-                    Echo { spot: self.site, copies: 1, ..echo },
-                    hearer.relay,
-                    self.neighbours.weather_db(),
-                ));
-            }
-            (hearer.relay, RELAY_UP * (1.0 - (1.0 - direct) * (1.0 - sent * copy_chance(hearer.relay))))
+        let chance = |&Hearer { relay, .. }: &Hearer| {
+            // Its own copy, at least, does not fail together with the crowd's.
+            let own_copy = Echo { spot: self.site, copies: 1, ..echo };
+            let direct = if self.is_relay() { plain.chance(relay) } else { odds.copies(own_copy, relay) };
+            (relay, RELAY_UP * (1.0 - (1.0 - direct) * (1.0 - sent * odds.copies(echo, relay))))
         };
         (confirmed >= CONFIRMED_MIN).then(|| Reach {
             sf: Sf7,
             echo: Some(echo),
-            cost_ms: plain.cost_ms + self.echo_price() * airtime_ms(echo.sf, bytes) * f32::from(echo.copies),
+            cost_ms: plain.cost_ms + self.copies_ms(echo, bytes),
             confirmed,
             chances: self.atlas.crowds.hearers(echo.spot).iter().map(chance).collect(),
         })
     }
 
-    /// A handset can be its own echo.
-    fn repeated(&self, bytes: usize, sf: SpreadingFactor, frames: u8) -> Reach {
-        let all = Echo { spot: self.site, sf, copies: frames };
-        let chance = |hearer: &Hearer| {
-            (hearer.relay, RELAY_UP * self.atlas.copy_chance(all, hearer.relay, self.neighbours.weather_db()))
-        };
+    /// A handset can be its own echo. The frame itself is the first of `all`.
+    fn repeated(&self, bytes: usize, all: Echo) -> Reach {
+        let chance = |&Hearer { relay, .. }: &Hearer| (relay, RELAY_UP * self.odds().copies(all, relay));
         Reach {
-            sf,
-            echo: Some(Echo { copies: frames - 1, ..all }),
-            cost_ms: self.echo_price() * airtime_ms(sf, bytes) * f32::from(frames),
+            sf: all.sf,
+            echo: Some(Echo { copies: all.copies - 1, ..all }),
+            cost_ms: self.copies_ms(all, bytes),
             confirmed: 1.0,
             chances: self.atlas.crowds.hearers(self.site).iter().map(chance).collect(),
         }
     }
 
-    fn echo_price(&self) -> f32 {
-        ECHO_DELAY_PRICE + ECHO_AIRTIME_PRICE * self.usual_price
+    fn copies_ms(&self, echo: Echo, bytes: usize) -> f32 {
+        let price = ECHO_DELAY_PRICE
+            + (ECHO_AIRTIME_PRICE + ECHO_CROWDING_PRICE * self.din.copies) * self.usual_price;
+        price * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
     }
 }

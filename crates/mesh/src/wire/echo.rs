@@ -14,6 +14,8 @@ pub struct Echo {
     pub spot: SiteId,
     pub sf: SpreadingFactor,
     pub copies: u8,
+    /// Whether the speaker lets go without hearing from a taker.
+    pub is_ack: bool,
 }
 
 impl Echo {
@@ -23,7 +25,7 @@ impl Echo {
 
     /// How acks alone are echoed.
     pub fn of_acks(spot: SiteId) -> Self {
-        Self { spot, sf: SpreadingFactor::Sf10, copies: 2 }
+        Self { spot, sf: SpreadingFactor::Sf10, copies: 2, is_ack: true }
     }
 
     /// How long so many copies of a frame take, with the search for a clear channel before each.
@@ -38,6 +40,7 @@ impl Echo {
         if self.spot != speaker {
             emit_spot(atlas, speaker, self.spot, out);
         }
+        out.flag(self.is_ack);
         emit_sf(self.sf, out);
         out.index(self.copies.into(), usize::from(Self::COPIES_MAX) + 1);
     }
@@ -45,7 +48,13 @@ impl Echo {
     pub(super) fn parse(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<Self, Malformed> {
         let is_own = atlas.relay_at(speaker).is_none() && input.flag()?;
         let spot = if is_own { speaker } else { parse_spot(atlas, speaker, input)? };
-        Ok(Self { spot, sf: parse_sf(input)?, copies: input.index(usize::from(Self::COPIES_MAX) + 1)? as u8 })
+        let is_ack = input.flag()?;
+        Ok(Self {
+            spot,
+            is_ack,
+            sf: parse_sf(input)?,
+            copies: input.index(usize::from(Self::COPIES_MAX) + 1)? as u8,
+        })
     }
 }
 
