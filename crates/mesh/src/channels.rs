@@ -54,6 +54,10 @@ impl Channels {
         dice.random_range(self.uplinks.clone())
     }
 
+    pub fn rooms(&self) -> Range<u8> {
+        self.rooms.clone()
+    }
+
     pub fn uplinks(&self) -> Range<u8> {
         self.uplinks.clone()
     }

@@ -19,9 +19,10 @@ use rand::{Rng, SeedableRng};
 
 const TRADE: std::ops::Range<u64> = 1200..8400;
 const HEADWAY: Duration = Duration::from_secs(55);
-const RUSH_HEADWAY: Duration = Duration::from_secs(13);
+const CALM_HEADWAY: Duration = Duration::from_secs(100);
+const RUSH_HEADWAY: Duration = Duration::from_millis(12_500);
 /// Each rush takes this part of its period.
-const RUSH: std::ops::Range<u64> = 1300..1540;
+const RUSH: std::ops::Range<u64> = 1300..1500;
 const RUSH_EVERY_S: u64 = 1800;
 /// The rest of the crowd is switched off, and these chatter for them.
 const SHOPPERS: usize = 300;
@@ -79,7 +80,7 @@ fn main() {
     bench.plan_chatter(&shoppers[CLERKS..]);
     bench.plan_batches(&shoppers[..CLERKS]);
     bench.medium.fade(if has("rain") { 3.0 } else { 0.0 });
-    for second in TRADE.step_by(60).filter(|_| has("outages")) {
+    for second in TRADE.step_by(180).filter(|_| has("outages")) {
         let relay = bench.dice.random_range(0..bench.scenario.charter.relays.len());
         bench.agenda.push(Reverse((Time::from_secs(second), relay, Step::Off)));
         bench.agenda.push(Reverse((Time::from_secs(second + 300), relay, Step::On)));
@@ -163,7 +164,8 @@ impl Bench {
     fn plan_batches(&mut self, clerks: &[usize]) {
         let (wards, full) =
             (self.scenario.charter.wards.len(), self.nodes[0].as_ref().map_or(0, Mesh::one_frame_bytes));
-        let (mut now, mut headway) = (Time::from_secs(TRADE.start), HEADWAY);
+        let (mut now, mut headway) =
+            (Time::from_secs(TRADE.start), if self.has_rushes { CALM_HEADWAY } else { HEADWAY });
         while now < Time::from_secs(TRADE.end) {
             for ward in (0..wards).map(WardId::at) {
                 let at = now + headway.mul_f32(self.dice.random());
@@ -175,7 +177,7 @@ impl Bench {
             now += headway;
             headway = match (self.has_rushes, self.is_measured(now)) {
                 (false, _) => HEADWAY,
-                (true, false) => 2 * HEADWAY,
+                (true, false) => CALM_HEADWAY,
                 (true, true) => RUSH_HEADWAY,
             };
         }

@@ -25,6 +25,9 @@ const GIFT_FOR_PAYMENTS: Duration = Duration::from_secs(90);
 const OWN_RESERVE: Duration = Duration::from_millis(2500);
 /// Long enough to sense every channel that echoes use.
 const SCOUTING: Duration = Duration::from_millis(30);
+/// Nobody acks a handset's own frame, so its copies wait for a channel: so many times, and up to this long.
+const OWN_RESTS_MAX: u8 = 12;
+const OWN_REST: Duration = Duration::from_millis(800);
 /// On a faint link residents share slots, so long as a slot has a hearer at most this often.
 const SLOT_TAKEN_CHANCE: f32 = 0.2;
 
@@ -35,6 +38,8 @@ enum Stage {
     Waiting(Time),
     /// The echo is this handset's, and it is looking for a clear channel for the next copy.
     Seeking,
+    /// Every channel was busy, and the frame is this handset's own, so it looks again at this time.
+    Resting(Time),
     Clear,
 }
 
@@ -50,7 +55,10 @@ struct Task {
     /// Counts through the channels.
     lane: usize,
     busy_lanes: usize,
+    /// How often more it may rest.
+    rests: u8,
     is_sensing: bool,
+    is_own: bool,
 }
 
 impl Task {
@@ -121,6 +129,8 @@ impl Echoes {
             stage,
             channels,
             lane: frame.receipt.0.into(),
+            rests: 0,
+            is_own: false,
             busy_lanes: 0,
             is_sensing: false,
         });
@@ -136,15 +146,17 @@ impl Echoes {
             copies_left: echo.copies,
             copies_spared: echo.copies - own_copies,
             stage: Stage::Seeking,
-            channels: atlas.channels.uplinks(),
-            lane: usize::from(frame.tuning.channel) + 1,
+            channels: atlas.channels.rooms(),
+            lane: atlas.channels.uplinks().start as usize - atlas.channels.rooms().start as usize,
+            rests: OWN_RESTS_MAX,
+            is_own: true,
             busy_lanes: 0,
             is_sensing: false,
         });
     }
 
     /// Whether the answer was to a question of this part's.
-    pub fn handle_answer(&mut self, now: Time, answer: Answer) -> bool {
+    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) -> bool {
         let Some(mut task) = self.task.take_if(|task| task.is_sensing) else { return false };
         task.is_sensing = false;
         match (task.stage, answer == Answer::Clear) {
@@ -159,6 +171,10 @@ impl Echoes {
             (_, true) => task.stage = Stage::Clear,
             (_, false) => (task.lane, task.busy_lanes) = (task.lane + 1, task.busy_lanes + 1),
         }
+        if task.busy_lanes == task.channels.len() && task.rests > 0 {
+            (task.stage, task.rests, task.busy_lanes) =
+                (Stage::Resting(now + core.jitter(OWN_REST)), task.rests - 1, 0);
+        }
         self.task = Some(task).filter(|task| task.busy_lanes < task.channels.len());
         true
     }
@@ -166,7 +182,7 @@ impl Echoes {
     pub fn poll_radio(&mut self, core: &mut Core, now: Time) -> Option<Command> {
         let task = self.task.as_mut()?;
         match task.stage {
-            Stage::Waiting(slot) if now < slot => {
+            Stage::Waiting(slot) | Stage::Resting(slot) if now < slot => {
                 core.wake_at(slot);
                 None
             }
@@ -191,7 +207,7 @@ impl Echoes {
         core.await_answer();
         let frame = Frame { tuning, bytes, purposes: [(task.purpose, 1)].into() };
         // Two who shared a slot must not go on colliding.
-        let lane = core.dice.random_range(0..task.channels.len());
+        let lane = if task.is_own { task.lane } else { core.dice.random_range(0..task.channels.len()) };
         self.task = (copies_left > task.copies_spared).then_some(Task {
             copies_left,
             stage: Stage::Seeking,

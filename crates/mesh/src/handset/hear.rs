@@ -182,7 +182,10 @@ impl Handset {
             owed.hint = Hint::of(speaker);
         } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
             self.owed.push(owed);
-            let strong_enough = |sf: &SpreadingFactor| heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
+            // In a market the rooms keep SF7 busy.
+            let least = if self.was_in_crowd(now) { SpreadingFactor::Sf8 } else { SpreadingFactor::Sf7 };
+            let strong_enough =
+                |&sf: &SpreadingFactor| sf >= least && heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
             owed.tuning.sf =
                 SpreadingFactor::ALL.into_iter().find(strong_enough).unwrap_or(SpreadingFactor::Sf9);
             owed.tuning.channel = self.core.atlas.channels.ack(receipt.0 + 1);

@@ -158,7 +158,7 @@ impl Handset {
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        if !self.echoes.handle_answer(now, answer) {
+        if !self.echoes.handle_answer(&mut self.core, now, answer) {
             self.access.handle_answer(&mut self.core, now, answer);
         }
     }

@@ -9,7 +9,7 @@ use super::access::Rank;
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, digest, patience};
 use crate::route::Route;
-use crate::wire::{Body, End, Header, Hint, Hop, Receipt};
+use crate::wire::{Body, Echo, End, Header, Hint, Hop, Receipt};
 
 /// How long a piece with no way waits, unless a relay is heard first.
 const NO_WAY_PAUSE: Duration = Duration::from_secs(10);
@@ -244,8 +244,8 @@ impl Handset {
         }
         let (command, receipt) = draft.send(&mut self.core, now);
         if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {
-            // The crowd may have lost the frame to a collision, and the handset would not know.
-            let own_copies = if self.asks_crowd(route) { 1 } else { echo.copies };
+            let own_copies =
+                if self.asks_crowd(route) { echo.copies.min(Echo::OWN_COPIES) } else { echo.copies };
             self.echoes.repeat(&self.core.atlas, frame, echo, own_copies);
         }
         let channel = if let Hop::Relay { .. } = route.hop {

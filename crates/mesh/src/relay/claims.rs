@@ -18,6 +18,9 @@ use crate::wire::{Echo, Hop, Piece, Receipt};
 const CLAIMS_MAX: usize = 64;
 /// How long an ack waits for the forward that would make it needless, or for a frame to ride on.
 const FORWARD_WAIT: Duration = Duration::from_millis(60);
+/// For how long an ack rides on later frames too, and on how many. In a rush that saved 7% of the airtime.
+const LINGER: Duration = Duration::from_secs(6);
+const LINGER_RIDES: u8 = 2;
 /// The later takers of a frame have mostly heard it too.
 const LATER_HEARS: f32 = 0.85;
 
@@ -40,34 +43,54 @@ pub struct Claim {
     /// The spot that is to echo it.
     pub spot: Option<SiteId>,
     pub due: Time,
+    /// Whether a market's chatter could drown it for any who must hear.
+    pub is_for_market: bool,
     /// The piece whose forward would do as well, and the spot that is to echo the ack if it rides on that.
     forward: Option<(u64, Option<SiteId>)>,
 }
 
 #[derive(Default)]
-pub struct Claims(Vec<Claim>);
+pub struct Claims {
+    unsaid: Vec<Claim>,
+    /// Frames that are known to have been taken, until when that is worth saying, and how often more.
+    lingering: Vec<(Receipt, Time, u8)>,
+}
 
 impl Claims {
     pub fn dues(&self) -> impl Iterator<Item = Time> {
-        self.0.iter().map(|claim| claim.due)
+        self.unsaid.iter().map(|claim| claim.due)
     }
 
     /// One that needs a frame of its own now.
     pub fn due(&mut self, now: Time) -> Option<Claim> {
-        self.0.retain(|claim| now.since(claim.due) < patience::PATIENT_SLOT);
-        self.0.iter().find(|claim| claim.due <= now).copied()
+        self.unsaid.retain(|claim| now.since(claim.due) < patience::PATIENT_SLOT);
+        self.unsaid.iter().find(|claim| claim.due <= now).copied()
     }
 
     /// Whether this piece's forward is to carry an ack to a crowd.
     pub fn wants_crowd(&self, piece: &Piece) -> bool {
         let name = piece.name(piece.gist());
-        self.0.iter().any(|claim| matches!(claim.forward, Some((other, Some(_))) if other == name))
+        self.unsaid.iter().any(|claim| matches!(claim.forward, Some((other, Some(_))) if other == name))
+    }
+
+    /// Lets word that a frame was taken ride on the next frames, for those who missed it.
+    pub fn linger(&mut self, now: Time, receipt: Receipt) {
+        self.lingering.retain(|&(other, until, _)| now < until && other != receipt);
+        if self.lingering.len() < CLAIMS_MAX {
+            self.lingering.push((receipt, now + LINGER, LINGER_RIDES));
+        }
+    }
+
+    /// Whether any of those who must hear this piece's forward is beside a market.
+    pub fn is_for_market(&self, piece: &Piece) -> bool {
+        let name = piece.name(piece.gist());
+        self.unsaid.iter().any(|claim| claim.is_for_market && claim.forward.is_some_and(|it| it.0 == name))
     }
 
     /// Drops the claims that a frame makes for itself, and lets others ride on it.
-    pub fn ride(&mut self, atlas: &Atlas, draft: &mut Draft, allowed: Duration) {
+    pub fn ride(&mut self, atlas: &Atlas, now: Time, draft: &mut Draft, allowed: Duration) {
         let names: Vec<_> = draft.body.pieces.iter().map(|(_, piece)| piece.name(piece.gist())).collect();
-        self.0.retain(|claim| {
+        self.unsaid.retain(|claim| {
             let spot = match claim.forward.filter(|(name, _)| names.contains(name)) {
                 Some((_, None)) => return false,
                 Some((_, spot)) => spot,
@@ -90,6 +113,11 @@ impl Claims {
             }
             !rides
         });
+        self.lingering.retain_mut(|(receipt, until, rides)| {
+            let is_wanted = now < *until && !draft.body.acks.contains(receipt) && !names.is_empty();
+            *rides -= u8::from(is_wanted && *rides > 0 && draft.add_ack(atlas, *receipt, allowed));
+            now < *until && *rides > 0
+        });
     }
 }
 
@@ -99,7 +127,10 @@ impl Relay {
         let (alone, alone_ms) = self.best_ack(now, rivals, None, false);
         // A sender that hears nothing takes this relay for dead, so it is answered whatever that costs.
         let alone = alone.or(rivals.sender.map(|_| (Sf7, None)));
-        let claim = |(sf, spot), due, forward| Claim { receipt: rivals.receipt, sf, spot, due, forward };
+        let is_drowned = |&rival: &RelayId| self.core.atlas.market_drowns(self.id, rival);
+        let (receipt, is_for_market) =
+            (rivals.receipt, rivals.later.iter().chain(&rivals.sender).any(is_drowned));
+        let claim = |(sf, spot), due, forward| Claim { receipt, sf, spot, due, is_for_market, forward };
         let claim = match forward {
             None => alone.map(|ack| claim(ack, now + FORWARD_WAIT, None)),
             Some((name, route)) => {
@@ -116,8 +147,11 @@ impl Relay {
                 }
             }
         };
-        let has_room = self.claims.0.len() < CLAIMS_MAX;
-        self.claims.0.extend(claim.filter(|_| has_room));
+        if rivals.sender.is_some() || !rivals.later.is_empty() {
+            self.claims.linger(now, receipt);
+        }
+        let has_room = self.claims.unsaid.len() < CLAIMS_MAX;
+        self.claims.unsaid.extend(claim.filter(|_| has_room));
     }
 
     pub(super) fn may_use_common(&self, route: Route) -> bool {

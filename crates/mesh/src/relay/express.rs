@@ -110,7 +110,9 @@ impl Relay {
         let is_acked = |takers: Takers, receipt| {
             speaker.is_none_or(|speaker| takers.place_of(speaker).is_some()) && acks.contains(&receipt)
         };
-        self.express.standbys.retain(|standby| !is_acked(standby.takers, standby.rivals.receipt));
+        for standby in self.express.standbys.extract_if(.., |it| is_acked(it.takers, it.rivals.receipt)) {
+            self.claims.linger(now, standby.rivals.receipt);
+        }
         self.let_go(now, speaker, |held| {
             matches!((held.route, held.last), (Some((route, _)), Some((receipt, _)))
                 if matches!(route.hop, Hop::Any(takers) if is_acked(takers, receipt)))
@@ -152,9 +154,11 @@ impl Relay {
         }
         let is_below = self.is_below(speaker, piece);
         let is_ahead = is_below || hop == Hop::Pocket;
-        self.express
-            .standbys
-            .retain(|it| it.name != name || !(is_ahead || it.takers.place_of(speaker).is_some()));
+        let is_hushed =
+            |it: &mut Standby| it.name == name && (is_ahead || it.takers.place_of(speaker).is_some());
+        for standby in self.express.standbys.extract_if(.., is_hushed) {
+            self.claims.linger(now, standby.rivals.receipt);
+        }
         if is_below {
             self.let_go(now, Some(speaker), is_held);
         }

@@ -38,6 +38,8 @@ const GUESTS_MAX: usize = 256;
 /// A payment's piece that has failed this often here is stale, and its sender will try again.
 const PAYMENT_SENDINGS_MAX: u8 = 10;
 
+/// The longest pause before a piece is sent again, where other relays are on the air all the time.
+const BUSY_PAUSE: Duration = Duration::from_secs(10);
 const SENDINGS_MAX: u8 = 40;
 
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
@@ -180,6 +182,12 @@ impl Relay {
         }
     }
 
+    /// Where the air is busy, a piece that is sent again at once spoils another, and a late ack is likely.
+    fn retry_pause(&mut self, now: Time) -> Duration {
+        let busy = BUSY_PAUSE.mul_f32(self.din.read(now).relays.min(1.0));
+        self.core.jitter(Duration::from_millis(200) + busy)
+    }
+
     fn retry(&mut self, now: Time, mut flight: Flight) {
         // An echo that was not heard says nothing of the takers.
         let is_unechoed = |held: &mut Held| {
@@ -190,17 +198,16 @@ impl Relay {
         for mut held in
             flight.pieces.extract_if(.., |held| is_unechoed(held) && held.sendings < PAYMENT_SENDINGS_MAX)
         {
-            held.put_off(now);
+            held.put_off(now + self.retry_pause(now));
             self.core.hold(now, held);
         }
-        // More often than not the piece did go on, unheard. Sent another way now, it would travel twice.
+        // More often than not the piece did go on, unheard, so no taker is given up on yet.
         let is_asked_again = |held: &mut Held| {
             held.sendings < patience::SAME_WAY_SENDINGS
                 && held.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
         };
         for mut held in flight.pieces.extract_if(.., is_asked_again) {
-            held.due = now + self.core.jitter(Duration::from_millis(200));
-            held.ready = held.due;
+            held.put_off(now + self.retry_pause(now));
             self.core.hold(now, held);
         }
         if flight.pieces.is_empty() {

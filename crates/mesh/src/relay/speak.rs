@@ -1,5 +1,7 @@
 //! When a relay sends, and what goes into the frame.
 
+use core::ops::Range;
+
 use harrow_base::radio::{Command, Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
@@ -11,7 +13,7 @@ use super::claims::Claim;
 use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
-use crate::route::{Route, cost};
+use crate::route::{Earshot, Route, cost};
 use crate::wire::{Body, End, Hop, Speaker};
 
 /// A next hop that was chosen longer ago is chosen again.
@@ -20,6 +22,8 @@ const ROUTE_LIFE: Duration = Duration::from_secs(15);
 const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
 /// How many waiting pieces are tried for the room that is left in a frame.
 const RIDERS_MAX: usize = 40;
+/// About how often a taker takes a piece that those before it have left.
+const FIRST_TAKES: f32 = 0.6;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
 
@@ -98,7 +102,7 @@ impl Relay {
         self.posers.make_room(&self.core.atlas, now, &mut draft, allowance.headroom);
         self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
         self.fill(now, &mut draft, allowance, longest);
-        self.claims.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
         Some(draft)
     }
 
@@ -144,9 +148,10 @@ impl Relay {
             // When airtime is short, texts wait until there is enough to fill a frame.
             let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
             let airtime = route.sf.time_on_air(bytes);
-            let is_for_crowd = self.may_use_common(route)
-                && self.claims.wants_crowd(&self.core.custody.waiting[index - 1].piece);
-            let channel = if is_for_crowd { COMMON } else { self.channel_for(now, route) };
+            let piece = &self.core.custody.waiting[index - 1].piece;
+            let is_for_crowd = self.may_use_common(route) && self.claims.wants_crowd(piece);
+            let trunks = self.trunks_for(route, self.claims.is_for_market(piece));
+            let channel = if is_for_crowd { COMMON } else { self.channel_for(now, route, trunks) };
             if !self.may_start(now, channel, airtime.max(least), allowed) {
                 if allowed < airtime.max(least) {
                     index = self.core.custody.waiting.partition_point(|held| held.urgency <= urgency);
@@ -201,12 +206,12 @@ impl Relay {
     }
 
     fn draft_for_claim(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
-        let Claim { sf, spot, .. } = self.claims.due(now)?;
-        let trunk = self.core.dice.random_range(self.core.atlas.channels.trunks(true));
+        let Claim { sf, spot, is_for_market, .. } = self.claims.due(now)?;
+        let trunk = self.core.dice.random_range(self.core.atlas.channels.trunks(is_for_market));
         let channel = if spot.is_some() { COMMON } else { trunk };
         let mut draft = self.empty_draft(Tuning { channel, sf });
         draft.is_prompt = true;
-        self.claims.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
         (!draft.body.acks.is_empty()).then_some(draft)
     }
 
@@ -218,7 +223,7 @@ impl Relay {
     }
 
     /// Relays hear every channel, so a frame for one goes wherever a handset is waiting for something.
-    fn channel_for(&mut self, now: Time, route: Route) -> u8 {
+    fn channel_for(&mut self, now: Time, route: Route, trunks: Range<u8>) -> u8 {
         if let Some(channel) = self.channel_needed(route) {
             return channel;
         }
@@ -235,7 +240,14 @@ impl Relay {
         });
         let wanted =
             listening().map(|(tuning, _)| tuning).chain(riders).find(|&tuning| self.suits(route, tuning));
-        wanted.map_or_else(|| self.core.dice.random_range(self.trunks.clone()), |tuning| tuning.channel)
+        wanted.map_or_else(|| self.core.dice.random_range(trunks), |tuning| tuning.channel)
+    }
+
+    /// A relay near a market need not keep to the market's trunks when it speaks to takers further out.
+    fn trunks_for(&self, route: Route, is_for_market: bool) -> Range<u8> {
+        let Hop::Any(takers) = route.hop else { return self.trunks.clone() };
+        let atlas = &self.core.atlas;
+        atlas.channels.trunks(is_for_market || takers.iter().any(|taker| atlas.market_drowns(self.id, taker)))
     }
 
     fn channel_needed(&self, route: Route) -> Option<u8> {
@@ -257,7 +269,7 @@ impl Relay {
                 Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
-                Hop::Any(_) | Hop::All => self.trunks.contains(&tuning.channel),
+                Hop::Any(_) | Hop::All => self.trunks_for(route, false).contains(&tuning.channel),
             }
     }
 
@@ -318,6 +330,14 @@ impl Relay {
         self.posers.vouch(&self.core.atlas, now, &mut draft);
         if draft.body.pieces.iter().any(|(hop, _)| matches!(hop, Hop::Any(_))) {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
+        }
+        for (hop, _) in draft.body.pieces.iter().filter(|(hop, _)| matches!(hop, Hop::Any(_))) {
+            let mut takes = FIRST_TAKES;
+            for taker in hop.relays() {
+                let heard = Earshot::of(self.sender(now).odds(), taker, self.id.into()).forward;
+                self.core.neighbours.expect(now, taker, takes * heard);
+                takes *= 1.0 - FIRST_TAKES;
+            }
         }
         if let Some(echo) = draft.body.echo {
             let odds = self.sender(now).odds();

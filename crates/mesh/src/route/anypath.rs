@@ -26,6 +26,8 @@ const DELAY_MS: f32 = 50.0;
 
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many frames.
 const LOST_FRAMES: f32 = 20.0;
+/// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
+const TRUSTED_TRADE_MAX: f32 = 0.08;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
 const ACK_ECHO_SHARE: f32 = 0.7;
 
@@ -35,6 +37,7 @@ struct Candidate {
     price: f32,
     /// From there to the end.
     cost_ms: f32,
+    is_up: f32,
     is_heard_lately: bool,
     /// How the sender hears it, and how each later candidate does.
     back: Earshot,
@@ -86,6 +89,7 @@ impl Sender<'_> {
             relay,
             price: prices[relay.index()],
             cost_ms: slope.cost(relay) * size,
+            is_up: self.neighbours.is_up(self.now, relay),
             is_heard_lately: self.neighbours.is_heard_lately(self.now, relay),
             back: earshot(relay, self.site),
             later: relays[place + 1..].iter().map(|&later| earshot(relay, later.into())).collect(),
@@ -94,7 +98,12 @@ impl Sender<'_> {
         // Each taker takes room in the frame, and a full piece may leave too little for them all.
         (1..=Takers::MAX).rev().find_map(|most| {
             let verified = reaches.iter().filter(|_| self.is_relay()).map(|reach| (reach, false));
-            let trusted = reaches.iter().filter(|reach| reach.echo.is_some()).map(|reach| (reach, true));
+            let trusted = reaches
+                .iter()
+                .filter(|reach| {
+                    reach.echo.is_some() && (!self.is_relay() || self.din.trade < TRUSTED_TRADE_MAX)
+                })
+                .map(|reach| (reach, true));
             let routes = (verified.chain(trusted)).filter_map(|(reach, is_trusted)| {
                 self.best_takers(Plan { bytes, candidates: &candidates, reach, is_trusted }, most)
             });
@@ -107,7 +116,7 @@ impl Sender<'_> {
     /// Adds whichever taker helps most, for as long as any does.
     fn best_takers(&self, plan: Plan, most: usize) -> Option<Route> {
         let Plan { candidates, reach, .. } = plan;
-        let chances: Vec<_> = candidates.iter().map(|it| reach.chance(it.relay)).collect();
+        let chances: Vec<_> = candidates.iter().map(|it| it.is_up * reach.chance(it.relay)).collect();
         let (mut chosen, mut best): (Vec<usize>, Option<Route>) = (Vec::new(), None);
         let mut takers = Vec::new();
         while chosen.len() < most {

@@ -43,6 +43,8 @@ const CLOUDBURST_DB: f32 = 10.0;
 
 /// A relay that has been heard within this is taken to be there still.
 const LATELY: Duration = Duration::from_secs(300);
+/// The odds that a relay is down, before it has been named.
+const DOWN_ODDS: f32 = 0.02;
 /// How long a spot's record of echoes counts, and as how many echoes the survey's word does.
 const ECHO_MEMORY: Duration = Duration::from_secs(1800);
 const SURVEY_ECHOES: f32 = 3.0;
@@ -68,6 +70,8 @@ struct Neighbour {
     misses: (f32, Time),
     /// One less the chance of its silence so far, were it working.
     doubt: f32,
+    /// The same for the frames that named it among other takers, and when the last was sent.
+    taker_doubt: (f32, Time),
     downs: u8,
     is_probed: bool,
     down_until: Time,
@@ -80,6 +84,10 @@ impl Neighbour {
             return self.misses.0;
         }
         (self.misses.0 - now.since(self.misses.1).div_duration_f32(MISS_FORGOTTEN)).max(0.0)
+    }
+
+    fn taker_doubt(&self, now: Time) -> f32 {
+        if now.since(self.taker_doubt.1) < DOWN_MAX { self.taker_doubt.0 } else { 0.0 }
     }
 
     fn scarcity(&self, now: Time) -> Option<Scarcity> {
@@ -114,6 +122,18 @@ impl Neighbours {
 
     pub fn is_heard_lately(&self, now: Time, relay: RelayId) -> bool {
         self.last_heard(relay).is_some_and(|at| now.since(at) < LATELY)
+    }
+
+    /// A frame names it as a taker, and if it is working it will be heard with this chance.
+    pub fn expect(&mut self, now: Time, relay: RelayId, chance: f32) {
+        let neighbour = self.known.entry(relay).or_default();
+        neighbour.taker_doubt = (1.0 - (1.0 - neighbour.taker_doubt(now)) * (1.0 - chance), now);
+    }
+
+    /// The chance that it is working, given how it has answered as a taker.
+    pub fn is_up(&self, now: Time, relay: RelayId) -> f32 {
+        let silence = 1.0 - self.known.get(&relay).map_or(0.0, |neighbour| neighbour.taker_doubt(now));
+        silence / (silence + DOWN_ODDS)
     }
 
     /// Notes that an echo was asked for and had this chance of being heard, or with 0 and `true`, that it was.

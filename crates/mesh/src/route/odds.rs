@@ -19,6 +19,9 @@ const ROOM_LOSS: f32 = 4.0;
 const QUIET_LOSS: f32 = 0.03;
 /// A frame must be this much louder than another at its own spreading factor.
 const CAPTURE_DB: f32 = 6.0;
+/// A frame this loud survives half of the other relays' frames that it meets, and they are spread this widely.
+const RIVAL_DB: f32 = 4.0;
+const RIVAL_SCALE_DB: f32 = 5.0;
 /// The scale of the difference between two frames' fading, as a logistic curve.
 const FADING_SCALE_DB: f32 = 2.5;
 
@@ -35,8 +38,8 @@ impl<'a> Odds<'a> {
     }
 
     /// The share of frames over a link that find a trunk clear.
-    pub fn trunk_clear(self) -> f32 {
-        libm::expf(-TRUNK_LOSS * self.din.relays)
+    pub fn trunk_clear(self, link: &Link) -> f32 {
+        libm::expf(-TRUNK_LOSS * self.rivalry(link))
     }
 
     /// The share of copies that other copies spare.
@@ -48,7 +51,7 @@ impl<'a> Odds<'a> {
     pub fn common_clear(self, from: SiteId, link: &Link) -> f32 {
         let share = if self.atlas.relay_at(from).is_some() { 1.0 } else { self.din.market() / 4.0 };
         let chatter = share * CHATTER_LOSS * self.din.market() * self.drowning(link, -CAPTURE_DB);
-        libm::expf(-QUIET_LOSS - COMMON_LOSS * self.din.relays - chatter)
+        libm::expf(-QUIET_LOSS - COMMON_LOSS * self.rivalry(link) - chatter)
     }
 
     /// That some resident of the spot at the end of a link hears a frame and can echo it.
@@ -62,14 +65,18 @@ impl<'a> Odds<'a> {
 
     /// That a relay hears at least one copy of an echo that is sent.
     pub fn copies(self, echo: Echo, relay: RelayId) -> f32 {
-        let is_in_turn = self.atlas.markets.contains(&echo.spot);
         let chance = |link: &Link| {
-            let drowning = if is_in_turn { 0.0 } else { self.drowning(link, rejection_db(echo.sf)) };
+            let drowning = self.drowning(link, rejection_db(echo.sf));
             let rooms = ROOM_LOSS * self.din.market() * self.din.market() * drowning;
             let clear = self.echo_clear() * libm::expf(-QUIET_LOSS - rooms);
             clear * self.atlas.chance_over(link, echo.sf, self.weaker_db)
         };
         self.atlas.crowds.hearer(echo.spot, relay).map_or(0.0, |hearer| hearer.chance(echo.copies, chance))
+    }
+
+    /// The din of other relays, as far as it can spoil a frame over this link. A loud frame survives most.
+    fn rivalry(self, link: &Link) -> f32 {
+        2.0 * self.din.relays / (1.0 + libm::expf((link.snr_db - RIVAL_DB) / RIVAL_SCALE_DB))
     }
 
     /// That a market's frame is more than `margin_db` louder than one that comes over this link.

@@ -10,8 +10,8 @@ use super::{Odds, Sender};
 use crate::crowds::{ECHO_STRENGTHS, Hearer};
 use crate::wire::Echo;
 
-/// However many copies there are, a relay may be down.
-const RELAY_UP: f32 = 0.98;
+/// However good a spot's record is, a frame may be lost on the way there.
+const SENT_MAX: f32 = 0.98;
 /// A spot is not asked unless its echo is this likely to be sent and heard.
 const CONFIRMED_MIN: f32 = 0.45;
 /// What a millisecond of an echo is worth. It delays the piece, so idle relays do without,
@@ -45,7 +45,7 @@ impl<'a> Sender<'a> {
 
     /// That the spot at the end of a link will echo a frame.
     pub fn echo_chance(&self, link: &Link) -> f32 {
-        (self.neighbours.echo_record(self.now, link.to) * self.odds().crowd(self.site, link)).min(RELAY_UP)
+        (self.neighbours.echo_record(self.now, link.to) * self.odds().crowd(self.site, link)).min(SENT_MAX)
     }
 
     /// What it costs a taker whose airtime has this price to have an ack echoed that rides on its forward.
@@ -59,21 +59,24 @@ impl<'a> Sender<'a> {
         let echo = |spot, (sf, copies)| Echo { spot, sf, copies, is_ack: true };
         for link in self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site) {
             let sent = self.echo_chance(link);
-            let strengths = ECHO_STRENGTHS.into_iter().filter(|_| sent >= CONFIRMED_MIN);
+            let strengths = self.strengths().filter(|_| sent >= CONFIRMED_MIN);
             reaches.extend(strengths.filter_map(|it| self.echoed(bytes, echo(link.to, it), sent, &common)));
         }
         if self.is_relay() {
-            reaches.extend([Sf7, Sf8, Sf9].map(|sf| self.plain(bytes, sf, |_| odds.trunk_clear())));
+            reaches.extend([Sf7, Sf8, Sf9].map(|sf| self.plain(bytes, sf, |link| odds.trunk_clear(link))));
         } else {
-            // A lone frame can be lost at every taker at once, by one collision.
-            let strengths = ECHO_STRENGTHS.into_iter().filter(|&(_, frames)| frames > 1);
-            reaches.extend(strengths.map(|it| self.repeated(bytes, echo(self.site, it))));
+            reaches.extend(self.strengths().map(|it| self.repeated(bytes, echo(self.site, it))));
         }
         reaches
     }
 
     pub(super) fn is_relay(&self) -> bool {
         self.atlas.relay_at(self.site).is_some()
+    }
+
+    /// A handset gets no ack, and in a market a lone or faint frame can be lost at every taker at once.
+    fn strengths(&self) -> impl Iterator<Item = (SpreadingFactor, u8)> {
+        ECHO_STRENGTHS.into_iter().filter(|&(sf, copies)| self.is_relay() || sf > Sf8 && copies > 1)
     }
 
     fn plain(&self, bytes: usize, sf: SpreadingFactor, clear: impl Fn(&Link) -> f32) -> Reach {
@@ -94,9 +97,9 @@ impl<'a> Sender<'a> {
         };
         let chance = |&Hearer { relay, .. }: &Hearer| {
             // Its own copy, at least, does not fail together with the crowd's.
-            let own_copy = Echo { spot: self.site, copies: 1, ..echo };
+            let own_copy = Echo { spot: self.site, copies: echo.copies.min(Echo::OWN_COPIES), ..echo };
             let direct = if self.is_relay() { plain.chance(relay) } else { odds.copies(own_copy, relay) };
-            (relay, RELAY_UP * (1.0 - (1.0 - direct) * (1.0 - sent * odds.copies(echo, relay))))
+            (relay, (1.0 - (1.0 - direct) * (1.0 - sent * odds.copies(echo, relay))))
         };
         (confirmed >= CONFIRMED_MIN).then(|| Reach {
             sf: Sf7,
@@ -109,7 +112,7 @@ impl<'a> Sender<'a> {
 
     /// A handset can be its own echo. The frame itself is the first of `all`.
     fn repeated(&self, bytes: usize, all: Echo) -> Reach {
-        let chance = |&Hearer { relay, .. }: &Hearer| (relay, RELAY_UP * self.odds().copies(all, relay));
+        let chance = |&Hearer { relay, .. }: &Hearer| (relay, self.odds().copies(all, relay));
         Reach {
             sf: all.sf,
             echo: Some(Echo { copies: all.copies - 1, ..all }),

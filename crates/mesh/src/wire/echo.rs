@@ -20,6 +20,8 @@ pub struct Echo {
 
 impl Echo {
     pub const COPIES_MAX: u8 = 3;
+    /// How many a handset makes itself when it asks a crowd, which may have lost the frame to a collision.
+    pub const OWN_COPIES: u8 = 2;
     /// A copy ends in one more byte, outside the seal: how many are still to come.
     pub const MARK_BYTES: usize = 1;
 
