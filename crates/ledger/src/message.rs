@@ -210,30 +210,30 @@ impl Wire for Paid {
     }
 }
 
-/// The airtime that the hardest pressed of a batch's voters had in hand, in whole seconds. Clerks pace
-/// the ward's next batches by it.
+/// The airtime that the hardest pressed of a batch's voters had in hand. Clerks pace the ward's next batches by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Spare(u8);
 
 impl Spare {
     pub const PLENTY: Self = Self(7);
+    const UNIT: Duration = Duration::from_millis(1500);
 
     pub fn of(reserve: Duration) -> Self {
-        Self(reserve.as_secs().min(Self::PLENTY.0.into()) as u8)
+        Self((reserve.div_duration_f32(Self::UNIT) as u8).min(Self::PLENTY.0))
     }
 
-    pub fn seconds(self) -> usize {
-        self.0.into()
+    pub fn at_least(self) -> Duration {
+        Self::UNIT * self.0.into()
     }
 }
 
 impl Wire for Spare {
     fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.index(self.seconds(), Self::PLENTY.seconds() + 1);
+        to.fixed(self.0.into(), 3);
     }
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        Ok(Self(from.index(Self::PLENTY.seconds() + 1)? as u8))
+        Ok(Self(from.fixed(3)? as u8))
     }
 }
 

@@ -124,7 +124,7 @@ impl Purse {
         self.sign_ahead(turn);
         let lane = bustle.lane(self.ward);
         // Where many were turned down for one reason, they had better try again together.
-        let is_own_fault = !bustle.is_thronged(turn) || lacked_funds && lane.strain(turn.now) <= 1.0;
+        let is_own_fault = !bustle.is_thronged(turn) || lacked_funds && bustle.gap(turn, self.ward).is_zero();
         let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1 && is_own_fault;
         let is_wary =
             tries > WARY_FROM_TRY && !lane.is_silent(turn.now) && turn.dice.random_bool(WARY_CHANCE);

@@ -1,5 +1,4 @@
-//! How brisk trade is within earshot, judged from what is overheard. It sets how long an order waits for
-//! company: not at all on a quiet day.
+//! How brisk trade is within earshot, judged from what is overheard. `pace.rs` decides by it.
 
 use alloc::vec::Vec;
 
@@ -11,17 +10,10 @@ use crate::message::{Spare, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;
 
-/// How far apart a ward's batches leave on a market day, unless they are full sooner. `journal/gathering.md`
-/// has the trials.
-const HEADWAY: Duration = Duration::from_secs(56);
 /// Payments are counted over about this long.
 const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
 const BRISK_PAYMENTS: f32 = 3.0;
-/// The payments in memory, or the scarcity of the relays nearby, from which the headway is half of that, all
-/// of it and twice it. Below them it is a quarter.
-const TRADE_STEPS: [f32; 2] = [12.0, 40.0];
-const SCARCITY_STEPS: [f32; 3] = [0.65, 0.85, 1.35];
 /// With so many orders a batch was gathered at a market.
 pub const MARKET_ORDERS: usize = 6;
 /// How long one such batch is taken to mean that a market is on, and the same while a crowd can be heard.
@@ -50,6 +42,10 @@ impl Bustle {
 
     pub fn lane(&self, ward: WardId) -> &Lane {
         &self.lanes[ward.index()]
+    }
+
+    pub fn lanes(&self) -> &[Lane] {
+        &self.lanes
     }
 
     pub fn hear_departure(&mut self, now: Time, ticket: Ticket) {
@@ -82,7 +78,7 @@ impl Bustle {
         }
     }
 
-    fn payments(&self, now: Time) -> f32 {
+    pub fn payments(&self, now: Time) -> f32 {
         self.payments * libm::expf(-now.since(self.counted_at).div_duration_f32(MEMORY))
     }
 
@@ -95,29 +91,6 @@ impl Bustle {
     pub fn is_thronged(&self, turn: &Turn) -> bool {
         let memory = if turn.carrier.is_in_crowd() { CROWD_MEMORY } else { THRONG_MEMORY };
         self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory)
-    }
-
-    /// Most of what a batch costs is the same however few orders it has, so this caps what a ward's trade
-    /// can take of the relays' airtime.
-    pub fn headway(&self, turn: &Turn, ward: WardId) -> Duration {
-        let payments = if self.is_thronged(turn) { f32::MAX } else { self.payments(turn.now) };
-        let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
-        let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
-        let (headway, lane) = (HEADWAY / 4 * (1 << by_trade.max(by_scarcity)), self.lane(ward));
-        let stretched = HEADWAY.mul_f32(lane.strain(turn.now));
-        let least = lane.round_trip(turn.now).min(headway * 3);
-        if stretched > HEADWAY { stretched.max(headway) } else { headway }.max(least)
-    }
-
-    /// When a batch that is begun now is to leave. `None` if an order can leave at once.
-    pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
-        let headway = self.headway(turn, ward);
-        // In a throng, a room with no clerk is one whose batch has only just left.
-        if self.is_thronged(turn) {
-            return Some(turn.now + headway);
-        }
-        let is_crowded = self.is_brisk(turn.now) || turn.is_queueing();
-        self.lane(ward).left_at.map(|at| at + headway).filter(|&at| is_crowded && at > turn.now)
     }
 
     /// Whether a clerk calls this certificate out, so that payees in earshot need not be shown it.

@@ -16,12 +16,6 @@ const MEMORY: Duration = Duration::from_secs(600);
 const SILENT_SENDINGS: u32 = 3;
 /// Every departure is said twice, within this.
 const SAID_AGAIN: Duration = Duration::from_secs(5);
-/// How much the headway is stretched where a witness has under 1, 2, 3… seconds of airtime in hand. One that
-/// runs dry makes every tour dearer, so the pace must slacken well before.
-const STRAINS: [f32; 5] = [6.0, 5.0, 3.5, 2.2, 1.4];
-/// And where the ward has been silent so long that batches are queueing for it.
-const LONG_SILENCE: Duration = Duration::from_secs(180);
-const SILENT_STRAIN: f32 = 3.0;
 const BATCHES_MAX: usize = 8;
 
 #[derive(Default)]
@@ -110,12 +104,11 @@ impl Lane {
         self.spare = Some((now, spare));
     }
 
-    /// How many times longer than usual the ward should be left between batches.
-    pub fn strain(&self, now: Time) -> f32 {
-        let spare =
-            self.spare.filter(|&(at, _)| now.since(at) < MEMORY).map_or(Spare::PLENTY, |(_, spare)| spare);
-        let strain = STRAINS.get(spare.seconds()).copied().unwrap_or(1.0);
-        if self.silence(now) > Some(LONG_SILENCE) { strain.max(SILENT_STRAIN) } else { strain }
+    pub fn spare(&self, now: Time) -> Duration {
+        self.spare
+            .filter(|&(at, _)| now.since(at) < MEMORY)
+            .map_or(Spare::PLENTY, |(_, spare)| spare)
+            .at_least()
     }
 
     /// The handset is about to stop listening, and will miss the answers that are on their way.

@@ -10,6 +10,7 @@ mod deliveries;
 mod drawer;
 mod evidence;
 mod lane;
+mod pace;
 mod payments;
 mod purse;
 mod receipts;

@@ -18,8 +18,8 @@ pub const HOLD: Duration = Duration::from_millis(3500);
 /// A step is most often followed, and only the follower not heard. So its speaker listens this much longer
 /// for any later step, or the seal.
 const FOLLOW: Duration = Duration::from_secs(3);
-/// Where a voter had under this many seconds of airtime, the next step is likelier to be waiting for some than lost,
-const DRY_SPARE_S: usize = 2;
+/// Where a voter had less airtime than this, the next step is likelier to be waiting for some than lost,
+const DRY_SPARE: Duration = Duration::from_millis(1500);
 /// and is given this long. Sent again sooner, it forks the tour: `journal/storms.md`.
 const DRY_FOLLOW: Duration = Duration::from_secs(50);
 const GUESTS_MAX: usize = 32;
@@ -133,7 +133,7 @@ impl Guests {
 
     pub fn await_follower(&mut self, now: Time, step: Step) {
         let echo = if step.is_being_called { HOLD } else { Duration::ZERO };
-        let wait = if step.spare.seconds() < DRY_SPARE_S {
+        let wait = if step.spare.at_least() < DRY_SPARE {
             DRY_FOLLOW
         } else {
             SLOT * step.takers.len() as u32 + FOLLOW + echo

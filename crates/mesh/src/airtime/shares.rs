@@ -23,7 +23,7 @@ const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// payments still to make, and each of these costs many times what it would have.
 const MARKET_FLOOR_SHARE: f32 = 0.05;
 /// The share of the burst that texts then leave, so that the market opens with all of it.
-const MARKET_RESERVE_SHARE: f32 = 0.6;
+const MARKET_RESERVE_SHARE: f32 = 0.8;
 /// A market is gathering once so many handsets have been heard to arrive lately.
 const GATHERING_ARRIVALS: f32 = 25.0;
 /// How much of their floor texts can save up: a full frame at any spreading factor.

@@ -1,7 +1,6 @@
 //! Seeing a batch to its ward and back. The clerk keeps the batch, so only the votes need return.
 //!
-//! While a ward is silent its batches queue on their clerks' handsets, and not in the relays. One at a time is
-//! sent to try the way, and the rest follow when it is answered.
+//! A batch that must wait its turn does so here, and not in the relays.
 
 use alloc::vec::Vec;
 
@@ -12,15 +11,11 @@ use rand::Rng;
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
-use crate::turn::{Backoff, Turn};
+use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 
-/// How far apart batches are sent to a ward that is silent, growing with the silence,
-const PROBE_GAP: Backoff = Backoff::secs(40, 240);
-/// and how far apart those that were held up follow, so that their tours do not collide.
-const FOLLOW_GAP: Duration = Duration::from_secs(4);
 /// How often a clerk that is held up looks whether its turn has come.
-const LOOK: Duration = Duration::from_secs(3);
+const LOOK: Duration = Duration::from_secs(2);
 /// How often a clerk tells its payers that their batch is still in hand.
 pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
 /// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
@@ -38,7 +33,8 @@ pub(super) struct Sent {
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
     sendings: u32,
-    was_held_up: bool,
+    /// Since when it has been waiting its turn.
+    held_since: Option<Time>,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -62,18 +58,6 @@ impl Sent {
         }
     }
 
-    fn is_held_up(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        let lane = bustle.lane(self.submission.batch.ward);
-        let gap = match lane.silence(turn.now) {
-            Some(silence) if bustle.is_thronged(turn) => {
-                (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest)
-            }
-            _ if self.was_held_up => FOLLOW_GAP,
-            _ => Duration::ZERO,
-        };
-        lane.left_at.is_some_and(|at| turn.now < at + gap)
-    }
-
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
         let ticket = Ticket::of(&self.submission.batch);
         // A handset that has just started needs all that it earns for the batch itself.
@@ -83,10 +67,9 @@ impl Sent {
         }
         turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });
         bustle.hear_departure(turn.now, ticket);
-        let patience = bustle.lane(ticket.ward).patience(turn.now);
-        let patience = if bustle.is_thronged(turn) { patience } else { turn.allow_for_queues(patience) };
-        self.send_at = turn.now + patience * (1 << self.sendings.min(DOUBLINGS_MAX));
-        (self.sendings, self.was_held_up) = (self.sendings + 1, false);
+        self.send_at =
+            turn.now + bustle.patience(turn, ticket.ward) * (1 << self.sendings.min(DOUBLINGS_MAX));
+        (self.sendings, self.held_since) = (self.sendings + 1, None);
     }
 }
 
@@ -112,7 +95,7 @@ impl Clerk {
             submission,
             orders,
             sendings: 0,
-            was_held_up: false,
+            held_since: None,
             send_at,
             assure_at,
         });
@@ -126,8 +109,8 @@ impl Clerk {
             if sent.send_at <= now && !sent.is_worth_sending(turn, bustle) {
                 (sent.send_at, sent.assure_at) = (now + SEAL_WAIT, None);
                 continue;
-            } else if sent.send_at <= now && sent.is_held_up(turn, bustle) {
-                (sent.send_at, sent.was_held_up) = (turn.after_about(LOOK), true);
+            } else if sent.send_at <= now && !bustle.may_send(turn, self.ward, sent.held_since) {
+                (sent.send_at, sent.held_since) = (turn.after_about(LOOK), sent.held_since.or(Some(now)));
             } else if sent.send_at <= now {
                 let is_doubtful = sendings + u32::from(!self.is_first_try) >= 2 && sendings % 2 == 1;
                 let to = if is_doubtful { any_seat(turn, self.ward) } else { Address::Ward(self.ward) };

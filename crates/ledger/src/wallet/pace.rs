@@ -1,0 +1,111 @@
+//! How often batches may go to the relays. `journal/overload.md` has the trials behind these figures.
+//!
+//! Most of what a batch costs is the same however few orders it has, so the *headway* between a ward's batches
+//! sets what trade takes of the relays' airtime. It is as short as leaves them a reserve for a rush. When even
+//! full batches are too many, they queue on their clerks' handsets: a relay that has run dry makes everything dearer.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::WardId;
+
+use super::bustle::Bustle;
+use super::lane::Lane;
+use crate::turn::{Backoff, Turn};
+
+/// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
+/// what the ward's round trip leaves of it,
+const WAIT: Duration = Duration::from_secs(70);
+/// but never less than this share.
+const HEADWAY_SHARE_MIN: f32 = 0.65;
+/// Below so many seconds of spare airtime, the wait is so many times longer.
+const STRAINS: [(f32, f32); 6] = [(1.5, 4.0), (3.0, 2.4), (4.5, 1.6), (7.5, 1.45), (9.0, 1.3), (10.5, 1.15)];
+/// Where trade is lighter the headway is a half or a quarter: below so many payments in memory, and with relays
+/// less scarce than this.
+const TRADE_STEPS: [f32; 2] = [12.0, 40.0];
+const SCARCITY_STEPS: [f32; 2] = [0.65, 0.85];
+/// Away from a market, texts leave witnesses little to spare. Only less than this is a sign of strain there.
+const VILLAGE_SPARE: Duration = Duration::from_millis(4500);
+/// A ward that has been silent this long has batches queueing for it, which had better be full.
+const LONG_SILENCE: Duration = Duration::from_secs(180);
+const SILENT_STRAIN: f32 = 2.5;
+
+/// Below so many seconds of spare airtime, a ward's batches are so many seconds apart.
+const WARD_GAPS: [(f32, f32); 2] = [(1.5, 60.0), (3.0, 30.0)];
+/// From this scarcity of the relays round the market, any two batches are so many seconds apart.
+const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 25.0), (1.35, 12.0), (1.25, 4.0)];
+/// How far apart batches try the way to a ward that is silent, growing with the silence,
+const PROBE_GAP: Backoff = Backoff::secs(40, 240);
+/// and how far apart those that were held up follow, so that their tours do not collide.
+const FOLLOW_GAP: Duration = Duration::from_secs(4);
+/// The gaps are shorter by up to this share for a batch that has waited this long, so that the oldest goes first.
+const SENIORITY: (f32, Duration) = (0.3, Duration::from_secs(300));
+/// With so many payments in memory, frames collide enough to double a round trip.
+const RUSH_PAYMENTS: f32 = 600.0;
+
+impl Bustle {
+    /// When a batch that is begun now is to leave. `None` if an order can leave at once.
+    pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
+        let headway = self.headway(turn, ward);
+        // In a throng, a room with no clerk is one whose batch has only just left.
+        if self.is_thronged(turn) {
+            return Some(turn.now + headway);
+        }
+        let is_crowded = self.is_brisk(turn.now) || turn.is_queueing();
+        self.lane(ward).left_at.map(|at| at + headway).filter(|&at| is_crowded && at > turn.now)
+    }
+
+    fn headway(&self, turn: &Turn, ward: WardId) -> Duration {
+        let (now, lane) = (turn.now, self.lane(ward));
+        let payments = if self.is_thronged(turn) { f32::MAX } else { self.payments(now) };
+        let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
+        let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
+        let steps =
+            if lane.spare(now) < VILLAGE_SPARE { TRADE_STEPS.len() } else { by_trade.max(by_scarcity) };
+        let wait = WAIT.mul_f32(self.strain(now, lane));
+        wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps)
+    }
+
+    /// Wards share the ways to them, so none goes faster than the usual one can.
+    fn strain(&self, now: Time, lane: &Lane) -> f32 {
+        let of = |lane: &Lane| below(&STRAINS, lane.spare(now)).unwrap_or(1.0);
+        let usual = self.lanes().iter().map(of).sum::<f32>() / self.lanes().len() as f32;
+        of(lane).max(usual).max(if lane.silence(now) > Some(LONG_SILENCE) { SILENT_STRAIN } else { 1.0 })
+    }
+
+    /// The least time between two of the ward's batches, however full.
+    pub fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
+        let lane = self.lane(ward);
+        let probe =
+            lane.silence(turn.now).map(|silence| (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest));
+        Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0))
+            .max(probe.unwrap_or_default())
+    }
+
+    /// Whether a batch may go now, which has been waiting its turn since then, if at all.
+    pub fn may_send(&self, turn: &Turn, ward: WardId, held_since: Option<Time>) -> bool {
+        let waited = held_since.map_or(Duration::ZERO, |since| turn.now.since(since));
+        let share = 1.0 - SENIORITY.0 * waited.div_duration_f32(SENIORITY.1).min(1.0);
+        let is_clear =
+            |lane: &Lane, gap: Duration| lane.left_at.is_none_or(|at| at + gap.mul_f32(share) <= turn.now);
+        let own_gap =
+            self.gap(turn, ward).max(if held_since.is_some() { FOLLOW_GAP } else { Duration::ZERO });
+        let any_gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
+        let any_gap = Duration::from_secs_f32(any_gap.map_or(0.0, |(_, gap)| *gap));
+        !self.is_thronged(turn)
+            || is_clear(self.lane(ward), own_gap) && self.lanes().iter().all(|lane| is_clear(lane, any_gap))
+    }
+
+    /// How long a batch is away before it is taken to be lost.
+    pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
+        let patience = self.lane(ward).patience(turn.now);
+        if self.is_thronged(turn) {
+            let rush = (self.payments(turn.now) / RUSH_PAYMENTS).min(1.0);
+            patience.mul_f32(1.0 + rush * rush)
+        } else {
+            turn.allow_for_queues(patience)
+        }
+    }
+}
+
+fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {
+    table.iter().find(|(seconds, _)| spare.as_secs_f32() < *seconds).map(|(_, value)| *value)
+}
