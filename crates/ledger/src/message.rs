@@ -87,7 +87,7 @@ messages! {
     /// A stallholder to the payers in earshot.
     28 Receipts Acks { paid: Vec<Paid> }
     /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
-    21 WantReceipt Acks { payer: MemberId, seq: Seq, payee: MemberId }
+    21 WantReceipt Retries { payer: MemberId, seq: Seq, payee: MemberId }
     /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
 

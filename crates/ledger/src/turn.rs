@@ -18,10 +18,6 @@ const QUEUEING: f32 = 0.85;
 const QUEUE_FACTOR: u32 = 4;
 const FULL_FRAME: Duration = Duration::from_millis(330);
 
-/// The chatter from which questions to those nearby begin to be put off, and from which nearly all are.
-const CHATTER: (f32, f32) = (0.25, 0.4);
-const HUSHED_MAX: f32 = 0.97;
-
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
 #[derive(Debug, Default)]
 pub struct Effects {
@@ -39,10 +35,6 @@ pub trait Carrier {
     /// Whether this is a handset in a market, and hears many others.
     fn is_in_crowd(&self) -> bool {
         false
-    }
-    /// The share of the last seconds for which this handset's channel was busy.
-    fn chatter(&self) -> f32 {
-        0.0
     }
     /// When this handset last spoke in a room, or the present while it has yet to find the channel clear.
     fn spoke_in_room_at(&self) -> Time {
@@ -88,14 +80,6 @@ impl Turn<'_> {
     /// lengthens the queue that the answer is in.
     pub fn allow_for_queues(&self, wait: Duration) -> Duration {
         if self.is_queueing() { wait * QUEUE_FACTOR } else { wait }
-    }
-
-    /// Whether a question to those nearby should be put off. In a rush hundreds have one, and together they
-    /// would drown the very answers that they are waiting for.
-    pub fn is_too_noisy(&mut self) -> bool {
-        let (quiet, loud) = CHATTER;
-        let noise = ((self.carrier.chatter() - quiet) / (loud - quiet)).clamp(0.0, HUSHED_MAX);
-        self.dice.random::<f32>() < noise
     }
 
     /// Between one and one and a half times `wait` from now, so that nodes do not act in step.

@@ -189,11 +189,6 @@ impl Mesh {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
     }
 
-    /// The share of the last seconds for which a handset's channel was busy.
-    pub fn chatter(&self, now: Time) -> f32 {
-        if let Kind::Handset(handset) = &self.0 { handset.chatter(now) } else { 0.0 }
-    }
-
     /// When this handset last spoke in a room, or `now` while it is waiting to.
     pub fn spoke_in_room_at(&self, now: Time) -> Time {
         if let Kind::Handset(handset) = &self.0 { handset.spoke_in_room_at(now) } else { Time::ZERO }

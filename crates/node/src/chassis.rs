@@ -49,10 +49,6 @@ impl Carrier for MeshAt<'_> {
         self.0.is_in_crowd(self.1)
     }
 
-    fn chatter(&self) -> f32 {
-        self.0.chatter(self.1)
-    }
-
     fn spoke_in_room_at(&self) -> Time {
         self.0.spoke_in_room_at(self.1)
     }

@@ -20,8 +20,10 @@ use crate::turn::{Backoff, Turn};
 const ASSURANCES_MISSED: f32 = 2.3;
 /// A clerk's word is taken for this long. After that it is taken only while the ward is seen to be slow.
 const TRUST: Duration = Duration::from_secs(300);
-/// How long the payee has to answer that the certificate was called out and missed.
-const PAYEE_WAIT: Duration = Duration::from_secs(5);
+/// Before an order is tried again in a market, the payee and the clerk are asked so often what became of it,
+const QUESTIONS: u32 = 3;
+/// and have this long to answer.
+const PAYEE_WAIT: Duration = Duration::from_secs(3);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(8, 256);
 const RETRY_SPREAD: Duration = Duration::from_secs(6);
@@ -44,8 +46,8 @@ pub struct Attempt {
     tries: u32,
     /// When the latest try began. `None` once the witnesses have answered it.
     began: Option<Time>,
-    /// Whether the payee has been asked since then.
-    has_asked: bool,
+    /// How often those nearby have been asked about it since it was last heard of.
+    questions: u32,
     /// When the ward was last seen to be silent, which excuses a clerk.
     stalled_at: Time,
     objections: u32,
@@ -63,7 +65,7 @@ impl Attempt {
             due: now,
             tries: 0,
             began: None,
-            has_asked: false,
+            questions: 0,
             stalled_at: now,
             objections: 0,
             lacked_funds: false,
@@ -105,14 +107,12 @@ impl Purse {
             return;
         }
         let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
-        if is_doubtful && !attempt.has_asked && bustle.is_thronged(turn) {
-            (attempt.has_asked, attempt.due) = (!turn.is_too_noisy(), turn.after_about(PAYEE_WAIT));
-            if attempt.has_asked {
-                ask_payee(turn, &order);
-            }
-            return;
+        if is_doubtful && attempt.questions < QUESTIONS && bustle.is_thronged(turn) {
+            attempt.questions += 1;
+            attempt.due = turn.after_about(PAYEE_WAIT + bustle.receipt_spread(turn.now) / 2);
+            return ask_payee(turn, &order);
         }
-        (attempt.tries, attempt.began, attempt.has_asked) = (attempt.tries + 1, Some(turn.now), false);
+        (attempt.tries, attempt.began, attempt.questions) = (attempt.tries + 1, Some(turn.now), 0);
         let Attempt { tries, objections, told_settled, lacked_funds, .. } = *attempt;
         if attempt.is_unlocking {
             return self.open_round(turn);
@@ -164,7 +164,7 @@ impl Purse {
         let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
         let on_grid = (assurance.at + ASSURANCE_GAP.mul_f32(missed)).as_secs().next_multiple_of(grid_s) + 1;
         attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
-        attempt.has_asked = false;
+        attempt.questions = 0;
     }
 
     /// A batch came back in which the member's order did not get five votes.

@@ -31,7 +31,7 @@ const SLOW_AGAIN: Duration = Duration::from_secs(600);
 const TRIES_PER_SEARCH: u32 = 2;
 const THRONG_TRIES_PER_SEARCH: u32 = 8;
 /// Between two questions that go back to a market by way of the relays.
-const SEARCH_AGAIN: Backoff = Backoff::secs(120, 3600);
+const SEARCH_AGAIN: Backoff = Backoff::secs(60, 900);
 
 struct Delivery {
     certificate: Certificate,
@@ -61,22 +61,22 @@ impl Delivery {
         let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
         let is_near =
             (is_thronged || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
-        if is_near && turn.is_too_noisy() {
-            return AGAIN.first;
-        }
+
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = is_thronged || self.certificate.batch.orders.len() >= MARKET_ORDERS;
         let is_overdue = self.tries >= PROMPT_TRIES;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
-        turn.send(to, if is_overdue && !is_near { Urgency::Text } else { Urgency::Payment }, &message);
+        // Thirty payers may be waiting for the batch that this would hold up.
+        let can_wait = !is_near && (is_overdue || was_called);
+        turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
         let wait = if is_overdue {
             SLOW_AGAIN
         } else if is_near {
             AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
-        } else if was_called && !is_thronged {
-            SEARCH_AGAIN.after(self.searches)
+        } else if was_called && !is_thronged || turn.is_queueing() && self.searches > 0 {
+            turn.allow_for_queues(SEARCH_AGAIN.after(self.searches))
         } else {
             turn.allow_for_queues(AGAIN.after(self.tries))
         };
@@ -111,7 +111,7 @@ impl Deliveries {
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if bustle.is_called_out(turn, &certificate) {
-            turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now))
+            turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now) * 5 / 4)
         } else {
             turn.now
         };

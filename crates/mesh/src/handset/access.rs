@@ -15,6 +15,9 @@ pub enum Rank {
     /// One of the hundreds that a rush brings to a room.
     Offer,
     Rest,
+    /// Its sender will ask again. In a rush hundreds have one, and if they all stayed in line for the channel
+    /// they would drown the very answers that they are waiting for.
+    Question,
 }
 
 /// Carrier sense with backoff.
@@ -43,6 +46,7 @@ impl Access {
     const BACKOFF: Duration = Duration::from_millis(120);
     const OFFER_BACKOFF: Duration = Duration::from_millis(250);
     const OFFER_DOUBLINGS_MAX: u8 = 6;
+    const QUESTION_TRIES: u8 = 2;
     const DOUBLINGS_MAX: u8 = 6;
     /// A clear channel is no longer known to be clear after this.
     const CLEAR_LIFE: Duration = Duration::from_millis(100);
@@ -79,7 +83,7 @@ impl Access {
         let gap = match rank {
             Rank::Answer => Duration::ZERO,
             Rank::First | Rank::Offer => Self::FIRST_GAP,
-            Rank::Rest => Self::GAP,
+            Rank::Rest | Rank::Question => Self::GAP,
         };
         if now < self.last_end + gap {
             // All who were put off by the gap must not come back at its end together.
@@ -104,7 +108,7 @@ impl Access {
                     Rank::Answer | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }
-                    Rank::Rest => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
+                    Rank::Rest | Rank::Question => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
                 };
                 self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 self.busy = self.busy.saturating_add(1);
@@ -112,6 +116,10 @@ impl Access {
             }
             _ => self.last_end = now,
         }
+    }
+
+    pub fn is_crowded_out(&self) -> bool {
+        self.busy >= Self::QUESTION_TRIES
     }
 
     /// Something that goes first need not sit out the backoff of something that did not.

@@ -148,10 +148,6 @@ impl Handset {
         }
     }
 
-    pub fn chatter(&self, now: Time) -> f32 {
-        self.access.load(now)
-    }
-
     pub fn spoke_in_room_at(&self, now: Time) -> Time {
         let is_waiting = self.core.custody.waiting.iter().any(|held| matches!(held.piece.to, End::Room(_)));
         if is_waiting { now } else { self.spoke_in_room_at }

@@ -106,11 +106,18 @@ impl Handset {
         let rank = match (to, route.hop) {
             _ if piece.is_offer() => Rank::Offer,
             (End::Room(_), _) => Rank::Answer,
+            (_, Hop::All) if *purpose == Purpose::Retries => Rank::Question,
             (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
-            (End::Nearby, _) if matches!(purpose, Purpose::Acks | Purpose::Retries) => Rank::Rest,
+            (End::Nearby, _) if *purpose == Purpose::Acks => Rank::Rest,
             _ if *urgency == Urgency::Payment => Rank::First,
             _ => Rank::Rest,
         };
+        if rank == Rank::Question && self.access.is_crowded_out() {
+            self.core.custody.waiting.remove(index);
+            self.access.hurry();
+            self.core.wake_at(now);
+            return None;
+        }
         let channel = match (route.hop, to, clear) {
             _ if self.asks_crowd(route) => COMMON,
             (Hop::Relay { .. } | Hop::Any(_), _, Some(tuning))

@@ -5,7 +5,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency, WardId};
+use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
 use rand::Rng;
 
 use super::{Assurance, Clerk};
@@ -39,6 +39,8 @@ pub(super) struct Sent {
     send_at: Time,
     /// `None` once it is given up.
     assure_at: Option<Time>,
+    /// Whether a payer has asked after it since they were last told.
+    was_asked: bool,
 }
 
 impl Sent {
@@ -98,6 +100,7 @@ impl Clerk {
             held_since: None,
             send_at,
             assure_at,
+            was_asked: false,
         });
     }
 
@@ -121,10 +124,19 @@ impl Clerk {
             } else if sent.sendings == sendings && sent.is_shared() {
                 turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
             }
-            sent.assure_at = Some(now + ASSURANCE_GAP);
+            (sent.assure_at, sent.was_asked) = (Some(now + ASSURANCE_GAP), false);
             let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
             self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
         }
+    }
+
+    /// Says whether the payer's order is in hand here, in which case its payers are soon told so again.
+    pub(super) fn reassure(&mut self, payer: MemberId) -> bool {
+        let holds =
+            |sent: &&mut Sent| !sent.was_asked && sent.orders.iter().any(|held| held.order.payer == payer);
+        let Some(sent) = self.sent.iter_mut().find(holds) else { return false };
+        (sent.assure_at, sent.was_asked) = (sent.assure_at.map(|at| at - ASSURANCE_GAP * 3 / 4), true);
+        true
     }
 
     /// Returns the certificate when a seal completes one.

@@ -130,6 +130,7 @@ impl Clerk {
                 }
                 return !self.assurances.is_empty();
             }
+            Message::Missed { payer, .. } => return self.reassure(*payer),
             Message::Spoiled { batch } => self.weed(turn, *batch),
             Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
