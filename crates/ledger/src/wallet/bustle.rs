@@ -14,6 +14,8 @@ use crate::turn::Turn;
 const MEMORY: Duration = Duration::from_secs(120);
 /// With fewer payments than this in memory, nobody is likely to join a batch.
 const BRISK_PAYMENTS: f32 = 3.0;
+/// With this many, frames collide often enough that things must be said more often and asked less.
+const RUSH_PAYMENTS: f32 = 300.0;
 /// With so many orders a batch was gathered at a market.
 pub const MARKET_ORDERS: usize = 6;
 /// How long one such batch is taken to mean that a market is on, and the same while a crowd can be heard.
@@ -86,6 +88,10 @@ impl Bustle {
         self.payments(now) >= BRISK_PAYMENTS
     }
 
+    pub fn is_rush(&self, now: Time) -> bool {
+        self.payments(now) >= RUSH_PAYMENTS
+    }
+
     /// Whether this is a market in full swing. One full batch says more to a handset that has just
     /// arrived than its own count does.
     pub fn is_thronged(&self, turn: &Turn) -> bool {
@@ -96,6 +102,11 @@ impl Bustle {
     /// Whether a clerk calls this certificate out, so that payees in earshot need not be shown it.
     pub fn is_called_out(&self, turn: &Turn, certificate: &Certificate) -> bool {
         certificate.batch.orders.len() > 1 || self.is_brisk(turn.now) || self.is_thronged(turn)
+    }
+
+    /// How long after a certificate is called its receipts will have been read out.
+    pub fn receipt_wait(&self, now: Time) -> Duration {
+        self.receipt_spread(now) * if self.is_rush(now) { 2 } else { 1 }
     }
 
     pub fn receipt_spread(&self, now: Time) -> Duration {

@@ -39,7 +39,7 @@ const FOLLOW_GAP: Duration = Duration::from_secs(4);
 /// The gaps are shorter by up to this share for a batch that has waited this long, so that the oldest goes first.
 const SENIORITY: (f32, Duration) = (0.3, Duration::from_secs(300));
 /// With so many payments in memory, frames collide enough to double a round trip.
-const RUSH_PAYMENTS: f32 = 600.0;
+const SLOW_PAYMENTS: f32 = 600.0;
 
 impl Bustle {
     /// When a batch that is begun now is to leave. `None` if an order can leave at once.
@@ -98,7 +98,7 @@ impl Bustle {
     pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
         let patience = self.lane(ward).patience(turn.now);
         if self.is_thronged(turn) {
-            let rush = (self.payments(turn.now) / RUSH_PAYMENTS).min(1.0);
+            let rush = (self.payments(turn.now) / SLOW_PAYMENTS).min(1.0);
             patience.mul_f32(1.0 + rush * rush)
         } else {
             turn.allow_for_queues(patience)

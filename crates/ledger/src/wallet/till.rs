@@ -251,9 +251,9 @@ impl Till {
         true
     }
 
-    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
+    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, bustle: &Bustle) {
         let now = turn.now;
-        self.receipts.handle_timeout(turn, secret);
+        self.receipts.handle_timeout(turn, secret, bustle.is_rush(now).then(|| bustle.receipt_spread(now)));
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;

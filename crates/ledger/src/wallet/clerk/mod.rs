@@ -20,8 +20,10 @@ use crate::turn::{Turn, earliest};
 const RETRY_GATHERING: Duration = Duration::from_secs(10);
 /// An order can be lengthened until this long before its batch leaves.
 const LAST_OFFER: Duration = Duration::from_secs(3);
-/// The pauses between the calls of a certificate. One call misses about one hearer in ten.
-const CALL_GAPS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(3)];
+/// The pauses between the calls of a certificate. One call misses about one hearer in ten. The last is
+/// made only in a rush, when it misses three, and a stallholder who is paying may be in a room for all the others.
+const CALL_GAPS: [Duration; 3] =
+    [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(12)];
 
 /// What a purse wants sent to its ward.
 pub enum Handover {
@@ -153,13 +155,14 @@ impl Clerk {
             self.dispatch_orders(turn, orders);
         }
         self.send_due(turn, bustle);
+        let gaps = &CALL_GAPS[..CALL_GAPS.len() - usize::from(!bustle.is_rush(turn.now))];
         self.calls.retain_mut(|call| {
             if call.due > turn.now {
                 return true;
             }
             turn.send(Address::Nearby, Urgency::Payment, &call.message);
             call.times += 1;
-            CALL_GAPS.get(call.times - 1).map(|&gap| call.due = turn.after_about(gap)).is_some()
+            gaps.get(call.times - 1).map(|&gap| call.due = turn.after_about(gap)).is_some()
         });
     }
 
