@@ -133,6 +133,17 @@ messages! {
     27 Totals Upkeep { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> }
 }
 
+impl Message {
+    /// If this shows that a clerk has its seal, the bytes that any other copy of the seal begins with.
+    pub fn ends_seal(self, charter: &Charter) -> Option<[u8; 4]> {
+        let Self::Cry { certificate: Certificate { batch, tally }, spare } = self else { return None };
+        Self::Seal { ward: batch.ward, batch: batch.reference(), tally, spare }
+            .to_bytes(charter)
+            .first_chunk()
+            .copied()
+    }
+}
+
 /// A clerk's answer to offers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RollCall {

@@ -61,7 +61,7 @@ pub enum Role {
 pub enum Event {
     /// A parcel for this node. `from` is only a claim. It may come twice, late or out of order.
     Arrived { port: Port, from: Address, bytes: Vec<u8> },
-    /// Relays only: a whole ledger parcel that was heard on its way to someone else.
+    /// Relays only: a whole ledger parcel that was heard on its way to someone else, or called out to a crowd.
     Overheard { from: Address, to: Address, bytes: Vec<u8> },
     /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
     /// given up in silence.
@@ -101,6 +101,13 @@ impl Mesh {
     pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel) {
         if let Kind::Relay(relay) = &mut self.0 {
             relay.cry(now, port, parcel);
+        }
+    }
+
+    /// Relays only: the ledger's answers to handsets that begin with these bytes are not worth carrying any more.
+    pub fn drop_answers(&mut self, now: Time, opening: [u8; 4]) {
+        if let Kind::Relay(relay) = &mut self.0 {
+            relay.drop_answers(now, opening);
         }
     }
 

@@ -7,6 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Start, Time};
+use harrow_charter::Address;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
@@ -74,6 +75,14 @@ impl Relay {
                         witness.handle_message(turn, from, message)
                     });
                     self.heed_failures(now, Some(from));
+                }
+                Event::Overheard { to: Address::Nearby, bytes, .. } => {
+                    let charter = self.chassis.atlas.charter();
+                    if let Some(opening) =
+                        Message::from_bytes(&bytes, charter).ok().and_then(|it| it.ends_seal(charter))
+                    {
+                        self.chassis.mesh.drop_answers(now, opening);
+                    }
                 }
                 Event::Overheard { from, bytes, .. } => {
                     self.tell_witnesses(now, &bytes, |witness, turn, message| {

@@ -162,7 +162,10 @@ impl Purse {
         }
         let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
         let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
-        let on_grid = (assurance.at + ASSURANCE_GAP.mul_f32(missed)).as_secs().next_multiple_of(grid_s) + 1;
+        let on_grid = (assurance.at + (ASSURANCE_GAP + bustle.receipt_spread(turn.now) / 2).mul_f32(missed))
+            .as_secs()
+            .next_multiple_of(grid_s)
+            + 1;
         attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
         attempt.questions = 0;
     }

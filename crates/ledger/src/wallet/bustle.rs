@@ -25,8 +25,8 @@ const CROWD_MEMORY: Duration = Duration::from_secs(5400);
 const NEWS_AGE_MAX: Duration = Duration::from_secs(1800);
 /// Receipts can wait and certificates cannot, so in a rush receipts are spread out by this much for
 /// each payment in memory.
-const RECEIPT_SPREAD_PER_PAYMENT: Duration = Duration::from_millis(40);
-const RECEIPT_SPREAD_MAX: Duration = Duration::from_secs(45);
+const RECEIPT_SPREAD_PER_PAYMENT: Duration = Duration::from_millis(70);
+const RECEIPT_SPREAD_MAX: Duration = Duration::from_secs(70);
 
 pub struct Bustle {
     /// One for each ward.

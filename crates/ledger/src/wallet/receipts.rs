@@ -17,7 +17,7 @@ use crate::turn::{Turn, earliest};
 /// A certificate may be shown several times over, and one receipt answers them all.
 const REPEAT_GAP: Duration = Duration::from_secs(5);
 /// A receipt that was read out this lately is read out once more with the next, since it may have been missed.
-const ENCORE: Duration = Duration::from_secs(90);
+const ENCORE: Duration = Duration::from_secs(120);
 /// So many fit in a frame.
 const READ_OUT_MAX: usize = 28;
 

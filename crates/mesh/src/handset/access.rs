@@ -41,7 +41,7 @@ impl Access {
     const CROWD_LOAD: f32 = 0.04;
     /// A relay that starts in the gap can be sensed after this.
     const FIRST_GAP: Duration = Duration::from_millis(16);
-    const GAP: Duration = Duration::from_millis(50);
+    const GAP: Duration = Duration::from_millis(36);
     const FIRST_BACKOFF: Duration = Duration::from_millis(60);
     const BACKOFF: Duration = Duration::from_millis(120);
     const OFFER_BACKOFF: Duration = Duration::from_millis(250);

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
-use harrow_charter::{RelayId, Urgency};
+use harrow_charter::{Address, RelayId, Urgency};
 
 use super::Relay;
 use super::acks::Owed;
@@ -162,6 +162,8 @@ impl Relay {
         if piece.to == End::Nearby || matches!((hop, piece.to), (Hop::Pocket, End::Around(_))) {
             if is_relayed {
                 self.core.arrive(now, piece.clone());
+            } else if let (Port::Ledger, None, Some(from)) = (piece.port, piece.part, piece.from.address()) {
+                self.core.tell(Event::Overheard { from, to: Address::Nearby, bytes: piece.bytes.clone() });
             }
             return;
         }

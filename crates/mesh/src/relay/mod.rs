@@ -11,6 +11,7 @@ mod find;
 mod hear;
 mod posers;
 mod speak;
+mod spent;
 mod twins;
 
 use core::ops::Range;
@@ -27,6 +28,7 @@ use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
 use self::speak::Crowd;
+use self::spent::Spent;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, patience};
@@ -60,6 +62,7 @@ pub struct Relay {
     claims: Claims,
     beacons: Beacons,
     crowd: Crowd,
+    spent: Spent,
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
@@ -81,6 +84,7 @@ impl Relay {
             claims: Claims::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
+            spent: Spent::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
             quiet_until: now,
@@ -164,6 +168,8 @@ impl Relay {
     fn take(&mut self, now: Time, mut held: Held) {
         if self.is_end_of(held.piece.to) {
             return self.core.arrive(now, held.piece);
+        } else if self.spent.contains(now, &held.piece) {
+            return;
         }
         held.due = now + self.company_wait(held.urgency);
         if held.piece.port == Port::Post {

@@ -63,7 +63,11 @@ impl Sent {
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
         let ticket = Ticket::of(&self.submission.batch);
         // A handset that has just started needs all that it earns for the batch itself.
-        let calls = if turn.is_dry() { 0 } else { 1 + usize::from(bustle.is_thronged(turn)) };
+        let calls = if turn.is_dry() {
+            0
+        } else {
+            1 + usize::from(bustle.is_thronged(turn) && !bustle.is_rush(turn.now))
+        };
         for _ in 0..calls {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ticket });
         }
@@ -124,7 +128,8 @@ impl Clerk {
             } else if sent.sendings == sendings && sent.is_shared() {
                 turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
             }
-            (sent.assure_at, sent.was_asked) = (Some(now + ASSURANCE_GAP), false);
+            (sent.assure_at, sent.was_asked) =
+                (Some(now + ASSURANCE_GAP + bustle.receipt_spread(now) / 3), false);
             let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
             self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
         }
