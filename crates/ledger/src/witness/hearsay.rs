@@ -16,6 +16,7 @@ use crate::turn::{Backoff, Turn};
 
 /// From the last sign of a tour to asking how it ended.
 const PATIENCE: Backoff = Backoff::secs(12, 120);
+const DRY_PATIENCE: Duration = Duration::from_secs(200);
 const ASKS_MAX: u32 = 3;
 const BATCHES_MAX: usize = 128;
 
@@ -129,6 +130,7 @@ impl Witness {
 
     pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
         self.guests.forget(batch);
+        self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {
             rumour.ask_at = None;
@@ -152,6 +154,12 @@ impl Witness {
             .map(|(batch, it)| (*batch, it.involved))
             .collect();
         for (batch, involved) in due {
+            // In a dry ward the tour is most likely still waiting somewhere.
+            let heard_at = self.hearsay.rumour(turn.now, batch).at;
+            if self.is_ward_dry(turn) && turn.now < heard_at + DRY_PATIENCE {
+                self.hearsay.rumour(turn.now, batch).ask_at = Some(heard_at + DRY_PATIENCE);
+                continue;
+            }
             let peer = self
                 .cheapest_peer(turn, involved.others().with(self.seat))
                 .filter(|&peer| self.trips.is_in_earshot(self.seat, peer));

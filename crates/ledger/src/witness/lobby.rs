@@ -1,11 +1,10 @@
-//! Where full batches wait for the ward to have airtime. A tour among dry witnesses costs twice as much,
-//! since no step is followed in time and each is sent again, so it is better not begun.
+//! Where batches wait for the ward to have airtime. A tour among dry witnesses costs several times as much, since no
+//! step is followed in time and each is sent again. So a dry ward makes one tour at a time, and rests after each.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::BTreeMap;
 use core::cmp::Reverse;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::QUORUM;
 
 use super::Witness;
 use crate::papers::Reference;
@@ -17,18 +16,38 @@ const LOOK: Duration = Duration::from_secs(4);
 const RESERVE_MIN: Duration = Duration::from_millis(1500);
 /// The price of a relay that has all but nothing left.
 const DRY_PRICE: f32 = 70.0;
-/// Word of the peers' airtime may be old, so one tour goes this often whatever it says.
-const DOUBT: Duration = Duration::from_secs(75);
-/// While full batches wait, a small one is let past this often.
-const SMALL_GAP: Duration = Duration::from_secs(300);
-/// Batches within so many orders of each other go in order of age.
-const ORDERS_PER_RANK: usize = 12;
+/// A ward with so many such seats, among busy relays, is dry.
+const DRY_SEATS: usize = 2;
+/// It begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`
+/// has the trials behind all of these.
+const REST: Duration = Duration::from_secs(45);
+/// When airtime comes back, it goes on so for a while with shorter rests, or every lobby would empty at once.
+const CAREFUL_SPELL: Duration = Duration::from_secs(300);
+const SHORT_REST: Duration = Duration::from_secs(20);
+/// A tour that has not been heard of for this long is lost.
+const TOUR_SILENCE: Duration = Duration::from_secs(300);
+/// A seat that is always hearing of others' tours still begins one this often.
+const REST_MAX: Duration = Duration::from_secs(900);
+/// Inquiries and statements have no place to wait, so a dry ward lets one pass this often.
+const ASIDE_GAP: Duration = Duration::from_secs(240);
+/// The fullest batch goes first, but one in so many is the oldest.
+const OLDEST_ONE_IN: u32 = 4;
+/// By then its payers have tried again in some other batch.
+const WAIT_MAX: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 pub struct Lobby {
-    waiting: BTreeSet<Reference>,
+    /// When each came.
+    waiting: BTreeMap<Reference, Time>,
     look_at: Time,
-    small_passed_at: Time,
+    departures: u32,
+    /// When each tour was last heard of.
+    under_way: BTreeMap<Reference, Time>,
+    /// When a new one was, and when this seat last began one, or one that was not a tour.
+    stirred_at: Time,
+    began_at: Time,
+    aside_at: Time,
+    careful_until: Time,
 }
 
 impl Lobby {
@@ -41,40 +60,69 @@ impl Lobby {
             self.look_at = now;
         }
         if self.waiting.len() < WAITING_MAX {
-            self.waiting.insert(batch);
+            self.waiting.entry(batch).or_insert(now);
         }
     }
 
-    pub fn lets_small_pass(&mut self, now: Time) -> bool {
-        let may_pass = self.waiting.is_empty() || now.since(self.small_passed_at) >= SMALL_GAP;
-        if may_pass {
-            self.small_passed_at = now;
+    pub fn hear_of_tour(&mut self, now: Time, batch: Reference) {
+        self.under_way.retain(|_, heard| now.since(*heard) < TOUR_SILENCE);
+        if self.under_way.len() < WAITING_MAX && self.under_way.insert(batch, now).is_none() {
+            self.stirred_at = now;
         }
-        may_pass
+    }
+
+    pub fn hear_end(&mut self, batch: Reference) {
+        self.under_way.remove(&batch);
+    }
+
+    fn has_rested(&self, now: Time, rest: Duration) -> bool {
+        self.under_way.values().all(|&heard| now.since(heard) >= TOUR_SILENCE)
+            && now.since(self.stirred_at.max(self.began_at)) >= rest
+            || now.since(self.began_at) >= REST_MAX
     }
 }
 
 impl Witness {
+    pub(super) fn is_ward_dry(&self, turn: &Turn) -> bool {
+        let is_dry = |&&seat: &&_| turn.carrier.price_of(seat).is_some_and(|price| price >= DRY_PRICE);
+        turn.carrier.reserve() < RESERVE_MIN
+            || turn.is_queueing() && self.seats.iter().filter(is_dry).count() >= DRY_SEATS
+    }
+
+    /// Whether an inquiry, a statement or a closing may set out now.
+    pub(super) fn lets_aside_pass(&mut self, turn: &Turn) -> bool {
+        let may_pass = !self.is_ward_dry(turn) || turn.now.since(self.lobby.aside_at) >= ASIDE_GAP;
+        if may_pass {
+            (self.lobby.aside_at, self.lobby.began_at) = (turn.now, turn.now);
+        }
+        may_pass
+    }
+
     pub(super) fn tend_lobby(&mut self, turn: &mut Turn) {
         if self.lobby.due().is_none_or(|due| due > turn.now) {
             return;
         }
         self.lobby.look_at = turn.after_about(LOOK);
-        let has_airtime = |&&seat: &&_| turn.carrier.price_of(seat).is_some_and(|price| price < DRY_PRICE);
-        let is_ward_ready = self.seats.iter().filter(has_airtime).count() >= QUORUM
-            || turn.now.since(self.trips.began_at) >= DOUBT;
-        if turn.carrier.reserve() < RESERVE_MIN || !is_ward_ready {
+        let is_dry = self.is_ward_dry(turn);
+        if is_dry {
+            self.lobby.careful_until = turn.now + CAREFUL_SPELL;
+        }
+        let rest = if is_dry { REST } else { SHORT_REST };
+        if turn.now < self.lobby.careful_until && (!self.lobby.has_rested(turn.now, rest) || turn.is_dry()) {
             return;
         }
-        let rank = |batch: &Reference| {
+        let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
+        let rank = |(batch, came): (&Reference, &Time)| {
             let batch = &self.hearsay.submission(*batch)?.0.batch;
             let open = batch.orders.iter().filter(|order| order.seq >= self.books.account(order.payer).next);
-            Some((open.count().div_ceil(ORDERS_PER_RANK), Reverse(batch.stamp))).filter(|(rank, _)| *rank > 0)
+            let size = open.count().checked_ilog2().filter(|_| turn.now.since(*came) < WAIT_MAX)?;
+            Some((if is_oldests_turn { 0 } else { size }, Reverse(*came)))
         };
-        let best = self.lobby.waiting.iter().copied().max_by_key(rank);
-        self.lobby.waiting.retain(|batch| rank(batch).is_some());
-        if let Some(batch) = best.filter(|batch| self.lobby.waiting.remove(batch)) {
-            self.set_out(turn, batch, true);
+        self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());
+        if let Some((&batch, _)) = self.lobby.waiting.iter().max_by_key(|&it| rank(it)) {
+            self.lobby.waiting.remove(&batch);
+            (self.lobby.began_at, self.lobby.departures) = (turn.now, self.lobby.departures.wrapping_add(1));
+            self.set_out(turn, batch);
         }
     }
 }

@@ -142,7 +142,6 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
-        self.note_trip(turn, message);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
@@ -218,7 +217,6 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
-        self.note_trip(turn, message);
         let peer = self.seat_of(from);
         match message.clone() {
             Message::Submit { submission } if is_device(from) => {
@@ -323,6 +321,7 @@ impl Witness {
         self.books.enter(key, record, turn.charter, &mut turn.effects.writes);
         if let Some(batch) = batch {
             self.locks.release(&self.books, turn.writes());
+            self.lobby.hear_end(batch.reference());
             self.hearsay.note_sealed(turn.now, batch.reference(), key);
             batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }

@@ -55,16 +55,12 @@ impl Witness {
         if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying {
             return;
         }
-        if submission.batch.orders.len() >= WORTH_A_WAIT {
-            self.lobby.admit(turn.now, batch);
-            self.tend_lobby(turn);
-        } else if self.lobby.lets_small_pass(turn.now) {
-            self.set_out(turn, batch, false);
-        }
+        self.lobby.admit(turn.now, batch);
+        self.tend_lobby(turn);
     }
 
-    pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference, has_waited: bool) {
-        if let Some(trip) = self.begin_trip(turn, has_waited) {
+    pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference) {
+        if let Some(trip) = self.begin_trip(turn, true) {
             let step = Step {
                 batch,
                 trip,
@@ -112,6 +108,9 @@ impl Witness {
             self.catch_up.note_waking(turn, from, step.is_from_waking);
         }
         self.guests.hear_step(&step);
+        if !self.hearsay.has_ended(batch, &self.books) {
+            self.lobby.hear_of_tour(turn.now, batch);
+        }
         let place = step.takers.iter().position(|&seat| seat == self.seat);
         // A step that is said again because its follower was not heard must not start a second branch.
         let is_stale = self.trips.hear_progress(turn.now, batch, step.trip, step.tally.votes.len());
@@ -254,6 +253,7 @@ impl Witness {
             return self.hear_seal(turn, None, batch, step.tally);
         };
         self.hearsay.note_tour(turn, batch, Seats::default());
+        self.lobby.hear_of_tour(turn.now, batch);
         step.takers = self.trips.takers(self.seat, &ranked);
         step.is_being_called = self.hearsay.was_called_since(batch, turn.now - HOLD);
         if step.takers.is_empty() {

@@ -10,7 +10,7 @@ use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
 use rand::Rng;
 
 use super::Witness;
-use crate::message::{Message, Step, Trip};
+use crate::message::{Step, Trip};
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
 
@@ -19,10 +19,6 @@ const REMEMBERED_MAX: usize = 256;
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.
 const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
-/// A witness with less airtime in hand than this is dry. The trips under way then need all that it earns,
-const DRY_RESERVE: Duration = Duration::from_millis(1200);
-/// so it starts another only if none has started for this long: about what a ward can keep up for good.
-const DRY_GAP: Duration = Duration::from_secs(30);
 /// The size of a frame with a sum of votes in it.
 const FRAME_BYTES: usize = 66;
 /// Makes a seat that is catching up, or seems down, the last to be tried.
@@ -40,8 +36,6 @@ pub struct Trips {
     /// How far each lap had got when it was last here.
     progress: BTreeMap<(Reference, u8), (Time, usize)>,
     probed_at: Time,
-    /// When any seat was last known to start a trip.
-    pub began_at: Time,
     /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
     hops: [[f32; SEATS]; SEATS],
     /// The chance that a frame said aloud by one seat is heard by another.
@@ -74,7 +68,7 @@ impl Trips {
         for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
             hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
         }
-        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, began_at: Time::ZERO, hops, hears }
+        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears }
     }
 
     pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {
@@ -158,7 +152,7 @@ struct Prices {
 
 impl Witness {
     /// A trip that starts here, unless it would most likely be wasted.
-    pub(super) fn begin_trip(&mut self, turn: &mut Turn, may_wait: bool) -> Option<Trip> {
+    pub(super) fn begin_trip(&mut self, turn: &mut Turn, has_waited: bool) -> Option<Trip> {
         let is_ready = |&seat: &Seat| {
             if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
         };
@@ -169,22 +163,10 @@ impl Witness {
             }
             self.trips.probed_at = turn.now;
         }
-        if !may_wait && turn.carrier.reserve() < DRY_RESERVE && turn.now.since(self.trips.began_at) < DRY_GAP
-        {
+        if !has_waited && !self.lets_aside_pass(turn) {
             return None;
         }
-        self.trips.began_at = turn.now;
         Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })
-    }
-
-    pub(super) fn note_trip(&mut self, turn: &Turn, message: &Message) {
-        if let Message::Tour { step: Step { trip, .. }, .. }
-        | Message::Inquiry { trip, .. }
-        | Message::Draft { trip, is_urgent: true, .. } = message
-            && trip.visited.count() <= 2
-        {
-            self.trips.began_at = turn.now;
-        }
     }
 
     fn price_of(&self, turn: &Turn, seat: Seat) -> f32 {

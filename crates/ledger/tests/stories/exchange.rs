@@ -87,7 +87,9 @@ enum Machine {
 }
 
 /// Prefers low seats, so that a story knows who votes.
-struct Network;
+struct Network {
+    reserve: Duration,
+}
 
 impl Carrier for Network {
     fn price_of(&self, relay: RelayId) -> Option<f32> {
@@ -99,7 +101,7 @@ impl Carrier for Network {
     }
 
     fn reserve(&self) -> Duration {
-        Duration::from_secs(10)
+        self.reserve
     }
 
     fn locate(&self, device: Address) -> Address {
@@ -116,6 +118,8 @@ type Loss = Box<dyn FnMut(Address, Address, &Message) -> bool>;
 pub struct Exchange {
     pub charter: Charter,
     pub now: Time,
+    /// The airtime that every node has in hand.
+    pub reserve: Duration,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -134,6 +138,7 @@ impl Exchange {
         let mut exchange = Self {
             charter: charter(),
             now: Time::from_secs(1000),
+            reserve: Duration::from_secs(10),
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
@@ -212,7 +217,7 @@ impl Exchange {
             now,
             charter,
             verifier: &Pairings,
-            carrier: &Network,
+            carrier: &Network { reserve: self.reserve },
             dice,
             effects: &mut effects,
         });

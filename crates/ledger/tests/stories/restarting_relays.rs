@@ -1,9 +1,11 @@
+use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome::Completed;
 
+use crate::cheats::{order, submission};
 use crate::exchange::*;
 
 /// Ann's payment has four votes, one of them this witness's, and she has gone.
@@ -149,4 +151,24 @@ fn a_witness_that_missed_more_than_any_sketch_can_tell_gets_it_all() {
     exchange.wait_s(60);
     assert!(exchange.is_awake(last));
     assert_eq!(certificates(&exchange.disks[&last]), certificates(&exchange.disks[&first]));
+}
+
+#[test]
+fn a_ward_that_has_next_to_no_airtime_begins_no_tour_while_one_is_held_up_and_loses_no_batch() {
+    let mut exchange = Exchange::new();
+    exchange.reserve = Duration::from_secs(1);
+    let first = exchange.witnesses(ANN)[0];
+    exchange
+        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 3));
+    for payer in [ANN, BEN, CAT] {
+        let submission = submission(&exchange, order(payer, 0, VENDOR, 100), payer);
+        exchange.say(handset(payer), first, Message::Submit { submission });
+        exchange.wait_s(60);
+    }
+    let has_voted = |exchange: &Exchange| open_votes(&exchange.disks[&first]).unwrap().len();
+    assert_eq!(has_voted(&exchange), 1);
+
+    exchange.heal();
+    exchange.wait_s(600);
+    assert!(certificates(&exchange.disks[&first]).unwrap().len() >= 2);
 }
