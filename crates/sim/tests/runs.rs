@@ -42,6 +42,22 @@ fn a_calm_hour_keeps_every_promise_and_stops_once_all_is_settled() {
 }
 
 #[test]
+fn a_crowd_leaves_the_same_record_on_any_number_of_threads() {
+    let mut draft =
+        Recipe { handsets: 400, members: 400, minutes: 5, payments: 60, ..Recipe::HAMLET }.draw(1);
+    draft.events.retain(|line| line.t < 600.0);
+    draft.settings.end_s = 600.0;
+    let on = |threads| {
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .build()
+            .unwrap()
+            .install(|| play(&draft).1.record)
+    };
+    assert!(on(1) == on(3));
+}
+
+#[test]
 fn one_seed_gives_one_record_and_another_seed_another() {
     let mut draft = Recipe { faults: 20, ..Recipe::HAMLET }.draw(2);
     let record = play(&draft).1.record;
