@@ -6,11 +6,10 @@ use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency, WardId};
 
-use super::clues::{Clue, Clues};
 use super::{Parked, patience};
 use crate::Port;
 use crate::route::Route;
-use crate::wire::{End, Hop, Piece, Pocket, Receipt, Who};
+use crate::wire::{End, Hop, Piece, Receipt, Who};
 
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
@@ -99,15 +98,6 @@ impl Held {
         (self.urgency, !is_brief, !goes_ahead, self.since + handicap)
     }
 
-    /// When an errand joins the texts. One that starves is asked for again and again, which costs more than carrying it.
-    fn promotion(&self) -> Option<Time> {
-        match self.piece.port {
-            _ if self.urgency != Urgency::Errand => None,
-            Port::Ledger => Some(self.since + LEDGER_ERRAND_WAIT),
-            Port::Post => (self.piece.bytes.len() <= ACK_BYTES_MAX).then(|| self.since + ACK_WAIT),
-        }
-    }
-
     /// Whether its route is that of an early sending, which may well have got there. Trying the same relay
     /// again cannot make a twin.
     pub fn sticks(&self) -> bool {
@@ -171,14 +161,10 @@ pub struct Flight {
 
 #[derive(Default)]
 pub struct Custody {
-    /// Most urgent first, and oldest first within an urgency. Only `hold` adds to it.
+    /// Most urgent first, and oldest first within an urgency.
     pub waiting: Vec<Held>,
     /// Bounded by the frames that fit in the longest wait for an ack.
     pub flights: Vec<Flight>,
-    clues: Clues,
-    /// Before these, nothing that waits behind the payments goes stale, and no errand is due to be promoted.
-    next_stale: Time,
-    next_promotion: Time,
 }
 
 impl Custody {
@@ -186,9 +172,6 @@ impl Custody {
     pub fn hold(&mut self, mut held: Held) -> Option<Held> {
         (held.ready, held.due) = (held.ready.max(held.parked_until()), held.due.max(held.parked_until()));
         let place = self.waiting.partition_point(|other| other.rank() <= held.rank());
-        self.clues.add(&held, &self.waiting);
-        self.next_stale = self.next_stale.min(held.stale);
-        self.next_promotion = self.next_promotion.min(held.promotion().unwrap_or(Time::NEVER));
         self.waiting.insert(place, held);
         if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }
     }
@@ -205,21 +188,8 @@ impl Custody {
         self.flights.retain(|flight| !flight.pieces.is_empty());
     }
 
-    pub fn with_gist(&self, gist: u64) -> impl Iterator<Item = &Held> {
-        let waiting = if self.clues.contain(Clue::Gist(gist)) { &self.waiting[..] } else { &[] };
-        waiting
-            .iter()
-            .chain(self.flights.iter().flat_map(|flight| &flight.pieces))
-            .filter(move |held| held.gist == gist)
-    }
-
     pub fn holds(&self, gist: u64) -> bool {
-        self.with_gist(gist).next().is_some()
-    }
-
-    pub fn waiting_for(&mut self, pocket: Pocket) -> impl Iterator<Item = &mut Held> {
-        let waiting = if self.clues.contain(Clue::For(pocket)) { &mut self.waiting[..] } else { &mut [] };
-        waiting.iter_mut().filter(move |held| held.piece.to.pocket() == Some(pocket))
+        self.all().any(|held| held.gist == gist)
     }
 
     /// Lets go of what `speaker` has acked, and returns those flights.
@@ -227,11 +197,9 @@ impl Custody {
         if acks.is_empty() {
             return Vec::new();
         }
-        if acks.iter().any(|&receipt| self.clues.contain(Clue::LeftIn(receipt))) {
-            self.waiting.retain(|held| {
-                !held.last.is_some_and(|(receipt, who)| who == speaker && acks.contains(&receipt))
-            });
-        }
+        self.waiting.retain(|held| {
+            !held.last.is_some_and(|(receipt, who)| who == speaker && acks.contains(&receipt))
+        });
         let is_acked = |flight: &mut Flight| {
             (flight.taker == speaker || flight.far.map(Who::Relay) == Some(speaker))
                 && acks.contains(&flight.receipt)
@@ -256,27 +224,20 @@ impl Custody {
         self.flights.extract_if(.., |flight| flight.until <= now).collect()
     }
 
+    /// An errand that starves is asked for again and again, which costs more than carrying it.
     pub fn promote_old_errands(&mut self, now: Time) {
-        if now < self.next_promotion {
-            return;
-        }
-        let is_due = |held: &mut Held| held.promotion().is_some_and(|at| at <= now);
-        for held in self.waiting.extract_if(.., is_due).collect::<Vec<_>>() {
+        let errands = self.waiting.partition_point(|held| held.urgency < Urgency::Errand);
+        let is_due = |held: &mut Held| match held.piece.port {
+            Port::Ledger => now.since(held.since) >= LEDGER_ERRAND_WAIT,
+            Port::Post => now.since(held.since) >= ACK_WAIT && held.piece.bytes.len() <= ACK_BYTES_MAX,
+        };
+        for held in self.waiting.extract_if(errands.., is_due).collect::<Vec<_>>() {
             self.hold(Held { urgency: Urgency::Text, since: now, ..held });
         }
-        self.next_promotion = self.waiting.iter().filter_map(Held::promotion).min().unwrap_or(Time::NEVER);
     }
 
     pub fn take_stale(&mut self, now: Time) -> Vec<Held> {
-        let is_stale = |held: &mut Held| held.stale <= now;
-        if now < self.next_stale {
-            // A payment with no way is made stale where it lies.
-            let payments = self.waiting.iter().take_while(|held| held.urgency == Urgency::Payment).count();
-            return self.waiting.extract_if(..payments, is_stale).collect();
-        }
-        let stale = self.waiting.extract_if(.., is_stale).collect();
-        self.next_stale = self.waiting.iter().map(|held| held.stale).min().unwrap_or(Time::NEVER);
-        stale
+        self.waiting.extract_if(.., |held| held.stale <= now).collect()
     }
 
     pub fn awaits_prompt_ack(&self) -> bool {

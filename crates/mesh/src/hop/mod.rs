@@ -1,6 +1,5 @@
 //! One hop: what a relay and a handset both do to keep a piece until the next radio has it.
 
-mod clues;
 mod custody;
 mod draft;
 mod parking;

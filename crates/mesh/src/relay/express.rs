@@ -149,7 +149,7 @@ impl Relay {
     fn follow_trail(&mut self, now: Time, speaker: RelayId, name: u64, hop: Hop, piece: &Piece) {
         let is_held = |held: &Held| held.piece.name(held.gist) == name;
         let is_waiting = self.express.standbys.iter().any(|standby| standby.name == name);
-        if !is_waiting && !self.core.custody.with_gist(piece.gist()).any(is_held) {
+        if !is_waiting && !self.core.custody.all().any(is_held) {
             return;
         }
         let is_below = self.is_below(speaker, piece);

@@ -56,7 +56,8 @@ impl Relay {
             return;
         }
         let mut any = false;
-        for held in self.core.custody.waiting_for(pocket) {
+        for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.to.pocket() == Some(pocket))
+        {
             held.route = None;
             if held.parked.is_some() && held.piece.to != End::Pocket(pocket, place) {
                 held.unpark(now);

@@ -19,7 +19,7 @@ impl Relay {
         let is_twin = |held: &Held| {
             held.gist == gist && held.piece.name(gist) == piece.name(gist) && held.piece.to == piece.to
         };
-        if self.core.custody.with_gist(gist).any(is_twin) && self.sender(now).is_above(speaker, piece) {
+        if self.core.custody.all().any(is_twin) && self.sender(now).is_above(speaker, piece) {
             self.core.custody.let_go(is_twin);
         }
     }
