@@ -7,7 +7,7 @@ use core::cmp::Reverse;
 use harrow_base::{Duration, Time};
 
 use super::Witness;
-use crate::papers::Reference;
+use crate::papers::{Order, Reference};
 use crate::turn::Turn;
 
 const WAITING_MAX: usize = 64;
@@ -114,7 +114,13 @@ impl Witness {
         let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
         let rank = |(batch, came): (&Reference, &Time)| {
             let batch = &self.hearsay.submission(*batch)?.0.batch;
-            let open = batch.orders.iter().filter(|order| order.seq >= self.books.account(order.payer).next);
+            // Only a tour can tell a payer that the books are closed on their number.
+            let is_open = |order: &&Order| {
+                self.is_lying
+                    || !(self.books.open_from(order.payer)..self.books.account(order.payer).next)
+                        .contains(&order.seq)
+            };
+            let open = batch.orders.iter().filter(is_open);
             let size = open.count().checked_ilog2().filter(|_| turn.now.since(*came) < WAIT_MAX)?;
             Some((if is_oldests_turn { 0 } else { size }, Reverse(*came)))
         };

@@ -71,7 +71,8 @@ impl Books {
             Record::Certificate(certificate) => certificate.certified().any(|(_, order)| {
                 is_ours(order.payer) || order.payment().is_some_and(|(payee, _)| is_ours(payee))
             }),
-            Record::Statement(statement) => is_ours(statement.member),
+            // The ward's own statements say no more than its certificates do.
+            Record::Statement(statement) => is_ours(statement.member) && statement.ward != self.ward,
         }
     }
 
