@@ -9,8 +9,9 @@ use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
 use crate::wire::{Echo, End, Piece, Speaker};
 
-/// What a handset needs to turn to the channel of its ack, with a little to spare.
-pub const RETUNE: Duration = Duration::from_millis(6);
+/// What a handset needs to learn from its modem that a frame has left, and to turn to the channel of its ack.
+/// At 6 ms, real processes sent 22% more frames than simulated ones, and at 30 ms 7% more.
+pub const RETUNE: Duration = Duration::from_millis(30);
 /// For a busy processor or a slow disk at the other end.
 pub const SLACK: Duration = Duration::from_millis(200);
 /// The longest frame in which a payment's ack may ride: a full one at SF7.
