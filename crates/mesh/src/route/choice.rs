@@ -200,7 +200,10 @@ impl Sender<'_> {
         cost::last_hop_ms(self.atlas, this, place, 0.0)?;
         let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;
         let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);
-        let sf = if hop == Hop::Pocket { place.sf } else { Sf7 };
+        // Word that it has gone back to its spot's usual way of listening may have been lost.
+        let is_doubted = pocket_misses >= 2 && pocket_misses.is_multiple_of(2);
+        let listening = if is_doubted { self.atlas.place(place.spot).sf } else { place.sf };
+        let sf = if hop == Hop::Pocket { listening } else { Sf7 };
         // Word of a move is said unacked, so it ends at the keeper, who must know, if there is any way there.
         let airtime = if hop == Hop::All
             && self.atlas.keeper(place.spot) != Some(this)

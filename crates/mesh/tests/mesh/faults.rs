@@ -1,10 +1,10 @@
 //! Parcels when relays die, the valley is cut, or someone misbehaves.
 
-use harrow_base::radio::Heard;
+use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Payment, Text};
 use harrow_charter::{HandsetId, Link, RelayId, SiteId};
-use harrow_mesh::wire::{self, End};
+use harrow_mesh::wire::{self, Body, End, Hint, Speaker};
 use harrow_mesh::{Event, Role};
 
 use crate::valley::*;
@@ -239,5 +239,19 @@ fn a_text_that_the_only_relay_in_earshot_will_not_take_is_handed_back() {
         let is_handed_back =
             |(_, node, it): &(_, usize, Event)| *node == HAL && matches!(it, Event::Stranded { .. });
         assert!(valley.events.iter().any(is_handed_back));
+    });
+}
+
+#[test]
+fn a_handset_is_reached_by_a_relay_that_is_wrong_about_how_it_listens() {
+    always(|valley| {
+        let speaker = Speaker::Handset { id: HandsetId::at(EVE - RELAYS), spot: EAST, hint: Hint::NONE };
+        let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf8 };
+        let (bytes, _) =
+            wire::seal(&valley.atlas, valley.now, speaker, &Body { listening: tuning.sf, ..Body::default() });
+        valley.with(7, |mesh, now| mesh.handle_frame(now, Heard { bytes: &bytes, tuning, snr_db: 14.0 }));
+        valley.send(7, address(EVE), Text, b"at whatever speed");
+        valley.run(2 * 3600);
+        assert!(valley.has(EVE, b"at whatever speed"));
     });
 }
