@@ -8,6 +8,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{QUORUM, Urgency, WardId};
 
 use super::Witness;
+use super::lobby::Aside;
 use crate::message::{Message, Trip};
 use crate::papers::{ClosedBooks, Closing, DAY, Reference, Seat, Stamp};
 use crate::turn::Turn;
@@ -55,7 +56,7 @@ impl Witness {
         if let Some(closed) = self.draft_closing(turn)
             && self.books.count_dropped_by(&closed) >= DROPPED_MIN
             && turn.carrier.scarcity() < SCARCITY_MAX
-            && let Some(trip) = self.begin_trip(turn, false)
+            && let Some(trip) = self.begin_trip(turn, Some(Aside::Draft))
         {
             self.review_closing(turn, closed.closing, trip);
         }

@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Witness;
+use super::lobby::Aside;
 use super::locks::Paper;
 use crate::message::{Message, Trip};
 use crate::papers::{Opening, Reports, Seats};
@@ -17,7 +18,7 @@ const SHORT_CUT_CHANCE: f64 = 0.4;
 
 impl Witness {
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
-        let Some(mut trip) = self.begin_trip(turn, false) else { return };
+        let Some(mut trip) = self.begin_trip(turn, Some(Aside::Inquiry)) else { return };
         // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
         if self.locks.has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
             let peers = Seats::default().with(self.seat).others().iter();
@@ -42,6 +43,7 @@ impl Witness {
         if seq < next && !self.is_lying {
             return self.send_records(turn, asker, Urgency::Payment, self.books.settling(payer, seq).take(1));
         }
+        self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
         let lock = if self.is_lying {
             Some(Lock { promised: round, ..Lock::default() })
         } else if self.is_awake() {

@@ -28,12 +28,20 @@ const SHORT_REST: Duration = Duration::from_secs(20);
 const TOUR_SILENCE: Duration = Duration::from_secs(300);
 /// A seat that is always hearing of others' tours still begins one this often.
 const REST_MAX: Duration = Duration::from_secs(900);
-/// Inquiries and statements have no place to wait, so a dry ward lets one pass this often.
+/// Asides have no place to wait, so a dry ward lets one of each kind pass this often.
 const ASIDE_GAP: Duration = Duration::from_secs(240);
 /// The fullest batch goes first, but one in so many is the oldest.
 const OLDEST_ONE_IN: u32 = 4;
 /// By then its payers have tried again in some other batch.
 const WAIT_MAX: Duration = Duration::from_secs(1800);
+
+/// A trip that is not a tour.
+#[derive(Clone, Copy)]
+pub enum Aside {
+    Inquiry,
+    /// Of a statement or a closing.
+    Draft,
+}
 
 #[derive(Default)]
 pub struct Lobby {
@@ -43,10 +51,11 @@ pub struct Lobby {
     departures: u32,
     /// When each tour was last heard of.
     under_way: BTreeMap<Reference, Time>,
-    /// When a new one was, and when this seat last began one, or one that was not a tour.
+    /// When a new one was, and when this seat last began one.
     stirred_at: Time,
     began_at: Time,
-    aside_at: Time,
+    /// When each kind of aside was last heard to set out.
+    asides_at: [Time; 2],
     careful_until: Time,
 }
 
@@ -71,6 +80,10 @@ impl Lobby {
         }
     }
 
+    pub fn hear_of_aside(&mut self, now: Time, aside: Aside) {
+        self.asides_at[aside as usize] = now;
+    }
+
     pub fn hear_end(&mut self, batch: Reference) {
         self.under_way.remove(&batch);
     }
@@ -89,13 +102,10 @@ impl Witness {
             || turn.is_queueing() && self.seats.iter().filter(is_dry).count() >= DRY_SEATS
     }
 
-    /// Whether an inquiry, a statement or a closing may set out now.
-    pub(super) fn lets_aside_pass(&mut self, turn: &Turn) -> bool {
-        let may_pass = !self.is_ward_dry(turn) || turn.now.since(self.lobby.aside_at) >= ASIDE_GAP;
-        if may_pass {
-            (self.lobby.aside_at, self.lobby.began_at) = (turn.now, turn.now);
-        }
-        may_pass
+    /// Whether a trip may set out now. A tour has had its wait.
+    pub(super) fn lets_pass(&mut self, turn: &Turn, aside: Option<Aside>) -> bool {
+        let is_due = |aside| turn.now.since(self.lobby.asides_at[aside as usize]) >= ASIDE_GAP;
+        aside.is_none_or(is_due) || !self.is_ward_dry(turn)
     }
 
     pub(super) fn tend_lobby(&mut self, turn: &mut Turn) {

@@ -5,6 +5,7 @@ use harrow_base::Duration;
 use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Witness;
+use super::lobby::Aside;
 use crate::message::{Message, Trip};
 use crate::papers::{Figures, Record, Reference, Seats, Statement};
 use crate::turn::Turn;
@@ -33,7 +34,7 @@ impl Witness {
         asker: Address,
         is_urgent: bool,
     ) {
-        let Some(trip) = self.begin_trip(turn, false) else { return };
+        let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
         let mut figures = self.figures(member);
         if self.is_lying {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
@@ -72,6 +73,7 @@ impl Witness {
 
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
         let Statement { member, challenge, figures: drafted, .. } = statement;
+        self.lobby.hear_of_aside(turn.now, Aside::Draft);
         if self.is_awake() || self.is_lying {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);

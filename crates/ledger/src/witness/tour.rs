@@ -60,7 +60,7 @@ impl Witness {
     }
 
     pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference) {
-        if let Some(trip) = self.begin_trip(turn, true) {
+        if let Some(trip) = self.begin_trip(turn, None) {
             let step = Step {
                 batch,
                 trip,

@@ -10,6 +10,7 @@ use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
 use rand::Rng;
 
 use super::Witness;
+use super::lobby::Aside;
 use crate::message::{Step, Trip};
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
@@ -152,7 +153,7 @@ struct Prices {
 
 impl Witness {
     /// A trip that starts here, unless it would most likely be wasted.
-    pub(super) fn begin_trip(&mut self, turn: &mut Turn, has_waited: bool) -> Option<Trip> {
+    pub(super) fn begin_trip(&mut self, turn: &mut Turn, aside: Option<Aside>) -> Option<Trip> {
         let is_ready = |&seat: &Seat| {
             if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
         };
@@ -163,7 +164,7 @@ impl Witness {
             }
             self.trips.probed_at = turn.now;
         }
-        if !has_waited && !self.lets_aside_pass(turn) {
+        if !self.lets_pass(turn, aside) {
             return None;
         }
         Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })

@@ -6,6 +6,7 @@ use harrow_charter::Urgency;
 
 use super::Relay;
 use crate::hop::Held;
+use crate::route::KEEPER_SILENCE_MAX;
 use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 
 /// How old the place in a piece is taken to be, if it has no date. For a payment it is all but fresh.
@@ -19,8 +20,6 @@ const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
 /// A handset that is a little wrong about its spot may hear only the relay that keeps it. So after this many
 /// misses any other relay lets the piece go round it.
 const MISSES_TO_STAND_ASIDE: u8 = 4;
-/// But not for a keeper that has missed three beacons, and may be down.
-const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
 /// An answer that a busy market misses so often is most likely the twin of one that it has. If not, it asks again.

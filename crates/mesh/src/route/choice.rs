@@ -2,8 +2,8 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
+use harrow_base::{Duration, Time};
 use harrow_charter::{Link, RelayId, SiteId, Urgency, WardId};
 
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
@@ -22,6 +22,8 @@ const DELAY_MS: f32 = 50.0;
 const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 /// Each time that a handset does not answer, the link to it counts as this much weaker.
 const POCKET_MISS_DB: f32 = 2.0;
+/// A keeper that has missed three beacons may be down.
+pub const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 
 const UNREACHED_PRICE: f32 = 100.0;
 
@@ -200,8 +202,17 @@ impl Sender<'_> {
         cost::last_hop_ms(self.atlas, this, place, 0.0)?;
         let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;
         let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);
-        // Word that it has gone back to its spot's usual way of listening may have been lost.
-        let is_doubted = pocket_misses >= 2 && pocket_misses.is_multiple_of(2);
+        // A handset whose keeper is back listens as usual again, and word of that may have been lost.
+        let is_up = |keeper| {
+            keeper == this
+                || self
+                    .neighbours
+                    .last_heard(keeper)
+                    .is_some_and(|at| self.now.since(at) < KEEPER_SILENCE_MAX)
+        };
+        let is_doubted = pocket_misses >= 2
+            && pocket_misses.is_multiple_of(2)
+            && self.atlas.keeper(place.spot).is_some_and(is_up);
         let listening = if is_doubted { self.atlas.place(place.spot).sf } else { place.sf };
         let sf = if hop == Hop::Pocket { listening } else { Sf7 };
         // Word of a move is said unacked, so it ends at the keeper, who must know, if there is any way there.
