@@ -51,7 +51,7 @@ pub struct Attempt {
     /// When the ward was last seen to be silent, which excuses a clerk.
     stalled_at: Time,
     objections: u32,
-    lacked_funds: bool,
+
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
     is_unlocking: bool,
@@ -68,7 +68,7 @@ impl Attempt {
             questions: 0,
             stalled_at: now,
             objections: 0,
-            lacked_funds: false,
+
             told_settled: 0,
 
             is_unlocking,
@@ -113,7 +113,7 @@ impl Purse {
             return ask_payee(turn, &order);
         }
         (attempt.tries, attempt.began, attempt.questions) = (attempt.tries + 1, Some(turn.now), 0);
-        let Attempt { tries, objections, told_settled, lacked_funds, .. } = *attempt;
+        let Attempt { tries, objections, told_settled, .. } = *attempt;
         if attempt.is_unlocking {
             return self.open_round(turn);
         }
@@ -123,9 +123,8 @@ impl Purse {
         }
         self.sign_ahead(turn);
         let lane = bustle.lane(self.ward);
-        // Where many were turned down for one reason, they had better try again together.
-        let is_own_fault = !bustle.is_thronged(turn) || lacked_funds && bustle.gap(turn, self.ward).is_zero();
-        let is_owed_haste = tries == 1 && self.is_walking() || tries == 2 && objections == 1 && is_own_fault;
+        let is_owed_haste =
+            tries == 1 && self.is_walking() || tries == 2 && objections == 1 && !bustle.is_thronged(turn);
         let is_wary =
             tries > WARY_FROM_TRY && !lane.is_silent(turn.now) && turn.dice.random_bool(WARY_CHANCE);
         self.hand_over(turn, order, is_owed_haste || is_wary || told_settled > 1, tries == 1);
@@ -182,7 +181,7 @@ impl Purse {
         attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
-        attempt.lacked_funds = objections.contains(&Objection::Funds);
+
         let is_repeated = attempt.objections > 1;
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Settled) && is_repeated {

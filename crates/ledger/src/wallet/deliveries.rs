@@ -168,7 +168,8 @@ impl Deliveries {
             && from.handset() == Some(turn.charter.member(delivery.payee).handset)
         {
             delivery.has_asked = false;
-            turn.send(from, Urgency::Payment, &delivery.show());
+            let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
+            turn.send(payee, Urgency::Payment, &delivery.show());
         }
     }
 

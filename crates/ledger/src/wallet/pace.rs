@@ -72,7 +72,7 @@ impl Bustle {
     }
 
     /// The least time between two of the ward's batches, however full.
-    pub fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
+    fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let lane = self.lane(ward);
         let probe =
             lane.silence(turn.now).map(|silence| (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest));

@@ -25,13 +25,13 @@ const ANSWER_WAIT: Duration = Duration::from_millis(1000);
 /// The next offer is put off by up to this much for each that others were heard to make, so that a crowded
 /// room slows down rather than fills with repeats.
 const WAIT_PER_RIVAL: Duration = Duration::from_millis(400);
-const PAUSE_MAX: Duration = Duration::from_secs(40);
+const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// A room in which so many offers draw no roll call has no clerk. One does that in eight by chance.
 const SILENT_OFFERS: u32 = 2;
 /// A clerk that has not taken an order after so many offers is given up on.
 const OFFERS_MAX: u32 = 10;
 /// How long a stallholder who found no clerk goes back to its customers for.
-const LOOK_AGAIN: Duration = Duration::from_millis(2500);
+const LOOK_AGAIN: Duration = Duration::from_secs(4);
 /// A new clerk stays at least this long, in case the room has one already.
 const STAY_MIN: Duration = Duration::from_millis(1500);
 /// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
@@ -41,10 +41,8 @@ const SPARE_BYTES: usize = 8;
 
 enum Duty {
     Away,
-    /// A stallholder between two looks into the room.
-    Outside {
-        until: Time,
-    },
+    /// A stallholder between two offers.
+    Outside(Offers),
     Offering(Offers),
     Clerk(Desk),
 }
@@ -113,7 +111,7 @@ impl Room {
     pub fn due(&self) -> Option<Time> {
         match &self.duty {
             Duty::Away => None,
-            Duty::Outside { until: due } | Duty::Offering(Offers { due, .. }) => Some(*due),
+            Duty::Outside(offers) | Duty::Offering(offers) => Some(offers.due),
             Duty::Clerk(desk) => Some(desk.call_at.map_or(self.leaves_at, |at| at.min(self.leaves_at))),
         }
     }
@@ -145,9 +143,7 @@ impl Room {
         }
         match self.duty {
             Duty::Away => {}
-            Duty::Outside { .. } => {
-                self.offer(turn, Offers { in_silence: SILENT_OFFERS - 1, ..Offers::default() })
-            }
+            Duty::Outside(offers) => self.offer(turn, offers),
             Duty::Offering(offers) => self.miss_answer(turn, offers),
             Duty::Clerk(_) if self.leaves_at <= turn.now => self.close(turn, None),
             Duty::Clerk(_) => self.call_roll(turn, None, false),
@@ -171,29 +167,22 @@ impl Room {
         if let Some(made_at) = offers.made_at {
             // In a rush an offer can wait for seconds for a clear channel.
             let due = made_at.max(turn.carrier.spoke_in_room_at()) + ANSWER_WAIT;
-            self.duty = if due > turn.now {
-                Duty::Offering(Offers { due, ..offers })
-            } else {
-                Self::pause(turn, offers)
+            self.duty = match due > turn.now {
+                true => Duty::Offering(Offers { due, ..offers }),
+                // It goes back to its customers meanwhile.
+                false if self.is_reluctant && turn.now < self.leaves_at => {
+                    let offers = offers.paused(turn);
+                    Duty::Outside(Offers { made: 1, rivals: 0, due: offers.due + LOOK_AGAIN, ..offers })
+                }
+                false => Duty::Offering(offers.paused(turn)),
             };
         } else if offers.made >= OFFERS_MAX {
             self.leave_with_tray();
         } else if offers.in_silence < SILENT_OFFERS {
             self.offer(turn, offers);
-        } else if self.is_reluctant && turn.now < self.leaves_at {
-            self.duty = Duty::Outside { until: turn.after_about(LOOK_AGAIN) };
         } else {
             self.take_over(turn);
         }
-    }
-
-    fn pause(turn: &mut Turn, offers: Offers) -> Duty {
-        let longest = (WAIT_PER_RIVAL * (1 + offers.rivals * offers.made)).min(PAUSE_MAX);
-        Duty::Offering(Offers {
-            made_at: None,
-            due: turn.now + longest.mul_f32(turn.dice.random()),
-            ..offers
-        })
     }
 
     pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder, is_reluctant: bool) {
@@ -245,8 +234,9 @@ impl Room {
                     if call.is_last && call.successor.is_none() { SILENT_OFFERS - 1 } else { 0 }
             }
             _ => {
-                self.duty =
-                    Self::pause(turn, Offers { made: 1, rivals: self.tray.len() as u32, ..Offers::default() })
+                self.duty = Duty::Offering(
+                    Offers { made: 1, rivals: self.tray.len() as u32, ..Offers::default() }.paused(turn),
+                )
             }
         }
         entrusted
@@ -300,6 +290,13 @@ impl Room {
             submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
         bytes + SPARE_BYTES > turn.carrier.piece_bytes()
             || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
+    }
+}
+
+impl Offers {
+    fn paused(self, turn: &mut Turn) -> Self {
+        let longest = (WAIT_PER_RIVAL * (1 + self.rivals * self.made)).min(PAUSE_MAX);
+        Self { made_at: None, due: turn.now + longest.mul_f32(turn.dice.random()), ..self }
     }
 }
 

@@ -55,11 +55,6 @@ impl Hearsay {
         }
     }
 
-    /// Whether the books hold a certificate for the whole of this batch.
-    pub fn has_ended(&self, batch: Reference, books: &Books) -> bool {
-        self.certificate(batch, books).is_some_and(|it| it.certified().count() == it.batch.orders.len())
-    }
-
     /// Whether any peer was heard to tour this batch since `time`.
     pub fn is_touring_since(&self, batch: Reference, time: Time) -> bool {
         self.0.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)

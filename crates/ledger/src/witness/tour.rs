@@ -148,9 +148,9 @@ impl Witness {
     fn entertain(&mut self, turn: &mut Turn, mut guest: Guest) {
         let batch = guest.step.batch;
         let is_able = (self.is_awake() || self.is_lying) && turn.carrier.reserve() >= STEP_RESERVE;
-        if self.hearsay.has_ended(batch, &self.books) && guest.from.is_some()
-            || guest.has_others() && !is_able
-        {
+        // A branch that went on after the seal would find every order settled, and might bring the clerk that instead.
+        let is_sealed = self.hearsay.certificate(batch, &self.books).is_some();
+        if is_sealed && guest.from.is_some() || guest.has_others() && !is_able {
             return;
         }
         let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());

@@ -130,10 +130,10 @@ impl Handset {
                     ANSWER_WAIT
                 };
         }
-        let due = now + self.first_wait(now, to, parcel.urgency);
+        let is_for_earshot = matches!(parcel.to, Address::InEarshot(_));
+        let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
         for held in self.core.cut(now, port, self.end(), to, &parcel) {
-            self.core
-                .hold(now, Held { due, is_for_earshot: matches!(parcel.to, Address::InEarshot(_)), ..held });
+            self.core.hold(now, Held { due, is_for_earshot, ..held });
         }
     }
 

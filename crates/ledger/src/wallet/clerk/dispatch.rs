@@ -119,7 +119,11 @@ impl Clerk {
             } else if sent.send_at <= now && !bustle.may_send(turn, self.ward, sent.held_since) {
                 (sent.send_at, sent.held_since) = (turn.after_about(LOOK), sent.held_since.or(Some(now)));
             } else if sent.send_at <= now {
-                let is_doubtful = sendings + u32::from(!self.is_first_try) >= 2 && sendings % 2 == 1;
+                let is_doubtful = if bustle.is_thronged(turn) {
+                    sendings % 4 == 3
+                } else {
+                    !self.is_first_try && sendings > 0
+                };
                 let to = if is_doubtful { any_seat(turn, self.ward) } else { Address::Ward(self.ward) };
                 sent.send(turn, to, bustle);
             }
