@@ -67,7 +67,7 @@ messages! {
     /// A clerk to those nearby: a batch has left.
     6 Departed Orders { ticket: Ticket }
     /// A clerk to those nearby: its batch is not back yet, and is still in hand.
-    11 Delayed Orders {}
+    11 Delayed Acks {}
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// A witness to those of its peers that may not have heard the batch.

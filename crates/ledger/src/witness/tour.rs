@@ -108,7 +108,7 @@ impl Witness {
             self.catch_up.note_waking(turn, from, step.is_from_waking);
         }
         self.guests.hear_step(&step);
-        if !self.hearsay.has_ended(batch, &self.books) {
+        if self.hearsay.certificate(batch, &self.books).is_none() {
             self.lobby.hear_of_tour(turn.now, batch);
         }
         let place = step.takers.iter().position(|&seat| seat == self.seat);

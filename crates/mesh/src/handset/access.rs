@@ -10,7 +10,9 @@ use crate::hop::Core;
 pub enum Rank {
     /// A clerk's answer in a room. It follows the next frame at once, as a relay does.
     Answer,
-    /// A payment's word for all to hear, or for a ward.
+    /// A certificate. A collision loses it for all its payees at once.
+    Call,
+    /// Any other word of a payment's for all to hear, or for a ward.
     First,
     /// One of the hundreds that a rush brings to a room.
     Offer,
@@ -24,6 +26,7 @@ pub enum Rank {
 #[derive(Default)]
 pub struct Access {
     last_end: Time,
+    heard_on: Option<Tuning>,
     /// The share of the last seconds that the channel was busy, as of `last_end`.
     load: f32,
     /// When the load was last that of a crowd.
@@ -39,9 +42,11 @@ pub struct Access {
 impl Access {
     const MEMORY_S: f32 = 8.0;
     const CROWD_LOAD: f32 = 0.04;
-    /// A relay that starts in the gap can be sensed after this.
-    const FIRST_GAP: Duration = Duration::from_millis(16);
-    const GAP: Duration = Duration::from_millis(36);
+    /// A frame is sensed this long after its sender decided on it: the turnaround, three symbols, and a little.
+    const SLOT: Duration = Duration::from_millis(15);
+    const CAREFUL_LOAD: f32 = 0.2;
+    /// How long a careful handset waits for a frame to follow.
+    const FRAME_WAIT: Duration = Duration::from_millis(700);
     const FIRST_BACKOFF: Duration = Duration::from_millis(60);
     const BACKOFF: Duration = Duration::from_millis(120);
     const OFFER_BACKOFF: Duration = Duration::from_millis(250);
@@ -55,7 +60,7 @@ impl Access {
     pub fn heard(&mut self, now: Time, heard: Heard) -> bool {
         self.load =
             self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
-        self.last_end = now;
+        (self.last_end, self.heard_on) = (now, Some(heard.tuning));
         if self.awaits_gap {
             self.not_before = now;
         }
@@ -80,15 +85,23 @@ impl Access {
 
     /// Asks the radio, or wakes the handset when its backoff is over.
     pub fn sense(&mut self, core: &mut Core, now: Time, tuning: Tuning, rank: Rank) -> Option<Command> {
-        let gap = match rank {
-            Rank::Answer => Duration::ZERO,
-            Rank::First | Rank::Offer => Self::FIRST_GAP,
-            Rank::Rest | Rank::Question => Self::GAP,
+        let (gap, spread) = match rank {
+            Rank::Answer => (Duration::ZERO, Duration::ZERO),
+            Rank::Call => (Self::SLOT, Self::SLOT / 8),
+            Rank::First => (Self::SLOT * 2, Self::SLOT / 8),
+            Rank::Offer => (Self::SLOT, Self::SLOT * 2),
+            Rank::Rest | Rank::Question => (Self::SLOT * 3, Self::SLOT * 6),
         };
+        // On a crowded channel, the only safe time to start is in one's own slot after a frame.
+        let is_careful = matches!(rank, Rank::Call | Rank::First)
+            && self.heard_on == Some(tuning)
+            && self.load(now) > Self::CAREFUL_LOAD;
         if now < self.last_end + gap {
             // All who were put off by the gap must not come back at its end together.
-            let after = self.last_end + gap + core.jitter(gap * 2);
+            let after = self.last_end + gap + core.jitter(spread);
             self.not_before = self.not_before.max(after);
+        } else if is_careful && (gap + Self::SLOT / 2..Self::FRAME_WAIT).contains(&now.since(self.last_end)) {
+            (self.not_before, self.awaits_gap) = (self.last_end + Self::FRAME_WAIT, true);
         }
         if now < self.not_before {
             core.wake_at(self.not_before);
@@ -105,14 +118,14 @@ impl Access {
             (Answer::Busy, Some((tuning, rank))) => {
                 let span = match rank {
                     Rank::Offer => Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX)),
-                    Rank::Answer | Rank::First => {
+                    Rank::Answer | Rank::Call | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }
                     Rank::Rest | Rank::Question => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
                 };
-                self.not_before = now + Self::FIRST_GAP + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                self.not_before = now + Self::SLOT + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 self.busy = self.busy.saturating_add(1);
-                self.awaits_gap = matches!(rank, Rank::Answer | Rank::First);
+                self.awaits_gap = matches!(rank, Rank::Answer | Rank::Call | Rank::First);
             }
             _ => self.last_end = now,
         }

@@ -109,6 +109,7 @@ impl Handset {
             (_, Hop::All) if *purpose == Purpose::Retries => Rank::Question,
             (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
             (End::Nearby, _) if *purpose == Purpose::Acks => Rank::Rest,
+            (End::Nearby, _) if *purpose == Purpose::Certificates => Rank::Call,
             _ if *urgency == Urgency::Payment => Rank::First,
             _ => Rank::Rest,
         };

@@ -169,7 +169,7 @@ impl Clerk {
         self.sent.remove(place);
         // A payer that was alone delivers its own certificate.
         if bustle.is_called_out(turn, &certificate) {
-            self.call_out(turn.now, Message::Cry { certificate: certificate.clone(), spare });
+            self.calls.add(turn.now, certificate.clone(), Some(spare));
         }
         Some(certificate)
     }

@@ -1,13 +1,15 @@
 //! A handset's part in making batches for one ward: it takes its members' orders to the room, sees off any
 //! batch that it gathers there, and calls out the certificate.
 
+mod calls;
 mod dispatch;
 
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_charter::{Address, MemberId, WardId};
 
+use self::calls::Calls;
 pub use self::dispatch::ASSURANCE_GAP;
 use self::dispatch::Sent;
 use super::bustle::Bustle;
@@ -20,11 +22,6 @@ use crate::turn::{Turn, earliest};
 const RETRY_GATHERING: Duration = Duration::from_secs(10);
 /// An order can be lengthened until this long before its batch leaves.
 const LAST_OFFER: Duration = Duration::from_secs(3);
-/// The pauses between the calls of a certificate. One call misses about one hearer in ten. The last is
-/// made only in a rush, when it misses three, and a stallholder who is paying may be in a room for all the others.
-const CALL_GAPS: [Duration; 3] =
-    [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(12)];
-
 /// What a purse wants sent to its ward.
 pub enum Handover {
     /// It goes with whoever is gathering, or else at once and alone.
@@ -42,12 +39,6 @@ pub struct Assurance {
     pub is_hearsay: bool,
 }
 
-struct Call {
-    message: Message,
-    due: Time,
-    times: usize,
-}
-
 pub struct Clerk {
     pub ward: WardId,
     room: Room,
@@ -55,7 +46,7 @@ pub struct Clerk {
     /// The household's orders that other clerks have taken.
     entrusted: Vec<Entrusted>,
     sent: Vec<Sent>,
-    calls: Vec<Call>,
+    calls: Calls,
     pub assurances: Vec<Assurance>,
 }
 
@@ -66,8 +57,7 @@ impl Clerk {
     }
 
     pub fn due(&self) -> Option<Time> {
-        let (sent, calls) = (self.sent.iter().map(Sent::due), self.calls.iter().map(|call| call.due));
-        earliest([self.room.due(), sent.min(), calls.min()])
+        earliest([self.room.due(), self.sent.iter().map(Sent::due).min(), self.calls.due()])
     }
 
     /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
@@ -132,7 +122,9 @@ impl Clerk {
                 }
                 return !self.assurances.is_empty();
             }
-            Message::Missed { payer, .. } => return self.reassure(*payer),
+            Message::Missed { payer, seq } => {
+                return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
+            }
             Message::Spoiled { batch } => self.weed(turn, *batch),
             Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
@@ -141,7 +133,7 @@ impl Clerk {
             {
                 let is_for_others = self.sent.iter().any(Sent::is_shared);
                 if self.strike_off(turn, certificate) && is_for_others {
-                    self.call_out(turn.now, message.clone());
+                    self.calls.add(turn.now, certificate.clone(), None);
                 }
             }
             _ => return false,
@@ -155,18 +147,6 @@ impl Clerk {
             self.dispatch_orders(turn, orders);
         }
         self.send_due(turn, bustle);
-        let gaps = &CALL_GAPS[..CALL_GAPS.len() - usize::from(!bustle.is_rush(turn.now))];
-        self.calls.retain_mut(|call| {
-            if call.due > turn.now {
-                return true;
-            }
-            turn.send(Address::Nearby, Urgency::Payment, &call.message);
-            call.times += 1;
-            gaps.get(call.times - 1).map(|&gap| call.due = turn.after_about(gap)).is_some()
-        });
-    }
-
-    fn call_out(&mut self, now: Time, message: Message) {
-        self.calls.push(Call { message, due: now, times: 0 });
+        self.calls.handle_timeout(turn, bustle);
     }
 }

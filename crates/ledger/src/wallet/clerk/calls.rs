@@ -1,0 +1,78 @@
+//! Calling out a certificate, for its payers and payees in earshot.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, Urgency};
+
+use crate::message::{Message, Spare};
+use crate::papers::{Certificate, Record};
+use crate::rules::Seq;
+use crate::turn::Turn;
+use crate::wallet::bustle::Bustle;
+
+/// The pauses between the calls. One call misses about one hearer in ten. The last is made only in a rush, when a
+/// stallholder who is paying may be in a room for all the others.
+const GAPS: [Duration; 3] = [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(12)];
+/// A clerk has heard little of trade lately, but so many orders speak for themselves.
+const RUSH_ORDERS: usize = 28;
+/// For so long it is called again if a payer asks, in case its payees missed it too,
+const MEMORY: Duration = Duration::from_secs(600);
+/// but only so often, and with this much time between.
+const CALLS_MAX: usize = 10;
+const AGAIN_GAP: Duration = Duration::from_secs(8);
+const CERTIFICATES_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct Calls(Vec<Call>);
+
+struct Call {
+    certificate: Certificate,
+    /// `None` for a certificate that the ward sent whole, whose seal nobody is carrying.
+    spare: Option<Spare>,
+    called_at: Time,
+    due: Option<Time>,
+    times: usize,
+}
+
+impl Calls {
+    pub fn add(&mut self, now: Time, certificate: Certificate, spare: Option<Spare>) {
+        self.0.retain(|call| now.since(call.called_at) < MEMORY);
+        if self.0.len() >= CERTIFICATES_MAX {
+            self.0.remove(0);
+        }
+        self.0.push(Call { certificate, spare, called_at: now, due: Some(now), times: 0 });
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.0.iter().filter_map(|call| call.due).min()
+    }
+
+    /// Says whether the certificate is here.
+    pub fn hear_missed(&mut self, turn: &Turn, payer: MemberId, seq: Seq) -> bool {
+        let is_wanted = |call: &&mut Call| {
+            call.times < CALLS_MAX
+                && turn.now.since(call.called_at) < MEMORY
+                && call.certificate.order_of(payer, seq).is_some()
+        };
+        let Some(call) = self.0.iter_mut().find(is_wanted) else { return false };
+        call.due.get_or_insert((call.called_at + AGAIN_GAP).max(turn.now));
+        true
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        let now = turn.now;
+        for call in self.0.iter_mut().filter(|call| call.due.is_some_and(|due| due <= now)) {
+            let certificate = call.certificate.clone();
+            let is_rush = bustle.is_rush(now) || certificate.batch.orders.len() >= RUSH_ORDERS;
+            let message = match call.spare {
+                Some(spare) if call.times <= GAPS.len() => Message::Cry { certificate, spare },
+                _ => Message::Show { record: Record::Certificate(certificate) },
+            };
+            turn.send(Address::Nearby, Urgency::Payment, &message);
+            let gaps = &GAPS[..GAPS.len() - usize::from(!is_rush)];
+            call.due = gaps.get(call.times).map(|&gap| turn.after_about(gap));
+            (call.called_at, call.times) = (now, call.times + 1);
+        }
+    }
+}
