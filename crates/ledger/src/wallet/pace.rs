@@ -32,12 +32,14 @@ const SILENT_STRAIN: f32 = 2.5;
 const WARD_GAPS: [(f32, f32); 2] = [(1.5, 60.0), (3.0, 30.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 25.0), (1.35, 12.0), (1.25, 4.0)];
+/// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
+const RUSH_GAP: Duration = Duration::from_secs(5);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and how far apart those that were held up follow, so that their tours do not collide.
 const FOLLOW_GAP: Duration = Duration::from_secs(4);
 /// The gaps are shorter by up to this share for a batch that has waited this long, so that the oldest goes first.
-const SENIORITY: (f32, Duration) = (0.3, Duration::from_secs(300));
+const SENIORITY: (f32, Duration) = (0.35, Duration::from_secs(150));
 /// With so many payments in memory, frames collide enough to double a round trip.
 const SLOW_PAYMENTS: f32 = 600.0;
 
@@ -81,7 +83,7 @@ impl Bustle {
     }
 
     /// Whether a batch may go now, which has been waiting its turn since then, if at all.
-    pub fn may_send(&self, turn: &Turn, ward: WardId, held_since: Option<Time>) -> bool {
+    pub fn may_send(&self, turn: &Turn, ward: WardId, is_full: bool, held_since: Option<Time>) -> bool {
         let waited = held_since.map_or(Duration::ZERO, |since| turn.now.since(since));
         let share = 1.0 - SENIORITY.0 * waited.div_duration_f32(SENIORITY.1).min(1.0);
         let is_clear =
@@ -89,9 +91,13 @@ impl Bustle {
         let own_gap =
             self.gap(turn, ward).max(if held_since.is_some() { FOLLOW_GAP } else { Duration::ZERO });
         let any_gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
-        let any_gap = Duration::from_secs_f32(any_gap.map_or(0.0, |(_, gap)| *gap));
+        let any_gap = Duration::from_secs_f32(any_gap.map_or(0.0, |(_, gap)| *gap)).max(RUSH_GAP);
+        // A clerk that is fresh from the room has yet to hear who else is leaving.
+        let has_listened = !is_full || waited >= any_gap;
         !self.is_thronged(turn)
-            || is_clear(self.lane(ward), own_gap) && self.lanes().iter().all(|lane| is_clear(lane, any_gap))
+            || has_listened
+                && is_clear(self.lane(ward), own_gap)
+                && self.lanes().iter().all(|lane| is_clear(lane, any_gap))
     }
 
     /// How long a batch is away before it is taken to be lost.

@@ -9,13 +9,11 @@ use crate::message::{Message, Spare};
 use crate::papers::{Certificate, Record};
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::bustle::Bustle;
+use crate::wallet::bustle::{Bustle, FULL_ORDERS};
 
 /// The pauses between the calls. One call misses about one hearer in ten. The last is made only in a rush, when a
 /// stallholder who is paying may be in a room for all the others.
 const GAPS: [Duration; 3] = [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(12)];
-/// A clerk has heard little of trade lately, but so many orders speak for themselves.
-const RUSH_ORDERS: usize = 28;
 /// For so long it is called again if a payer asks, in case its payees missed it too,
 const MEMORY: Duration = Duration::from_secs(600);
 /// but only so often, and with this much time between.
@@ -64,7 +62,7 @@ impl Calls {
         let now = turn.now;
         for call in self.0.iter_mut().filter(|call| call.due.is_some_and(|due| due <= now)) {
             let certificate = call.certificate.clone();
-            let is_rush = bustle.is_rush(now) || certificate.batch.orders.len() >= RUSH_ORDERS;
+            let is_rush = bustle.is_rush(now) || certificate.batch.orders.len() >= FULL_ORDERS;
             let message = match call.spare {
                 Some(spare) if call.times <= GAPS.len() => Message::Cry { certificate, spare },
                 _ => Message::Show { record: Record::Certificate(certificate) },

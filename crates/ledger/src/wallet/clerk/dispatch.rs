@@ -12,10 +12,10 @@ use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
-use crate::wallet::bustle::Bustle;
+use crate::wallet::bustle::{Bustle, FULL_ORDERS};
 
 /// How often a clerk that is held up looks whether its turn has come.
-const LOOK: Duration = Duration::from_secs(2);
+const LOOK: Duration = Duration::from_millis(1500);
 /// How often a clerk tells its payers that their batch is still in hand.
 pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
 /// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
@@ -63,11 +63,7 @@ impl Sent {
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
         let ticket = Ticket::of(&self.submission.batch);
         // A handset that has just started needs all that it earns for the batch itself.
-        let calls = if turn.is_dry() {
-            0
-        } else {
-            1 + usize::from(bustle.is_thronged(turn) && !bustle.is_rush(turn.now))
-        };
+        let calls = if turn.is_dry() { 0 } else { 1 + usize::from(bustle.is_thronged(turn)) };
         for _ in 0..calls {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ticket });
         }
@@ -116,7 +112,9 @@ impl Clerk {
             if sent.send_at <= now && !sent.is_worth_sending(turn, bustle) {
                 (sent.send_at, sent.assure_at) = (now + SEAL_WAIT, None);
                 continue;
-            } else if sent.send_at <= now && !bustle.may_send(turn, self.ward, sent.held_since) {
+            } else if sent.send_at <= now
+                && !bustle.may_send(turn, self.ward, sent.orders.len() >= FULL_ORDERS, sent.held_since)
+            {
                 (sent.send_at, sent.held_since) = (turn.after_about(LOOK), sent.held_since.or(Some(now)));
             } else if sent.send_at <= now {
                 let is_doubtful = if bustle.is_thronged(turn) {
