@@ -109,7 +109,7 @@ impl Purse {
         let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
         if is_doubtful && attempt.questions < QUESTIONS && bustle.is_thronged(turn) {
             attempt.questions += 1;
-            attempt.due = turn.after_about(PAYEE_WAIT + bustle.receipt_spread(turn.now) / 2);
+            attempt.due = turn.after_about(PAYEE_WAIT + bustle.receipt_spread(turn.now) / 5);
             return ask_payee(turn, &order);
         }
         (attempt.tries, attempt.began, attempt.questions) = (attempt.tries + 1, Some(turn.now), 0);
@@ -161,9 +161,10 @@ impl Purse {
         }
         let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
         let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
-        let on_grid = (assurance.at + (ASSURANCE_GAP + bustle.receipt_spread(turn.now) / 2).mul_f32(missed))
-            .as_secs()
-            .next_multiple_of(grid_s)
+        let on_grid = (assurance.at
+            + (ASSURANCE_GAP * (1 + u32::from(bustle.is_rush(turn.now)))).mul_f32(missed))
+        .as_secs()
+        .next_multiple_of(grid_s)
             + 1;
         attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
         attempt.questions = 0;

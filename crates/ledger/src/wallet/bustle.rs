@@ -25,10 +25,10 @@ const THRONG_MEMORY: Duration = Duration::from_secs(240);
 const CROWD_MEMORY: Duration = Duration::from_secs(5400);
 /// A certificate that is older than this is being shown again, and says nothing of trade now.
 const NEWS_AGE_MAX: Duration = Duration::from_secs(1800);
-/// Receipts can wait and certificates cannot, so in a rush receipts are spread out by this much for
-/// each payment in memory.
-const RECEIPT_SPREAD_PER_PAYMENT: Duration = Duration::from_millis(70);
-const RECEIPT_SPREAD_MAX: Duration = Duration::from_secs(70);
+/// Receipts can wait and certificates cannot. So receipts are spread over this long at the start of a rush, and
+/// by the square of the payments in memory.
+const RECEIPT_SPREAD: Duration = Duration::from_secs(36);
+const RECEIPT_SPREAD_MAX: Duration = Duration::from_secs(150);
 
 pub struct Bustle {
     /// One for each ward.
@@ -106,12 +106,8 @@ impl Bustle {
         certificate.batch.orders.len() > 1 || self.is_brisk(turn.now) || self.is_thronged(turn)
     }
 
-    /// How long after a certificate is called its receipts will have been read out.
-    pub fn receipt_wait(&self, now: Time) -> Duration {
-        self.receipt_spread(now) * if self.is_rush(now) { 2 } else { 1 }
-    }
-
     pub fn receipt_spread(&self, now: Time) -> Duration {
-        RECEIPT_SPREAD_PER_PAYMENT.mul_f32(self.payments(now)).min(RECEIPT_SPREAD_MAX)
+        let throng = self.payments(now) / RUSH_PAYMENTS;
+        RECEIPT_SPREAD.mul_f32(throng * throng).min(RECEIPT_SPREAD_MAX)
     }
 }

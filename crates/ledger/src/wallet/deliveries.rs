@@ -74,7 +74,7 @@ impl Delivery {
         let wait = if is_overdue {
             SLOW_AGAIN
         } else if is_near {
-            AGAIN.after(self.tries) + bustle.receipt_wait(turn.now)
+            AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
         } else if was_called && !is_thronged || turn.is_queueing() && self.searches > 0 {
             turn.allow_for_queues(SEARCH_AGAIN.after(self.searches))
         } else {
@@ -111,7 +111,7 @@ impl Deliveries {
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if bustle.is_called_out(turn, &certificate) {
-            turn.after_about(CLERKS_CALLS + bustle.receipt_wait(turn.now))
+            turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now))
         } else {
             turn.now
         };

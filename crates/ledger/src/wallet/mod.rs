@@ -131,7 +131,7 @@ impl Wallet {
             }
             Message::Missed { payer, seq } => {
                 for purse in &mut self.purses {
-                    purse.till.hear_missed(turn, from, *payer, *seq);
+                    purse.till.hear_missed(turn, from, *payer, *seq, &self.bustle);
                     purse.deliveries.hear_missed(turn, from, *payer, *seq);
                 }
             }

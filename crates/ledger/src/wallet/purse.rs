@@ -167,7 +167,7 @@ impl Purse {
         self.release_if_curbed(turn);
         self.tend_attempt(turn, bustle);
         self.deliveries.handle_timeout(turn, bustle);
-        self.till.handle_timeout(turn, &self.secret, bustle);
+        self.till.handle_timeout(turn, &self.secret);
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -17,7 +17,7 @@ use crate::turn::{Turn, earliest};
 /// A certificate may be shown several times over, and one receipt answers them all.
 const REPEAT_GAP: Duration = Duration::from_secs(5);
 /// A receipt that was read out this lately is read out once more with the next, since it may have been missed.
-const ENCORE: Duration = Duration::from_secs(120);
+const ENCORE: Duration = Duration::from_secs(180);
 /// So many fit in a frame.
 const READ_OUT_MAX: usize = 28;
 
@@ -53,8 +53,7 @@ impl Receipts {
         earliest([unsent.map(|(at, _)| *at).min(), self.read_out_at])
     }
 
-    /// In a rush, `encore_after` says when to read the receipts out again even if there are no new ones.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, encore_after: Option<Duration>) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let (now, charter) = (turn.now, turn.charter);
         let tag = |order: &Order| receipt(order, secret, order.payer, charter);
         for ((order, to), (_, is_sent)) in self.addressed.iter_mut().filter(|(_, (_, is_sent))| !is_sent) {
@@ -66,7 +65,7 @@ impl Receipts {
         }
         let fresh: Vec<_> =
             self.to_read_out.drain(..).map(|order| Paid { payer: order.payer, tag: tag(&order) }).collect();
-        self.read_out_at = encore_after.filter(|_| !fresh.is_empty()).map(|after| now + after);
+
         let (at, mut all) = mem::replace(&mut self.last_read_out, (now, fresh.clone()));
         all.truncate(if now.since(at) < ENCORE { READ_OUT_MAX.saturating_sub(fresh.len()) } else { 0 });
         all.extend(fresh);

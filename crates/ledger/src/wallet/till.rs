@@ -170,7 +170,11 @@ impl Till {
     }
 
     /// Shows a payer nearby the certificate of a payment that they made to this member.
-    pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
+    pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
+        // The clerk answers too, and in a rush once is enough.
+        if bustle.is_rush(turn.now) {
+            return;
+        }
         let member = turn.charter.member(payer);
         let held = self.drawers[member.ward.index()]
             .held
@@ -251,9 +255,9 @@ impl Till {
         true
     }
 
-    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, bustle: &Bustle) {
+    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let now = turn.now;
-        self.receipts.handle_timeout(turn, secret, bustle.is_rush(now).then(|| bustle.receipt_spread(now)));
+        self.receipts.handle_timeout(turn, secret);
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;

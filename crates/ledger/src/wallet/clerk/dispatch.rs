@@ -14,8 +14,9 @@ use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tall
 use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, FULL_ORDERS};
 
-/// How often a clerk that is held up looks whether its turn has come.
-const LOOK: Duration = Duration::from_millis(1500);
+/// A clerk that is held up looks within this whether its turn has come. If all looked often, several would leave
+/// before they heard of each other.
+const LOOK: Duration = Duration::from_secs(10);
 /// How often a clerk tells its payers that their batch is still in hand.
 pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
 /// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
@@ -115,7 +116,8 @@ impl Clerk {
             } else if sent.send_at <= now
                 && !bustle.may_send(turn, self.ward, sent.orders.len() >= FULL_ORDERS, sent.held_since)
             {
-                (sent.send_at, sent.held_since) = (turn.after_about(LOOK), sent.held_since.or(Some(now)));
+                (sent.send_at, sent.held_since) =
+                    (now + LOOK.mul_f32(turn.dice.random_range(0.3..1.0)), sent.held_since.or(Some(now)));
             } else if sent.send_at <= now {
                 let is_doubtful = if bustle.is_thronged(turn) {
                     sendings % 4 == 3
@@ -131,7 +133,7 @@ impl Clerk {
                 turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
             }
             (sent.assure_at, sent.was_asked) =
-                (Some(now + ASSURANCE_GAP + bustle.receipt_spread(now) / 3), false);
+                (Some(now + ASSURANCE_GAP * (1 + u32::from(bustle.is_rush(now)))), false);
             let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
             self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
         }
