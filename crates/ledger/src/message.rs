@@ -76,8 +76,8 @@ messages! {
     2 Tour Votes { ward: WardId, step: Step }
     /// The last witness to the clerk. The others overhear it.
     3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally, spare: Spare }
-    /// A clerk to those nearby.
-    22 Cry Certificates { certificate: Certificate, spare: Spare }
+    /// A clerk to those nearby, with what the seal said while that is news. Or a payee to a payer that missed it.
+    22 Cry Certificates { certificate: Certificate, spare: Option<Spare> }
     /// A witness to the clerk: some signature in the batch is false.
     12 Spoiled Retries { batch: Reference }
     /// A certificate or a statement, from anyone to anyone who may lack it.
@@ -136,7 +136,9 @@ messages! {
 impl Message {
     /// If this shows that a clerk has its seal, the bytes that any other copy of the seal begins with.
     pub fn ends_seal(self, charter: &Charter) -> Option<[u8; 4]> {
-        let Self::Cry { certificate: Certificate { batch, tally }, spare } = self else { return None };
+        let Self::Cry { certificate: Certificate { batch, tally }, spare: Some(spare) } = self else {
+            return None;
+        };
         Self::Seal { ward: batch.ward, batch: batch.reference(), tally, spare }
             .to_bytes(charter)
             .first_chunk()

@@ -140,7 +140,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },
-        Message::Cry { certificate: certificate.clone(), spare: Spare::PLENTY },
+        Message::Cry { certificate: certificate.clone(), spare: Some(Spare::PLENTY) },
         Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
         Message::Show { record: Record::Certificate(certificate) },

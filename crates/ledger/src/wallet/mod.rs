@@ -46,6 +46,7 @@ pub struct Wallet {
 /// is verified when it first turns out to matter.
 struct Heard<'a> {
     certificate: &'a Certificate,
+    /// `Nearby` where it was called out.
     from: Address,
     is_genuine: OnceCell<bool>,
 }
@@ -118,8 +119,8 @@ impl Wallet {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
             Message::Cry { certificate, spare } => {
-                self.bustle.hear_spare(turn.now, certificate.batch.ward, *spare);
-                mattered |= self.hear_certificate(turn, from, certificate);
+                spare.inspect(|&spare| self.bustle.hear_spare(turn.now, certificate.batch.ward, spare));
+                mattered |= self.hear_certificate(turn, Address::Nearby, certificate);
             }
             Message::Seal { batch, tally, spare, .. } => {
                 let seal = |clerk: &mut Clerk| clerk.hear_seal(turn, *batch, tally, *spare, &self.bustle);

@@ -33,7 +33,7 @@ const WARD_GAPS: [(f32, f32); 2] = [(1.5, 60.0), (3.0, 30.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 25.0), (1.35, 12.0), (1.25, 4.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_secs(5);
+const RUSH_GAP: Duration = Duration::from_secs(8);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and how far apart those that were held up follow, so that their tours do not collide.

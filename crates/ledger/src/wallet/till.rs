@@ -19,7 +19,7 @@ use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::receipts::Receipts;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, Statement, Wire};
+use crate::papers::{Certificate, Order, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -183,11 +183,7 @@ impl Till {
         if let Some(certificate) =
             held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok())
         {
-            turn.send(
-                Address::Nearby,
-                Urgency::Payment,
-                &Message::Show { record: Record::Certificate(certificate) },
-            );
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare: None });
         }
     }
 
@@ -219,7 +215,7 @@ impl Till {
             // Nobody can tell where a guest is until it shows the certificate itself. And one payer that lacks
             // its receipt must not set all the payees of its batch sending theirs again.
             _ if order.is_from_guest() || !is_new => {}
-            _ if bustle.is_called_out(turn, heard.certificate) => {
+            from if from == Address::Nearby || bustle.is_called_out(turn, heard.certificate) => {
                 let wait = bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.3..1.0));
                 self.receipts.read_out(order, turn.now + wait);
             }

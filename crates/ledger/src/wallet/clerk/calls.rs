@@ -6,7 +6,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency};
 
 use crate::message::{Message, Spare};
-use crate::papers::{Certificate, Record};
+use crate::papers::Certificate;
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, FULL_ORDERS};
@@ -63,11 +63,8 @@ impl Calls {
         for call in self.0.iter_mut().filter(|call| call.due.is_some_and(|due| due <= now)) {
             let certificate = call.certificate.clone();
             let is_rush = bustle.is_rush(now) || certificate.batch.orders.len() >= FULL_ORDERS;
-            let message = match call.spare {
-                Some(spare) if call.times <= GAPS.len() => Message::Cry { certificate, spare },
-                _ => Message::Show { record: Record::Certificate(certificate) },
-            };
-            turn.send(Address::Nearby, Urgency::Payment, &message);
+            let spare = call.spare.filter(|_| call.times <= GAPS.len());
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare });
             let gaps = &GAPS[..GAPS.len() - usize::from(!is_rush)];
             call.due = gaps.get(call.times).map(|&gap| turn.after_about(gap));
             (call.called_at, call.times) = (now, call.times + 1);
