@@ -14,13 +14,29 @@ nothing. A stream would have needed a table of strengths for each frame in the a
 **Where the model is silent we took the harsher reading.** Sensing another channel costs a retune each way and drops the
 frame being received. A handset stays locked on a frame that will be lost. Any overlap counts a rival's whole power.
 
-**A wrong guess.** We expected pairings to be most of a run, and built the shared cache of verdicts first. In two
-10-second samples of `market-day`, the curve arithmetic was about a tenth and a fifth. The rest was routing and duty
-sums inside the nodes, spread thin, and it grows with frames: a run that collapses into retries is also slow to
-simulate. So the simulator has one thread. Two would have to keep the record identical, for a gain of less than two.
+**A wrong guess.** We expected pairings to be most of a run, and built the shared cache of verdicts first. The curve
+arithmetic is a tenth to a fifth. The rest is spread thin over the nodes, and grows with frames: a run that collapses into
+retries is also slow to simulate.
 
-**The five-minute target is missed so far.** At `27111e6`, with the market collapsed into 760,000 frames by 10:00, those ten
-hours took 97 s. A whole `market-day` at `3c21d22` had not ended after eight minutes on a busy machine.
+## Speed
+
+The target is a whole `market-day` in five minutes. Each figure is one run on a shared machine, so differences under 10% mean little.
+
+| change | measured on | before | after | kept |
+|---|---|--:|--:|---|
+| Keys made here are enrolled without a proof of possession being made and checked (`03dfc2c`) | start-up | 6.8 s | about 1 s | yes |
+| With that, bits read and written a word at a time. Every handset in the square parses every certificate | the first ten hours | 58 s | 50 s | yes |
+| Thin link-time optimisation, and a polynomial for the error function (`033c585`), with porters taken out meanwhile | the same | 50 s | 41 s | yes: a rebuild takes 29 s against 25 |
+| A frame's hearers shared between two threads | the same | 38 s | 34 s | yes |
+| and between four | the same | 34 s | 37 s | no |
+| `mimalloc`, with huge pages (`033c585`) | the same | 41 s | 34 s | no: a handset's process went from 14 MiB to 25 |
+| `mimalloc` without huge pages | the same | 45 s | 41 s | no: too little for a C library |
+| The daemon's crates optimised for size | a rebuild | 29 s | 33 s | no |
+| An index of what waits in a relay's queue (`d8bde5d`) | eighteen collapsed hours | 653 s | 646 s | no |
+
+The index was a wrong guess. Walks through the queue were a quarter of the profile, but the cost is in fetching the queue from memory,
+and most likely moved to the walks that were left. Threads gain little because only a crowd can be shared out: in ten and a half hours, 24 million
+hearings by handsets were a third of the time, and the rest was some 8 million turns of a few microseconds that follow one another.
 
 ## Our own checker
 
