@@ -2,6 +2,9 @@
 
 /// Each level makes airtime this much dearer, so a busy relay costs as much as thirteen idle ones.
 const PRICE_STEP: f32 = 1.335;
+/// How much dearer again at the last three levels. At 3.2 for the first, a rush was sent the long way round relays
+/// that could still have carried it.
+const DRY_PRICES: [f32; 3] = [1.7, 3.2, 8.0];
 const LEVELS_TO_SPENT: f32 = 10.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +47,8 @@ impl Scarcity {
 
     /// What a millisecond of this relay's airtime is worth, in milliseconds of an idle relay's.
     pub fn price(self) -> f32 {
-        (0..if self.0 <= Self::BACKLOG_LONG { self.0.min(Self::BUSY) } else { self.0 })
-            .fold(1.0, |price, _| price * PRICE_STEP)
+        let dry =
+            self.0.checked_sub(Self::BACKLOG_LONG + 1).map_or(1.0, |gone| DRY_PRICES[usize::from(gone)]);
+        (0..self.0.min(Self::BUSY)).fold(dry, |price, _| price * PRICE_STEP)
     }
 }

@@ -18,7 +18,6 @@ const ACK_MARGIN_DB: f32 = 6.0;
 const SECOND_ACK: Duration = Duration::from_millis(60);
 /// A handset that has just restarted cannot afford it.
 const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
-const ANSWER_LINGER: Duration = Duration::from_secs(2);
 const OWED_MAX: usize = 16;
 /// How old a sender's place is taken to be when its piece has come through the relays.
 const RELAYED_AGE: Duration = Duration::from_secs(60);
@@ -142,7 +141,7 @@ impl Handset {
                     }
                     if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
                         // Long enough for a second answer, or a repeat of this one, to find it still there.
-                        self.answer_due = self.answer_due.min(now + ANSWER_LINGER);
+                        self.answer_due = self.answer_due.min(now + patience::ANSWER_LINGER);
                     }
                     let held = Held::new(now, piece);
                     if self.core.is_new(now, &held) {

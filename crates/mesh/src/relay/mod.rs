@@ -1,6 +1,7 @@
 //! A relay: it hears every channel, cannot sense the carrier, and is short of airtime.
 
 mod acks;
+mod answered;
 mod beacons;
 mod by_hand;
 mod claims;
@@ -21,6 +22,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::Acks;
+use self::answered::Answered;
 use self::beacons::Beacons;
 use self::by_hand::Travel;
 use self::claims::Claims;
@@ -60,6 +62,7 @@ pub struct Relay {
     acks: Acks,
     express: Express,
     claims: Claims,
+    answered: Answered,
     beacons: Beacons,
     crowd: Crowd,
     spent: Spent,
@@ -82,6 +85,7 @@ impl Relay {
             acks: Acks::default(),
             express: Express::default(),
             claims: Claims::default(),
+            answered: Answered::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
             spent: Spent::default(),

@@ -312,6 +312,11 @@ impl Relay {
                 self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
             }),
         };
+        let is_back = |pocket| held.pocket_misses < 2 && self.answered.has_gone_back(now, pocket);
+        let route = route.map(|route| match (route.hop, held.piece.to.pocket().is_some_and(is_back)) {
+            (Hop::Pocket, true) => Route { channel: None, ..route },
+            _ => route,
+        });
         held.route = route.map(|route| (route, now));
         if route.is_none() {
             let is_payment = held.piece.urgency == Urgency::Payment;

@@ -27,7 +27,7 @@ const DELAY_MS: f32 = 50.0;
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many frames.
 const LOST_FRAMES: f32 = 20.0;
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
-const TRUSTED_TRADE_MAX: f32 = 0.08;
+const TRUSTED_TRADE_MAX: f32 = 0.15;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
 const ACK_ECHO_SHARE: f32 = 0.7;
 

@@ -183,12 +183,12 @@ impl Sender<'_> {
         best.into_iter().chain(by_any).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
-    /// A ward's answer to a handset in a market is tried where it waits for one, and every fourth time not.
+    /// A ward's answer to a handset in a market is tried where it waits for one, and the third time in four not.
     fn answer_channel(&self, piece: &Piece, pocket_misses: u8) -> Option<u8> {
         let (End::Relay(_), End::Pocket(pocket, place)) = (piece.from, piece.to) else { return None };
         let is_awaited = piece.urgency == Urgency::Payment
             && self.atlas.is_in_square(place.spot)
-            && pocket_misses % 4 != 3;
+            && pocket_misses % 4 != 2;
         is_awaited.then(|| self.atlas.channels.answer(pocket))
     }
 

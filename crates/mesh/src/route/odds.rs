@@ -9,12 +9,12 @@ use crate::wire::Echo;
 
 /// How often a frame is lost, for each unit of din: on the common channel and on a trunk to other relays, and
 /// on the common channel to a market that is louder.
-const COMMON_LOSS: f32 = 0.8;
-const TRUNK_LOSS: f32 = 0.5;
-const CHATTER_LOSS: f32 = 2.0;
+const COMMON_LOSS: f32 = 0.5;
+const TRUNK_LOSS: f32 = 0.25;
+const CHATTER_LOSS: f32 = 1.5;
 /// And a copy: to other copies, and to the rooms of a market that is far louder.
 const COPY_LOSS: f32 = 0.5;
-const ROOM_LOSS: f32 = 4.0;
+const ROOM_LOSS: f32 = 5.0;
 /// What is lost to local talk, however quiet the relays are.
 const QUIET_LOSS: f32 = 0.03;
 /// A frame must be this much louder than another at its own spreading factor.
