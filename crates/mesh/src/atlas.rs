@@ -34,8 +34,7 @@ pub(crate) struct Way {
     pub from: RelayId,
     pub airtime_ms: f32,
     /// That two copies from the best spot get across.
-    pub echo_chance: f32,
-    pub chance: f32,
+    echo_chance: f32,
     /// How much higher `from` stands, if this is its best way. Infinite if it needs an echo, which may fail.
     pub fall: f32,
 }
@@ -233,7 +232,6 @@ impl Atlas {
                 from,
                 airtime_ms,
                 echo_chance,
-                chance: self.chance(from, relay, SpreadingFactor::Sf7),
                 fall: plain_ms.max(FALL_PER_KM * km),
             })
         };

@@ -28,7 +28,6 @@ const DELAY_MS: f32 = 50.0;
 const LOST_FRAMES: f32 = 20.0;
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
 const TRUSTED_TRADE_MAX: f32 = 0.15;
-const ONWARD_FACTOR: f32 = 1.0;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
 const ACK_ECHO_SHARE: f32 = 0.7;
 
@@ -89,7 +88,7 @@ impl Sender<'_> {
         let candidate = |(place, &relay): (usize, &RelayId)| Candidate {
             relay,
             price: prices[relay.index()],
-            cost_ms: ONWARD_FACTOR * slope.cost(relay) * size,
+            cost_ms: slope.cost(relay) * size,
             is_up: self.neighbours.is_up(self.now, relay),
             is_heard_lately: self.neighbours.is_heard_lately(self.now, relay),
             back: earshot(relay, self.site),

@@ -20,12 +20,6 @@ use crate::wire::{End, Piece};
 /// witness goes.
 const SEAT_MS: f32 = 60.0;
 
-const ON: f32 = 1.0;
-const PLAIN_FRAMES: f32 = 1.25;
-const ECHO_FRAMES: f32 = 1.4;
-const ECHO_SHARE: f32 = 0.9;
-const QMIN: f32 = 0.2;
-const EXTRA: f32 = 0.1;
 pub struct Slope {
     height: Vec<f32>,
     cost: Vec<f32>,
@@ -37,7 +31,6 @@ impl Slope {
     pub fn towards(atlas: &Atlas, to: End, avoid: &[RelayId], prices: &[f32], top: Option<RelayId>) -> Self {
         let mut slope =
             Self { height: vec![f32::INFINITY; prices.len()], cost: vec![f32::INFINITY; prices.len()] };
-        let mut below = vec![Vec::new(); prices.len()];
         let mut frontier = BinaryHeap::new();
         for (relay, height, airtime) in feet(atlas, to) {
             if !avoid.contains(&relay) {
@@ -54,25 +47,10 @@ impl Slope {
             if height > slope.height(relay) {
                 continue;
             }
-            if slope.height(relay) > 0.0 && ON > 0.0 {
-                let mut ways: Vec<(f32, f32, f32)> = core::mem::take(&mut below[relay.index()]);
-                ways.sort_by(|a, b| a.0.total_cmp(&b.0));
-                let frame = prices[relay.index()] * 87.0;
-                for (frames, share) in [(PLAIN_FRAMES, 0.0), (ECHO_FRAMES, ECHO_SHARE)] {
-                    let (mut sum, mut untaken) = (frame * frames, 1.0);
-                    let chances = ways.iter().map(|it| (it.0, 1.0 - (1.0 - it.1) * (1.0 - share * it.2)));
-                    for (cost, chance) in chances.filter(|it| it.1 > QMIN).take(4) {
-                        sum += untaken * chance * cost + if untaken < 1.0 { frame * EXTRA } else { 0.0 };
-                        untaken *= 1.0 - chance;
-                        slope.cost[relay.index()] = slope.cost(relay).min(sum / (1.0 - untaken));
-                    }
-                }
-            }
-            for &Way { from, airtime_ms, fall, chance, echo_chance } in atlas.hops_into(relay) {
+            for &Way { from, airtime_ms, fall, .. } in atlas.hops_into(relay) {
                 if slope.height(from) <= height || avoid.contains(&from) {
                     continue;
                 }
-                below[from.index()].push((slope.cost(relay), chance, echo_chance));
                 let cost = slope.cost(relay) + airtime_ms * prices[from.index()];
                 slope.cost[from.index()] = slope.cost(from).min(cost);
                 if height + fall < slope.height(from) {
