@@ -19,10 +19,6 @@ const STANDBYS_MAX: usize = 64;
 const TRAIL_MAX: usize = 128;
 /// How long each taker has to answer for a piece that has gone on already.
 const ANSWER_SLOT: Duration = Duration::from_millis(90);
-/// A later taker of a handset's piece may have only missed an ack. If it is dry for this long, the handset sends
-/// the piece again anyway.
-const BACKSTOP_LIFE: Duration = Duration::from_secs(50);
-const BACKSTOP: f32 = 1.0;
 /// A label, a header and a tag.
 const OVERHEAD_BYTES: usize = 16;
 
@@ -88,9 +84,6 @@ impl Relay {
                 let mut held = Held::new(now, piece.clone());
                 if standing == Standing::Over {
                     (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand);
-                }
-                if speaker.is_none() && place > 0 && BACKSTOP > 0.0 {
-                    held.stale = now + BACKSTOP_LIFE;
                 }
                 if standing != Standing::Refused {
                     let rivals = Rivals {

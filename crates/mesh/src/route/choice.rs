@@ -25,9 +25,6 @@ const POCKET_MISS_DB: f32 = 2.0;
 /// A keeper that has missed three beacons may be down.
 pub const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 
-/// A relay that a market hears this often is in its *ring*, and counts as this much dearer for a batch.
-const RING_CHANCE: f32 = 0.7;
-const RING_FACTOR: f32 = 2.0;
 const UNREACHED_PRICE: f32 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,10 +84,6 @@ impl Sender<'_> {
         if piece.urgency != Urgency::Payment {
             self.neighbours.add_backlogs(self.now, &mut prices);
         }
-        if let (End::Pocket(_, place), End::Ward(_), Urgency::Payment) = (piece.from, piece.to, piece.urgency)
-        {
-            self.spare_ring(place.spot, &mut prices);
-        }
         let slope = self.slope(piece.to, &piece.avoid, &prices);
         if let Some(route) = self.cheapest(piece, &slope, &prices, pocket_misses) {
             return Some(route);
@@ -128,17 +121,6 @@ impl Sender<'_> {
     pub fn is_above(&self, other: RelayId, piece: &Piece) -> bool {
         let slope = self.slope(piece.to, &piece.avoid, &self.prices());
         slope.height(other) < self.height(&slope)
-    }
-
-    /// A batch can leave a market without the relays that its seal will need to get back in.
-    fn spare_ring(&self, spot: SiteId, prices: &mut [f32]) {
-        for market in self.atlas.markets.iter().filter(|&&market| market == spot) {
-            for relay in
-                self.atlas.relays().filter(|&relay| self.atlas.chance(relay, *market, Sf7) > RING_CHANCE)
-            {
-                prices[relay.index()] *= RING_FACTOR;
-            }
-        }
     }
 
     fn delay_ms(&self, urgency: Urgency) -> f32 {
