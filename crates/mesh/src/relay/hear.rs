@@ -68,7 +68,7 @@ impl Relay {
         if frame.body.pieces.iter().any(|(_, piece)| patience::is_batch(piece) && is_from_market(piece)) {
             self.core.shares.hear_full_batch(now);
         }
-        if self.core.atlas.is_in_square(frame.speaker.site()) && frame.copies_left.is_none() {
+        if self.core.atlas.is_in_square(frame.speaker.site()) {
             self.answered.hear(now, &frame);
         }
         self.note_speaker(now, heard, &frame);
