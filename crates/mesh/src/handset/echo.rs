@@ -101,7 +101,9 @@ impl Echoes {
     ) -> Option<()> {
         let channels = core.atlas.channels.echoes()?;
         let airtime = echo.span(bytes.len(), echo.copies);
-        let is_payment = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
+        // Only a payment's taker has its acks echoed.
+        let is_payment = frame.body.echo != Some(echo)
+            || frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
         let kept = if is_payment { Duration::ZERO } else { GIFT_FOR_PAYMENTS };
         let can_afford = airtime + kept <= self.gift(now)
             && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom;

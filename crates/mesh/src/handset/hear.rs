@@ -64,6 +64,8 @@ impl Handset {
         if !(is_asked && spot == self.core.atlas.home(id).spot && is_idle()) {
             return None;
         }
+        // Else a recording would drain the crowd.
+        self.core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY).then_some(())?;
         if let Some(echo) = echo {
             return self.echoes.stand(&self.core, now, id, frame, echo, heard.bytes);
         }

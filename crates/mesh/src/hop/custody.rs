@@ -180,12 +180,33 @@ impl Custody {
         self.waiting.iter().chain(self.flights.iter().flat_map(|flight| &flight.pieces))
     }
 
+    pub fn payments(&self) -> impl Iterator<Item = &Held> {
+        let waiting = self.waiting.iter().take_while(|held| held.urgency == Urgency::Payment);
+        waiting.chain(
+            self.flights
+                .iter()
+                .flat_map(|flight| &flight.pieces)
+                .filter(|held| held.urgency == Urgency::Payment),
+        )
+    }
+
     pub fn let_go(&mut self, is_done: impl Fn(&Held) -> bool) {
         self.waiting.retain(|held| !is_done(held));
         for flight in &mut self.flights {
             flight.pieces.retain(|held| !is_done(held));
         }
         self.flights.retain(|flight| !flight.pieces.is_empty());
+    }
+
+    /// The same without a walk through the texts. Whether there was any.
+    pub fn let_go_payments(&mut self, is_done: impl Fn(&Held) -> bool) -> bool {
+        let payments = self.waiting.partition_point(|held| held.urgency == Urgency::Payment);
+        let mut done = self.waiting.extract_if(..payments, |held| is_done(held)).count();
+        for flight in &mut self.flights {
+            done += flight.pieces.extract_if(.., |held| is_done(held)).count();
+        }
+        self.flights.retain(|flight| !flight.pieces.is_empty());
+        done > 0
     }
 
     pub fn holds(&self, gist: u64) -> bool {

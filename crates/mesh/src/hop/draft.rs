@@ -74,6 +74,10 @@ impl Draft {
         fits
     }
 
+    pub fn receipt(&self, atlas: &Atlas, now: Time) -> Receipt {
+        wire::seal(atlas, self.stamp.unwrap_or(now), self.speaker, &self.body).1
+    }
+
     /// Seals the frame, pays for it and starts waiting for its acks.
     pub fn send(self, core: &mut Core, now: Time) -> (Command, Receipt) {
         let (bytes, receipt) = wire::seal(&core.atlas, self.stamp.unwrap_or(now), self.speaker, &self.body);

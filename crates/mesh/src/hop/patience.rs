@@ -7,7 +7,7 @@ use harrow_charter::Urgency;
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
-use crate::wire::{Echo, End, Piece, Speaker};
+use crate::wire::{Echo, End, Opened, Piece, Speaker};
 
 /// What a handset needs to learn from its modem that a frame has left, and to turn to the channel of its ack.
 /// At 6 ms, real processes sent 22% more frames than simulated ones, and at 30 ms 7% more.
@@ -28,6 +28,8 @@ pub const SAME_WAY_SENDINGS: u8 = 3;
 pub const ANSWER_LINGER: Duration = Duration::from_secs(2);
 /// How long an ack that is not prompt goes on riding after its delay.
 pub const LATE_ACK: Duration = Duration::from_secs(100);
+/// Longer than a frame's stamp stays good.
+pub const REPLAY_MEMORY: Duration = Duration::from_secs(140);
 /// A parcel for a ward that is longer than this speaks for many payers.
 pub const BATCH_BYTES: usize = 120;
 /// A handset's frame with one ack in it.
@@ -76,6 +78,15 @@ pub fn taker_slot(is_patient: bool) -> Duration {
 pub fn echo_wait(echo: Echo, frame_bytes: usize) -> Duration {
     const SLOTS: Duration = Duration::from_millis(400);
     echo.span(frame_bytes, echo.copies) + if echo.copies > 0 { SLOTS } else { Duration::ZERO }
+}
+
+/// How long after a frame or a copy of it was heard the last copy ends.
+pub fn rest_of_echo(frame: &Opened, bytes: usize) -> Duration {
+    match (frame.body.echo, frame.copies_left) {
+        (Some(echo), Some(left)) => echo.span(bytes, left),
+        (Some(echo), None) => echo_wait(echo, bytes),
+        (None, _) => Duration::ZERO,
+    }
 }
 
 /// The handsets that one frame is for ack in turn, and each has this long.

@@ -1,6 +1,7 @@
 //! The acks that a relay owes. Each rides on the frames that leave anyway, and gets one of its own
 //! only if its sender has probably heard none of those.
 
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use harrow_base::radio::{SpreadingFactor, Tuning};
@@ -104,5 +105,22 @@ impl Acks {
         for owed in self.0.iter_mut().filter(|owed| (owed.receipt, owed.to) == (receipt, to)) {
             owed.unheard = owed.unheard.min(WORTH_A_FRAME);
         }
+    }
+}
+
+/// The receipts of the last frames that were sent or heard. If a new frame had one of them, an ack for the old one
+/// would pass for its own.
+#[derive(Default)]
+pub struct Receipts(VecDeque<Receipt>);
+
+impl Receipts {
+    const MAX: usize = 128;
+
+    /// From now on it is not.
+    pub fn is_new(&mut self, receipt: Receipt) -> bool {
+        let is_new = !self.0.contains(&receipt);
+        self.0.truncate(Self::MAX - 1);
+        self.0.push_front(receipt);
+        is_new
     }
 }

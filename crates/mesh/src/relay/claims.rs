@@ -1,19 +1,19 @@
-//! The ack by which a taker hushes the others: whether it is worth saying, and how.
+//! A *claim* is the ack by which a taker hushes the others. It rides on the forward if it can.
 
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
 use harrow_base::radio::Tuning;
 use harrow_base::{Duration, Time};
-use harrow_charter::{Link, RelayId, SiteId};
+use harrow_charter::{RelayId, SiteId};
 
 use super::Relay;
+use super::rivals::Rivals;
 use crate::Atlas;
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
-use crate::route::cost::{ACK_FRAME_BYTES, airtime_ms};
-use crate::route::{Ack, Earshot, Hush, Odds, Route};
-use crate::wire::{Echo, Hop, Piece, Receipt};
+use crate::route::Route;
+use crate::wire::{Piece, Receipt};
 
 const CLAIMS_MAX: usize = 64;
 /// How long an ack waits for the forward that would make it needless, or for a frame to ride on.
@@ -21,20 +21,6 @@ const FORWARD_WAIT: Duration = Duration::from_millis(60);
 /// For how long an ack rides on later frames too, and on how many. In a rush that saved 7% of the airtime.
 const LINGER: Duration = Duration::from_secs(6);
 const LINGER_RIDES: u8 = 2;
-/// The later takers of a frame have mostly heard it too.
-const LATER_HEARS: f32 = 0.85;
-
-/// Those whom a taker must hush.
-pub struct Rivals {
-    pub receipt: Receipt,
-    pub later: Vec<RelayId>,
-    /// A sender that waits to hear a taker.
-    pub sender: Option<RelayId>,
-    /// The length of the frame that each would send.
-    pub bytes: usize,
-    /// Whether they wait long enough for an echo.
-    pub are_patient: bool,
-}
 
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -152,65 +138,5 @@ impl Relay {
         }
         let has_room = self.claims.unsaid.len() < CLAIMS_MAX;
         self.claims.unsaid.extend(claim.filter(|_| has_room));
-    }
-
-    pub(super) fn may_use_common(&self, route: Route) -> bool {
-        let is_clear = |taker| !self.core.atlas.market_drowns(self.id, taker);
-        route.sf == Sf7 && matches!(route.hop, Hop::Any(takers) if takers.iter().all(is_clear))
-    }
-
-    /// The ack's spreading factor and the spot that echoes it, or `None` if the risk costs less. And that cost.
-    fn best_ack(
-        &self,
-        now: Time,
-        rivals: &Rivals,
-        forward: Option<Route>,
-        rides: bool,
-    ) -> (Option<(SpreadingFactor, Option<SiteId>)>, f32) {
-        let (atlas, neighbours, sender) = (&self.core.atlas, &self.core.neighbours, self.sender(now));
-        let odds = sender.odds();
-        let stakes = (rivals.later.iter().map(|&taker| (taker, LATER_HEARS)))
-            .chain(rivals.sender.map(|sender| (sender, 1.0)));
-        let earshots: Vec<_> = stakes
-            .map(|(rival, share)| {
-                let stake_ms =
-                    share * Hush::fork_ms(rivals.bytes) * neighbours.scarcity_of(now, rival).price();
-                (rival, self.earshot(odds, rival, rivals, forward), stake_ms)
-            })
-            .collect();
-        let own_ms = if rides { 0.0 } else { sender.price * airtime_ms(Sf7, ACK_FRAME_BYTES + 1) };
-        let weigh = |link: Option<&Link>| {
-            let sent = link.map_or(0.0, |link| sender.echo_chance(link));
-            let mut hush = Hush::default();
-            for &(rival, earshot, stake_ms) in &earshots {
-                let echoed = link.map_or(0.0, |link| sent * odds.copies(Echo::of_acks(link.to), rival));
-                let direct = if rides { 0.0 } else { Earshot::of(odds, self.id, rival.into()).forward };
-                hush.add(Earshot { echo: 1.0 - (1.0 - echoed) * (1.0 - direct), ..earshot }, stake_ms);
-            }
-            let echo_ms = link.map_or(f32::INFINITY, |_| own_ms + sender.ack_echo_ms(sender.price));
-            let (ack, cost_ms) = hush.cheapest(sender.price, echo_ms);
-            let how =
-                |ack| if let Ack::Plain(sf) = ack { (sf, None) } else { (Sf7, link.map(|link| link.to)) };
-            (ack.map(how), cost_ms)
-        };
-        let spots = atlas.spot_links(self.id.into()).iter().filter(|_| rivals.are_patient);
-        spots
-            .map(|link| weigh(Some(link)))
-            .fold(weigh(None), |best, other| if other.1 < best.1 { other } else { best })
-    }
-
-    fn earshot(&self, odds: Odds, rival: RelayId, rivals: &Rivals, forward: Option<Route>) -> Earshot {
-        let earshot = Earshot::of(odds, self.id, rival.into());
-        let forward = match forward {
-            None => 0.0,
-            Some(Route { echo: Some(echo), .. }) => {
-                let is_in_time =
-                    rivals.are_patient && echo.span(rivals.bytes, 1) < patience::PATIENT_SLOT * 2 / 3;
-                let echoed = if is_in_time { odds.copies(Echo { copies: 1, ..echo }, rival) } else { 0.0 };
-                1.0 - (1.0 - earshot.forward) * (1.0 - echoed)
-            }
-            Some(route) => earshot.acks[(route.sf as usize - Sf7 as usize).min(earshot.acks.len() - 1)],
-        };
-        Earshot { forward, ..earshot }
     }
 }

@@ -1,7 +1,6 @@
 //! Taking a piece that was sent to several relays at once. Each waits its turn, and lets go if it hears
 //! that another has the piece.
 
-use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor;
@@ -9,24 +8,21 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
 use super::Relay;
-use super::claims::Rivals;
 use super::fairness::Standing;
+use super::rivals::Rivals;
+use super::trail::{Track, Trail};
 use crate::hop::{Held, patience};
 use crate::route::height_of;
 use crate::wire::{Hop, Opened, Piece, Receipt, Speaker, Takers};
 
 const STANDBYS_MAX: usize = 64;
-const TRAIL_MAX: usize = 128;
 /// How long each taker has to answer for a piece that has gone on already.
 const ANSWER_SLOT: Duration = Duration::from_millis(90);
-/// A label, a header and a tag.
-const OVERHEAD_BYTES: usize = 16;
 
 #[derive(Default)]
 pub struct Express {
     standbys: Vec<Standby>,
-    /// Pieces that were overheard lately, by name, who sent each, and whether that was its last hop.
-    trail: VecDeque<(u64, RelayId, bool)>,
+    trail: Trail,
 }
 
 struct Standby {
@@ -53,54 +49,38 @@ impl Express {
     }
 }
 
-fn name_of(piece: &Piece) -> u64 {
-    piece.name(piece.gist())
-}
-
 impl Relay {
     /// `last_end` is when the frame's last copy will have ended.
     pub(super) fn hear_express(&mut self, now: Time, last_end: Time, frame: &Opened) {
         let speaker = if let Speaker::Relay { id, .. } = frame.speaker { Some(id) } else { None };
-        if speaker.is_some() || frame.copies_left.is_some() {
+        if !frame.body.acks.is_empty() && (speaker.is_some() || frame.copies_left.is_some()) {
             self.hear_claims(now, speaker, &frame.body.acks);
         }
         let mut standing = None;
-        for (hop, piece) in &frame.body.pieces {
-            let takers = if let Hop::Any(takers) = *hop { Some(takers) } else { None };
-            if takers.is_none() && piece.urgency != Urgency::Payment {
-                continue;
-            }
-            let name = name_of(piece);
-            // One that tried the handset and now sends the piece on has failed.
-            self.express.trail.retain(|&(other, by, _)| (other, Some(by)) != (name, speaker));
+        for &(hop, ref piece) in
+            frame.body.pieces.iter().filter(|(_, piece)| piece.urgency == Urgency::Payment)
+        {
+            let name = piece.name(piece.gist());
             if let Some(speaker) = speaker {
-                self.follow_trail(now, speaker, name, *hop, piece);
+                self.express.trail.forget(name, speaker);
+                self.follow_trail(now, speaker, name, hop, piece);
             }
-            if let Some((takers, place)) = takers.and_then(|takers| Some((takers, takers.place_of(self.id)?)))
+            if let Hop::Any(takers) = hop
+                && let Some(place) = takers.place_of(self.id)
             {
                 let charter = self.core.atlas.charter();
-                let standing =
-                    *standing.get_or_insert_with(|| self.fairness.charge(charter, now, frame, place));
                 let mut held = Held::new(now, piece.clone());
-                if standing == Standing::Over {
-                    (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand);
+                match *standing.get_or_insert_with(|| self.fairness.charge(charter, now, frame, place)) {
+                    Standing::Within => {}
+                    Standing::Over => (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand),
+                    Standing::Refused => continue,
                 }
-                if standing != Standing::Refused {
-                    let rivals = Rivals {
-                        receipt: frame.receipt,
-                        later: takers.iter().skip(place + 1).collect(),
-                        sender: speaker.filter(|_| frame.body.echo.is_none_or(|echo| !echo.is_ack)),
-                        bytes: piece.bytes.len() + OVERHEAD_BYTES,
-                        are_patient: patience::is_patient(&self.core.atlas, frame.speaker, frame.body.echo),
-                    };
-                    self.await_turn(now, last_end, held, takers, rivals);
-                }
+                let rivals =
+                    Rivals::of(&self.core.atlas, frame, piece, takers.iter().skip(place + 1).collect());
+                self.await_turn(now, last_end, held, takers, rivals);
             }
             if let Some(speaker) = speaker {
-                if self.express.trail.len() >= TRAIL_MAX {
-                    self.express.trail.pop_front();
-                }
-                self.express.trail.push_back((name, speaker, *hop == Hop::Pocket));
+                self.express.trail.add(Track { name, speaker, is_last_hop: hop == Hop::Pocket, at: now });
             }
         }
     }
@@ -124,7 +104,7 @@ impl Relay {
         self.express.standbys.retain(|standby| standby.name != name);
         let is_new = !self.core.seen.contains(now, name)
             && !self.core.custody.holds(fresh.gist)
-            && !self.has_passed(name, &fresh.piece, takers);
+            && !self.has_passed(now, name, &fresh.piece, takers);
         let place = takers.place_of(self.id).unwrap_or_default() as u32;
         let allowed = self.core.shares.allowance(now, false).for_piece(&fresh);
         let is_dry = fresh.urgency == Urgency::Payment
@@ -149,7 +129,7 @@ impl Relay {
     fn follow_trail(&mut self, now: Time, speaker: RelayId, name: u64, hop: Hop, piece: &Piece) {
         let is_held = |held: &Held| held.piece.name(held.gist) == name;
         let is_waiting = self.express.standbys.iter().any(|standby| standby.name == name);
-        if !is_waiting && !self.core.custody.all().any(is_held) {
+        if !is_waiting && !self.core.custody.payments().any(is_held) {
             return;
         }
         let is_below = self.is_below(speaker, piece);
@@ -164,9 +144,11 @@ impl Relay {
         }
     }
 
-    fn has_passed(&self, name: u64, piece: &Piece, takers: Takers) -> bool {
-        self.express.trail.iter().any(|&(other, speaker, is_last)| {
-            other == name && (is_last || takers.place_of(speaker).is_some() || self.is_below(speaker, piece))
+    fn has_passed(&self, now: Time, name: u64, piece: &Piece, takers: Takers) -> bool {
+        self.express.trail.of(now, name).any(|track| {
+            track.is_last_hop
+                || takers.place_of(track.speaker).is_some()
+                || self.is_below(track.speaker, piece)
         })
     }
 
@@ -176,13 +158,7 @@ impl Relay {
     }
 
     fn let_go(&mut self, now: Time, taker: Option<RelayId>, is_taken: impl Fn(&Held) -> bool) {
-        let custody = &mut self.core.custody;
-        let mut taken = custody.waiting.extract_if(.., |held| is_taken(held)).count();
-        for flight in &mut custody.flights {
-            taken += flight.pieces.extract_if(.., |held| is_taken(held)).count();
-        }
-        if taken > 0 {
-            custody.flights.retain(|flight| !flight.pieces.is_empty());
+        if self.core.custody.let_go_payments(is_taken) {
             if let Some(taker) = taker {
                 self.core.neighbours.acked(now, taker);
             }

@@ -2,8 +2,8 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
-use harrow_base::{Duration, Time};
 use harrow_charter::{Address, RelayId, Urgency};
 
 use super::Relay;
@@ -14,32 +14,18 @@ use crate::hop::{Flight, Held, patience};
 use crate::wire::{self, End, Hop, Opened, Piece, Receipt, Speaker, Who};
 use crate::{Event, Port};
 
-/// Longer than a frame's stamp stays good.
-const REPLAY_MEMORY: Duration = Duration::from_secs(140);
-
 impl Relay {
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
         let atlas = &self.core.atlas;
         let opened =
             wire::open(atlas, now, heard.bytes).or_else(|_| wire::open_copy(atlas, now, heard.bytes));
         let Ok(mut frame) = opened else { return false };
-        let name = frame.ticks << 32 | u64::from(frame.speaker.site().0) << 16 | u64::from(frame.receipt.0);
         let is_named = |(hop, _): &(Hop, Piece)| self.place_in(*hop).is_some() || matches!(hop, Hop::Any(_));
         let is_tracked = frame.body.echo.is_some() || frame.body.pieces.iter().any(is_named);
-        let is_fresh = !is_tracked || self.core.seen.insert(now, name, REPLAY_MEMORY);
-        let last_end = now
-            + match (frame.body.echo, frame.copies_left) {
-                (Some(echo), Some(left)) => echo.span(heard.bytes.len(), left),
-                (Some(echo), None) => patience::echo_wait(echo, heard.bytes.len()),
-                (None, _) => Duration::ZERO,
-            };
-        let airtime = heard.tuning.sf.time_on_air(heard.bytes.len());
+        let is_fresh = !is_tracked || self.core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY);
+        let last_end = now + patience::rest_of_echo(&frame, heard.bytes.len());
         let is_trade = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
-        match (frame.copies_left, frame.speaker) {
-            (Some(_), _) => self.din.hear_copy(now, airtime),
-            (None, Speaker::Relay { .. }) => self.din.hear_relay(now, airtime, is_trade),
-            (None, _) => {}
-        }
+        self.din.hear(now, heard, &frame, is_trade);
         if frame.speaker.who() == Who::Relay(self.id) {
             return is_fresh && self.hear_own_echo(now, last_end, &frame);
         }
@@ -71,6 +57,9 @@ impl Relay {
         if self.core.atlas.is_in_square(frame.speaker.site()) {
             self.answered.hear(now, &frame);
         }
+        if frame.body.pieces.iter().any(|(hop, _)| hop.relays().next().is_some()) {
+            self.receipts.is_new(frame.receipt);
+        }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
         for (hop, piece) in &frame.body.pieces {
@@ -85,28 +74,6 @@ impl Relay {
         if is_fresh {
             self.hear_express(now, last_end, &frame);
             self.take_pieces(now, last_end, heard.tuning, frame);
-        }
-        true
-    }
-
-    fn hear_own_echo(&mut self, now: Time, last_end: Time, frame: &Opened) -> bool {
-        let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) else { return false };
-        self.core.neighbours.count_echo(now, echo.spot, 0.0, true);
-        if echo.is_ack {
-            self.core.custody.let_go(|held| {
-                held.has_takers() && held.last.is_some_and(|(receipt, _)| receipt == frame.receipt)
-            });
-        }
-        for flight in self.core.custody.flights.iter_mut().filter(|flight| flight.receipt == frame.receipt) {
-            let Some((route, _)) =
-                flight.pieces.first().filter(|held| held.has_takers()).and_then(|held| held.route)
-            else {
-                continue;
-            };
-            flight.until = last_end
-                + patience::PATIENT_SLOT * route.hop.relays().count() as u32
-                + patience::PROMPT_FRAME;
-            (flight.settled, flight.chance) = (flight.until, Some(route.chance));
         }
         true
     }

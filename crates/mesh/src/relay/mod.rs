@@ -6,13 +6,17 @@ mod beacons;
 mod by_hand;
 mod claims;
 mod cry;
+mod expect;
 mod express;
 mod fairness;
 mod find;
 mod hear;
 mod posers;
+mod rivals;
 mod speak;
 mod spent;
+mod trail;
+mod tuning;
 mod twins;
 
 use core::ops::Range;
@@ -21,7 +25,7 @@ use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
-use self::acks::Acks;
+use self::acks::{Acks, Receipts};
 use self::answered::Answered;
 use self::beacons::Beacons;
 use self::by_hand::Travel;
@@ -29,8 +33,8 @@ use self::claims::Claims;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
-use self::speak::Crowd;
 use self::spent::Spent;
+use self::tuning::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, patience};
@@ -60,6 +64,7 @@ pub struct Relay {
     /// The channels that it may use towards other relays.
     trunks: Range<u8>,
     acks: Acks,
+    receipts: Receipts,
     express: Express,
     claims: Claims,
     answered: Answered,
@@ -83,6 +88,7 @@ impl Relay {
             posers: Posers::new(id, secret),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),
+            receipts: Receipts::default(),
             express: Express::default(),
             claims: Claims::default(),
             answered: Answered::default(),

@@ -1,8 +1,6 @@
 //! When a relay sends, and what goes into the frame.
 
-use core::ops::Range;
-
-use harrow_base::radio::{Command, Heard, SpreadingFactor, Tuning};
+use harrow_base::radio::{Command, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 use rand::Rng;
@@ -13,7 +11,7 @@ use super::claims::Claim;
 use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
-use crate::route::{Earshot, Route, cost};
+use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, Speaker};
 
 /// A next hop that was chosen longer ago is chosen again.
@@ -21,45 +19,11 @@ const ROUTE_LIFE: Duration = Duration::from_secs(15);
 /// How long a piece with no way waits, unless a relay is heard to be back first.
 const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
 /// How many waiting pieces are tried for the room that is left in a frame.
-const RIDERS_MAX: usize = 40;
-/// About how often a taker takes a piece that those before it have left.
-const FIRST_TAKES: f32 = 0.6;
+pub const RIDERS_MAX: usize = 40;
+/// How many stamps are tried for a receipt that is not in use.
+const STAMPS_MAX: usize = 3;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
-
-/// A relay cannot sense the carrier, but handsets leave a gap after every frame on the common
-/// channel. Where that is crowded, a relay starts its own frame in the gap.
-#[derive(Default)]
-pub struct Crowd {
-    last_end: Time,
-    /// The share of the last seconds that the channel was busy, as of `last_end`.
-    load: f32,
-    is_awaited: bool,
-}
-
-impl Crowd {
-    const MEMORY: Duration = Duration::from_secs(10);
-    const LOAD_MIN: f32 = 0.08;
-    const GAP: Duration = Duration::from_millis(5);
-    const WAIT_MAX: Duration = Duration::from_millis(1200);
-
-    /// Whether this relay was waiting for the gap.
-    pub fn heard(&mut self, now: Time, heard: Heard) -> bool {
-        let kept = libm::expf(-now.since(self.last_end).div_duration_f32(Self::MEMORY));
-        self.load =
-            self.load * kept + heard.tuning.sf.time_on_air(heard.bytes.len()).div_duration_f32(Self::MEMORY);
-        self.last_end = now;
-        core::mem::take(&mut self.is_awaited)
-    }
-
-    /// If the channel is not to be used now, when to stop waiting for a gap.
-    fn wait(&mut self, now: Time) -> Option<Time> {
-        let must_wait =
-            self.load > Self::LOAD_MIN && (Self::GAP..Self::WAIT_MAX).contains(&now.since(self.last_end));
-        self.is_awaited |= must_wait;
-        must_wait.then_some(self.last_end + Self::WAIT_MAX)
-    }
-}
 
 impl Relay {
     pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
@@ -148,10 +112,7 @@ impl Relay {
             // When airtime is short, texts wait until there is enough to fill a frame.
             let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
             let airtime = route.sf.time_on_air(bytes);
-            let piece = &self.core.custody.waiting[index - 1].piece;
-            let is_for_crowd = self.may_use_common(route) && self.claims.wants_crowd(piece);
-            let trunks = self.trunks_for(route, self.claims.is_for_market(piece));
-            let channel = if is_for_crowd { COMMON } else { self.channel_for(now, route, trunks) };
+            let channel = self.channel_for(now, index - 1, route);
             if !self.may_start(now, channel, airtime.max(least), allowed) {
                 if allowed < airtime.max(least) {
                     index = self.core.custody.waiting.partition_point(|held| held.urgency <= urgency);
@@ -222,57 +183,6 @@ impl Relay {
             .then_some(draft)
     }
 
-    /// Relays hear every channel, so a frame for one goes wherever a handset is waiting for something.
-    fn channel_for(&mut self, now: Time, route: Route, trunks: Range<u8>) -> u8 {
-        if let Some(channel) = self.channel_needed(route) {
-            return channel;
-        }
-        let listening = || self.acks.pressing().filter_map(|owed| Some((owed.tuning?, owed.is_prompt)));
-        if let Some((tuning, _)) =
-            listening().find(|&(tuning, is_prompt)| is_prompt && self.suits(route, tuning))
-        {
-            return tuning.channel;
-        }
-        let waiting = self.core.custody.waiting.iter().filter(|held| held.ready <= now).take(RIDERS_MAX);
-        let riders = waiting.filter_map(|held| {
-            let (other, _) = held.route?;
-            Some(Tuning { channel: self.channel_needed(other)?, sf: other.sf })
-        });
-        let wanted =
-            listening().map(|(tuning, _)| tuning).chain(riders).find(|&tuning| self.suits(route, tuning));
-        wanted.map_or_else(|| self.core.dice.random_range(trunks), |tuning| tuning.channel)
-    }
-
-    /// A relay near a market need not keep to the market's trunks when it speaks to takers further out.
-    fn trunks_for(&self, route: Route, is_for_market: bool) -> Range<u8> {
-        let Hop::Any(takers) = route.hop else { return self.trunks.clone() };
-        let atlas = &self.core.atlas;
-        atlas.channels.trunks(is_for_market || takers.iter().any(|taker| atlas.market_drowns(self.id, taker)))
-    }
-
-    fn channel_needed(&self, route: Route) -> Option<u8> {
-        match route.hop {
-            _ if route.echo.is_some() => Some(COMMON),
-            Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
-            Hop::All => route.channel,
-            Hop::Relay { .. } | Hop::Any(_) => None,
-        }
-    }
-
-    pub(super) fn suits(&self, route: Route, tuning: Tuning) -> bool {
-        let atlas = &self.core.atlas;
-        let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
-        route.sf == tuning.sf
-            && match route.hop {
-                _ if route.echo.is_some() => tuning.channel == COMMON,
-                Hop::All if route.channel.is_some() => route.channel == Some(tuning.channel),
-                Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
-                _ if atlas.channels.is_single() => true,
-                Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
-                Hop::Any(_) | Hop::All => self.trunks_for(route, false).contains(&tuning.channel),
-            }
-    }
-
     /// Adds whatever else is ready and can go the same way.
     fn fill(&mut self, now: Time, draft: &mut Draft, allowance: Allowance, longest: Duration) {
         let (mut index, mut tried) = (0, 0);
@@ -332,25 +242,16 @@ impl Relay {
     }
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
-        self.posers.vouch(&self.core.atlas, now, &mut draft);
+        for _ in 0..STAMPS_MAX {
+            self.posers.vouch(&self.core.atlas, now, &mut draft);
+            if self.receipts.is_new(draft.receipt(&self.core.atlas, now)) {
+                break;
+            }
+        }
         if draft.body.pieces.iter().any(|(hop, _)| matches!(hop, Hop::Any(_))) {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
         }
-        for (hop, _) in draft.body.pieces.iter().filter(|(hop, _)| matches!(hop, Hop::Any(_))) {
-            let mut takes = FIRST_TAKES;
-            for taker in hop.relays() {
-                let heard = Earshot::of(self.sender(now).odds(), taker, self.id.into()).forward;
-                self.core.neighbours.expect(now, taker, takes * heard);
-                takes *= 1.0 - FIRST_TAKES;
-            }
-        }
-        if let Some(echo) = draft.body.echo {
-            let odds = self.sender(now).odds();
-            let sent =
-                odds.atlas.link(self.id, echo.spot).map_or(0.0, |link| odds.crowd(self.id.into(), link));
-            let expected = sent * odds.copies(echo, self.id);
-            self.core.neighbours.count_echo(now, echo.spot, expected, false);
-        }
+        self.expect_answers(now, &draft.body);
         if draft.tuning.channel == COMMON {
             self.beacons.spoke(now, draft.tuning.sf);
         }

@@ -15,7 +15,7 @@ use crate::wire::{AVOID_MAX, Echo, End, Hop, Piece};
 use crate::{Atlas, Port};
 
 /// A piece's label, and its share of a frame's header and tag.
-pub(super) const OVERHEAD_BYTES: usize = 16;
+pub const OVERHEAD_BYTES: usize = 16;
 /// What the wait for an ack that does not come is worth. It keeps an idle network on reliable hops.
 const DELAY_MS: f32 = 50.0;
 /// A far relay is named only if the near one hears its acks this often.

@@ -1,6 +1,9 @@
 //! How busy the air is. In a rush an echo that would otherwise be sure of its takers is lost one time in five.
 
+use harrow_base::radio::Heard;
 use harrow_base::{Duration, Time};
+
+use crate::wire::{Opened, Speaker};
 
 /// Short enough to know of a rush before its first seals come back.
 const MEMORY: Duration = Duration::from_secs(20);
@@ -42,14 +45,15 @@ impl DinMeter {
         Din { relays: kept * relays, trade: kept * trade, copies: kept * copies }
     }
 
-    pub fn hear_copy(&mut self, now: Time, airtime: Duration) {
-        *self = Self(self.read(now), now);
-        self.0.copies += airtime.div_duration_f32(MEMORY);
-    }
-
-    pub fn hear_relay(&mut self, now: Time, airtime: Duration, is_trade: bool) {
-        *self = Self(self.read(now), now);
-        self.0.relays += airtime.div_duration_f32(MEMORY);
-        self.0.trade += if is_trade { airtime.div_duration_f32(MEMORY) } else { 0.0 };
+    pub fn hear(&mut self, now: Time, heard: Heard, frame: &Opened, is_trade: bool) {
+        let mut din = self.read(now);
+        let share = heard.tuning.sf.time_on_air(heard.bytes.len()).div_duration_f32(MEMORY);
+        if frame.copies_left.is_some() {
+            din.copies += share;
+        } else if let Speaker::Relay { .. } = frame.speaker {
+            din.relays += share;
+            din.trade += if is_trade { share } else { 0.0 };
+        }
+        *self = Self(din, now);
     }
 }

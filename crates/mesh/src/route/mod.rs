@@ -15,7 +15,7 @@ mod reach;
 mod slope;
 mod whereabouts;
 
-pub use choice::{KEEPER_SILENCE_MAX, Route, Sender};
+pub use choice::{KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};
 pub use din::{Din, DinMeter};
 pub use hush::{Ack, Earshot, Hush};
 pub use journey::Journey;

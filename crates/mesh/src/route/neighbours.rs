@@ -136,12 +136,19 @@ impl Neighbours {
         silence / (silence + DOWN_ODDS)
     }
 
-    /// Notes that an echo was asked for and had this chance of being heard, or with 0 and `true`, that it was.
-    pub fn count_echo(&mut self, now: Time, spot: SiteId, chance: f32, is_heard: bool) {
+    /// An echo was asked for, and has this chance of being heard.
+    pub fn expect_echo(&mut self, now: Time, spot: SiteId, chance: f32) {
+        self.echoes_at(now, spot).expected += chance;
+    }
+
+    pub fn heard_echo(&mut self, now: Time, spot: SiteId) {
+        self.echoes_at(now, spot).heard += 1.0;
+    }
+
+    fn echoes_at(&mut self, now: Time, spot: SiteId) -> &mut Echoes {
         let echoes = self.echoes.entry(spot).or_default();
         *echoes = echoes.as_of(now);
-        echoes.expected += chance;
-        echoes.heard += f32::from(u8::from(is_heard));
+        echoes
     }
 
     /// A spot's echoes as a share of what was expected. Its residents may be away, spent or unwilling.

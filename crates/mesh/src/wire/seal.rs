@@ -34,6 +34,13 @@ pub struct Opened {
     pub copies_left: Option<u8>,
 }
 
+impl Opened {
+    /// The same for a frame, its copies and its replays.
+    pub(crate) fn name(&self) -> u64 {
+        self.ticks << 32 | u64::from(self.speaker.site().0) << 16 | u64::from(self.receipt.0)
+    }
+}
+
 /// The frame's bytes, and the receipt by which it will be acknowledged.
 pub fn seal(atlas: &Atlas, now: Time, speaker: Speaker, body: &Body) -> (Vec<u8>, Receipt) {
     let header = Header::new(speaker, now);

@@ -1,5 +1,6 @@
 mod by_hand;
 mod duty;
+mod echo;
 mod faults;
 mod stories;
 mod valley;

@@ -3,17 +3,19 @@
 //!
 //! The valley is as it stands at ten o'clock. There is no ledger, so nothing is sent again from end to end.
 
+mod drive;
+mod report;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
-use harrow_air::{Kind, Medium, RadioId};
-use harrow_base::radio::{Heard, Purpose};
+use harrow_air::{Kind, Medium};
+use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, Parcel, SiteId, Urgency, WardId};
-use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
-use harrow_scenario::{Action, Part, Scenario};
+use harrow_charter::{Address, HandsetId, SiteId, WardId};
+use harrow_mesh::{Atlas, Mesh};
+use harrow_scenario::{Action, Scenario};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -132,21 +134,6 @@ impl Bench {
         shoppers
     }
 
-    fn start(&mut self, now: Time, node: usize, start: Start) {
-        let role = match self.scenario.nodes[node].part {
-            Part::Relay(id) => Role::Relay { id, secret: Secret::from_seed(&self.scenario.relay_seed(id)) },
-            Part::Handset(id) => {
-                let seed = self.scenario.member_seed(self.scenario.charter.handset(id).members[0]);
-                Role::Handset { id, secret: Secret::from_seed(&seed), forwards: self.forwards }
-            }
-            Part::Clone(_) => return,
-        };
-        self.medium.switch_on(now, RadioId(node as u32));
-        self.nodes[node] =
-            Some(Mesh::new(self.atlas.clone(), role, start, Dice::from_rng(&mut self.dice), now));
-        self.serve(now, node);
-    }
-
     fn plan_chatter(&mut self, shoppers: &[usize]) {
         let (wards, mut now) = (self.scenario.charter.wards.len(), Time::ZERO);
         while now < Time::from_secs(TRADE.end) {
@@ -193,85 +180,6 @@ impl Bench {
         self.agenda.push(Reverse((at, node, Step::Say(to, purpose, bytes))));
     }
 
-    fn run(&mut self, end: Time) {
-        loop {
-            let next = self.agenda.peek().map_or(end, |Reverse((at, ..))| end.min(*at));
-            if let Some((now, event)) = self.medium.poll(next) {
-                self.deliver(now, event);
-                continue;
-            }
-            let Some(Reverse((now, node, step))) = self.agenda.pop().filter(|_| next < end) else { return };
-            match step {
-                Step::Wake if self.wakes[node].take_if(|at| *at == now).is_none() => {}
-                Step::Wake => self.with(now, node, |mesh| mesh.handle_timeout(now)),
-                Step::Say(to, purpose, bytes) => self.with(now, node, |mesh| {
-                    mesh.send(now, Port::Ledger, Parcel { to, urgency: Urgency::Payment, purpose, bytes });
-                }),
-                Step::Off => {
-                    self.medium.switch_off(RadioId(node as u32));
-                    self.nodes[node] = None;
-                }
-                Step::On if self.nodes[node].is_none() => self.start(now, node, Start::Restart),
-                Step::On => {}
-            }
-        }
-    }
-
-    fn deliver(&mut self, now: Time, event: harrow_air::Event) {
-        match event {
-            harrow_air::Event::Began { sender, frame }
-                if self.is_measured(now) || self.is_measured(now - Duration::from_secs(60)) =>
-            {
-                let seconds = frame.tuning.sf.time_on_air(frame.bytes.len()).as_secs_f64();
-                self.airtime[sender.index()] += seconds;
-                let name = match frame.purposes.first() {
-                    _ if sender.index() >= self.scenario.charter.relays.len() => return,
-                    Some((Purpose::Orders, _)) => "batches",
-                    Some((Purpose::Certificates, _)) => "seals",
-                    Some((Purpose::Retries, _)) => "retries",
-                    Some((Purpose::Acks, _)) => "acks",
-                    _ => return,
-                };
-                let (frames, total) = self.uses.entry(name).or_default();
-                (*frames, *total) = (*frames + 1, *total + seconds);
-            }
-            harrow_air::Event::Began { .. } => {}
-            harrow_air::Event::Ended { frame, receptions, .. } => {
-                for reception in receptions {
-                    let heard = Heard { bytes: &frame.bytes, tuning: frame.tuning, snr_db: reception.snr_db };
-                    self.with(now, reception.radio.index(), |mesh| _ = mesh.handle_frame(now, heard));
-                }
-            }
-            harrow_air::Event::Answered { radio, answer } => {
-                self.with(now, radio.index(), |mesh| mesh.handle_answer(now, answer));
-            }
-        }
-    }
-
-    fn with(&mut self, now: Time, node: usize, act: impl FnOnce(&mut Mesh)) {
-        if let Some(mesh) = &mut self.nodes[node] {
-            act(mesh);
-            self.serve(now, node);
-        }
-    }
-
-    fn serve(&mut self, now: Time, node: usize) {
-        while let Some(event) = self.nodes[node].as_mut().and_then(Mesh::poll_event) {
-            if let Event::Arrived { bytes, .. } = event {
-                self.arrive(now, node, &bytes);
-            }
-        }
-        let Some(mesh) = &mut self.nodes[node] else { return };
-        while let Some(command) = mesh.poll_radio(now) {
-            self.medium.handle_command(now, RadioId(node as u32), command).expect("a lawful command");
-        }
-        let wake = mesh.poll_timeout().map(|at| at.max(now));
-        if let Some(at) = wake.filter(|&at| self.wakes[node].is_none_or(|known| at < known)) {
-            self.wakes[node] = wake;
-            self.agenda.push(Reverse((at, node, Step::Wake)));
-        }
-    }
-
     /// The seat that a batch reaches first calls it, four say a step each, and the last sends the seal.
     fn arrive(&mut self, now: Time, node: usize, bytes: &[u8]) {
         let [kind @ (CARGO | CALL), high, low, ..] = *bytes else { return };
@@ -302,34 +210,6 @@ impl Bench {
         }
         let to = Address::HandsetAt { handset, near: self.scenario.charter.survey.markets()[0][0] };
         self.say(step(6), tour[0], to, Purpose::Certificates, label(number, SEAL_BYTES));
-    }
-
-    fn report(&self) {
-        let measured = self.trips.iter().filter(|trip| self.is_measured(trip.times[0]));
-        let (trips, span) = (measured.clone().count() as f64, (TRADE.end - TRADE.start) as f64);
-        print!("{:4.0} ms a batch:", self.uses.values().map(|it| it.1).sum::<f64>() * 1000.0 / trips);
-        for (name, (frames, seconds)) in &self.uses {
-            print!(" {name} {:.2} ({:.0})", f64::from(*frames) / trips, seconds * 1000.0 / trips);
-        }
-        for (name, from) in [("out", 0), ("back", 2)] {
-            let begun = measured.clone().filter(|trip| trip.times.len() > from);
-            let wait = |trip: &Trip| Some(trip.times.get(from + 1)?.since(trip.times[from]).as_secs_f64());
-            let mut waits: Vec<_> = begun.clone().filter_map(wait).collect();
-            waits.sort_by(f64::total_cmp);
-            let at = |percent: usize| waits.get(waits.len() * percent / 100).copied().unwrap_or(f64::NAN);
-            let share = 100.0 * waits.len() as f64 / begun.count() as f64;
-            print!(" | {name} {share:.1}% p50 {:.1} p99 {:.1} s", at(50), at(99));
-        }
-        print!(" | a call reaches {:.1} of 6", self.calls_heard as f64 / self.trips.len() as f64);
-        let (relays, handsets) = self.airtime.split_at(self.scenario.charter.relays.len());
-        let mut relays: Vec<_> = relays.iter().zip(&self.scenario.nodes).collect();
-        relays.sort_by(|a, b| b.0.total_cmp(a.0));
-        print!("\n     busiest, with tours:");
-        for (seconds, node) in relays.into_iter().take(8) {
-            print!(" {} {:.0}%", node.name, 100.0 * seconds / span / self.scenario.charter.band.duty_cycle);
-        }
-        let most = handsets.iter().copied().fold(0.0, f64::max);
-        println!(" | handsets {:.0} s, one at most {most:.0} s", handsets.iter().sum::<f64>());
     }
 }
 
