@@ -57,9 +57,6 @@ impl Relay {
         if self.core.atlas.is_in_square(frame.speaker.site()) {
             self.answered.hear(now, &frame);
         }
-        if frame.body.pieces.iter().any(|(hop, _)| hop.relays().next().is_some()) {
-            self.receipts.is_new(frame.receipt);
-        }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
         for (hop, piece) in &frame.body.pieces {
@@ -155,6 +152,9 @@ impl Relay {
     }
 
     fn take_pieces(&mut self, now: Time, last_end: Time, tuning: Tuning, frame: Opened) {
+        // If another frame had this receipt, the far relay's ack may be for that one.
+        let names_relays = frame.body.pieces.iter().any(|(hop, _)| hop.relays().next().is_some());
+        let may_stand_by = names_relays && self.receipts.is_new(frame.receipt);
         let Some(proof) = frame.body.pieces.iter().find_map(|(hop, _)| self.place_in(*hop)) else { return };
         let standing = self.fairness.charge(self.core.atlas.charter(), now, &frame, proof);
         if standing == Standing::Refused {
@@ -174,7 +174,7 @@ impl Relay {
             if !matches!(frame.speaker, Speaker::Relay { .. }) && self.was_brought(now, &held) {
                 continue;
             }
-            match far.filter(|&far| far != self.id && !self.is_end_of(held.piece.to)) {
+            match far.filter(|&far| may_stand_by && far != self.id && !self.is_end_of(held.piece.to)) {
                 Some(far) => self.stand_by(last_end, frame.receipt, far, held),
                 None => self.take(now, held),
             }
