@@ -29,15 +29,15 @@ const LONG_SILENCE: Duration = Duration::from_secs(180);
 const SILENT_STRAIN: f32 = 2.5;
 
 /// Below so many seconds of spare airtime, a ward's batches are so many seconds apart.
-const WARD_GAPS: [(f32, f32); 2] = [(1.5, 60.0), (3.0, 30.0)];
+const WARD_GAPS: [(f32, f32); 3] = [(1.5, 90.0), (3.0, 60.0), (4.5, 35.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
-const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 25.0), (1.35, 12.0), (1.25, 4.0)];
+const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 30.0), (1.35, 21.0), (1.25, 15.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
 const RUSH_GAP: Duration = Duration::from_secs(8);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and how far apart those that were held up follow, so that their tours do not collide.
-const FOLLOW_GAP: Duration = Duration::from_secs(4);
+const FOLLOW_GAP: Duration = Duration::from_secs(16);
 /// The gaps are shorter by up to this share for a batch that has waited this long, so that the oldest goes first.
 const SENIORITY: (f32, Duration) = (0.35, Duration::from_secs(150));
 /// With so many payments in memory, frames collide enough to double a round trip.

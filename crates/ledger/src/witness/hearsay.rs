@@ -32,6 +32,8 @@ struct Rumour {
     /// A seal that came before its batch.
     tally: Option<Tally>,
     sealed: Option<RecordKey>,
+    /// A seal that certifies nothing, and so is in no book.
+    fruitless: Option<Tally>,
     /// The peers that were heard to have a hand in its tour.
     involved: Seats,
     called_at: Option<Time>,
@@ -53,6 +55,11 @@ impl Hearsay {
             Record::Certificate(certificate) => Some(certificate),
             Record::Statement(_) => None,
         }
+    }
+
+    /// How the batch's tour ended, if that is known.
+    pub fn seal<'a>(&'a self, batch: Reference, books: &'a Books) -> Option<&'a Tally> {
+        self.certificate(batch, books).map(|it| &it.tally).or(self.0.get(&batch)?.fruitless.as_ref())
     }
 
     /// Whether any peer was heard to tour this batch since `time`.
@@ -85,8 +92,10 @@ impl Hearsay {
     /// A tour is under way, so there will be a seal to learn of.
     pub fn note_tour(&mut self, turn: &mut Turn, batch: Reference, involved: Seats) {
         let rumour = self.rumour(turn.now, batch);
+        // A new tour may fare better than the last.
+        rumour.fruitless.take_if(|_| turn.now.since(rumour.at) > PATIENCE.first);
         (rumour.at, rumour.involved) = (turn.now, rumour.involved.iter().chain(involved.iter()).collect());
-        if rumour.sealed.is_none() && rumour.asks == 0 {
+        if rumour.sealed.is_none() && rumour.fruitless.is_none() && rumour.asks == 0 {
             rumour.ask_at = Some(turn.after_about(PATIENCE.first));
         }
     }
@@ -128,10 +137,11 @@ impl Witness {
         self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {
-            rumour.ask_at = None;
+            (rumour.ask_at, rumour.fruitless) = (None, Some(tally));
         } else if let Some((submission, _)) = &rumour.submission {
-            rumour.ask_at = None;
             let certificate = Certificate { batch: submission.batch.clone(), tally };
+            (rumour.ask_at, rumour.fruitless) =
+                (None, certificate.certified().next().is_none().then(|| certificate.tally.clone()));
             self.learn(turn, Record::Certificate(certificate));
         } else {
             rumour.tally = Some(tally);

@@ -92,10 +92,10 @@ impl Witness {
             Want::Seal(batch) | Want::Batch(batch) => batch,
         };
         let answer = match (want, self.hearsay.certificate(batch, &self.books)) {
-            (Want::Seal(_), certificate) => certificate.map(|it| Message::Seal {
+            (Want::Seal(_), _) => self.hearsay.seal(batch, &self.books).map(|tally| Message::Seal {
                 ward: self.ward,
                 batch,
-                tally: it.tally.clone(),
+                tally: tally.clone(),
                 spare: Spare::of(turn.carrier.reserve()),
             }),
             (_, Some(certificate)) => {
