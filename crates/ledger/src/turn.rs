@@ -36,6 +36,10 @@ pub trait Carrier {
     fn is_in_crowd(&self) -> bool {
         false
     }
+    /// For how long this handset has been listening where the crowd does.
+    fn listened_for(&self) -> Duration {
+        Duration::MAX
+    }
     /// When this handset last spoke in a room, or the present while it has yet to find the channel clear.
     fn spoke_in_room_at(&self) -> Time {
         Time::ZERO

@@ -196,6 +196,11 @@ impl Mesh {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
     }
 
+    /// For how long a handset has been neither in a room nor waiting for a ward's answer.
+    pub fn listened_for(&self, now: Time) -> Duration {
+        if let Kind::Handset(handset) = &self.0 { handset.listened_for(now) } else { Duration::MAX }
+    }
+
     /// When this handset last spoke in a room, or `now` while it is waiting to.
     pub fn spoke_in_room_at(&self, now: Time) -> Time {
         if let Kind::Handset(handset) = &self.0 { handset.spoke_in_room_at(now) } else { Time::ZERO }

@@ -49,6 +49,10 @@ impl Carrier for MeshAt<'_> {
         self.0.is_in_crowd(self.1)
     }
 
+    fn listened_for(&self) -> Duration {
+        self.0.listened_for(self.1)
+    }
+
     fn spoke_in_room_at(&self) -> Time {
         self.0.spoke_in_room_at(self.1)
     }

@@ -23,7 +23,10 @@ const TRUST: Duration = Duration::from_secs(300);
 /// Before an order is tried again in a market, the payee and the clerk are asked so often what became of it,
 const QUESTIONS: u32 = 3;
 /// and have this long to answer.
-const PAYEE_WAIT: Duration = Duration::from_secs(3);
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
+/// The same for the ward, which answers only if the number is settled.
+const WARD_QUESTIONS: u32 = 2;
+const WARD_WAIT: Duration = Duration::from_secs(90);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(8, 256);
 const RETRY_SPREAD: Duration = Duration::from_secs(6);
@@ -48,6 +51,9 @@ pub struct Attempt {
     began: Option<Time>,
     /// How often those nearby have been asked about it since it was last heard of.
     questions: u32,
+    ward_questions: u32,
+    /// Whether the latest try went to a clerk at a market.
+    is_entrusted: bool,
     /// When the ward was last seen to be silent, which excuses a clerk.
     stalled_at: Time,
     objections: u32,
@@ -66,6 +72,8 @@ impl Attempt {
             tries: 0,
             began: None,
             questions: 0,
+            ward_questions: 0,
+            is_entrusted: false,
             stalled_at: now,
             objections: 0,
 
@@ -88,13 +96,46 @@ impl Attempt {
         self.is_unlocking
     }
 
+    /// An order that went in a market's batch and seems lost has most likely been certified unheard, or soon will be.
+    /// To order again costs many times what it does to ask. Says whether there was still anyone to ask.
+    fn inquire(&mut self, turn: &mut Turn, order: &Order, bustle: &Bustle) -> bool {
+        let is_thronged = bustle.is_thronged(turn);
+        if self.is_unlocking || self.began.is_none() && self.told_settled == 0 {
+            return false;
+        } else if is_thronged && self.questions < QUESTIONS {
+            ask_nearby(turn, order);
+            self.questions += 1;
+            // Thirty may be in the same case, and the ward's answer to the first is called out for them all.
+            let stagger =
+                if self.questions == QUESTIONS && self.told_settled > 0 { WARD_WAIT } else { Duration::ZERO };
+            self.due = turn.after_about(ANSWER_WAIT + bustle.receipt_spread(turn.now) / 5)
+                + stagger.mul_f32(turn.dice.random());
+            return true;
+        }
+        let has_left_market = self.is_entrusted && !is_thronged;
+        if self.ward_questions >= WARD_QUESTIONS
+            || !has_left_market && (self.told_settled == 0 || !is_thronged)
+        {
+            return false;
+        }
+        let ward = turn.charter.member(order.payer).ward;
+        turn.send(
+            Address::Ward(ward),
+            Urgency::Payment,
+            &Message::Missed { payer: order.payer, seq: order.seq },
+        );
+        self.ward_questions += 1;
+        self.due = turn.after_about(turn.allow_for_queues(WARD_WAIT) * self.ward_questions);
+        true
+    }
+
     fn wait(&self, backoff: Backoff) -> Duration {
         if self.tries > PROMPT_TRIES { SLOW_ANSWER_WAIT } else { backoff.after(self.tries.saturating_sub(1)) }
     }
 }
 
-/// A certificate that was called out and missed can be had from its payee, at no cost to the relays.
-pub fn ask_payee(turn: &mut Turn, order: &Order) {
+/// A certificate that was called out and missed can be had from its clerk or its payee, at no cost to the relays.
+pub fn ask_nearby(turn: &mut Turn, order: &Order) {
     turn.send(Address::Nearby, Urgency::Payment, &Message::Missed { payer: order.payer, seq: order.seq });
 }
 
@@ -106,13 +147,11 @@ impl Purse {
         if turn.now < attempt.due {
             return;
         }
-        let is_doubtful = attempt.began.is_some() || attempt.told_settled > 0;
-        if is_doubtful && attempt.questions < QUESTIONS && bustle.is_thronged(turn) {
-            attempt.questions += 1;
-            attempt.due = turn.after_about(PAYEE_WAIT + bustle.receipt_spread(turn.now) / 5);
-            return ask_payee(turn, &order);
+        if attempt.inquire(turn, &order, bustle) {
+            return;
         }
-        (attempt.tries, attempt.began, attempt.questions) = (attempt.tries + 1, Some(turn.now), 0);
+        (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
+        (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
         let Attempt { tries, objections, told_settled, .. } = *attempt;
         if attempt.is_unlocking {
             return self.open_round(turn);
@@ -125,9 +164,16 @@ impl Purse {
         let lane = bustle.lane(self.ward);
         let is_owed_haste =
             tries == 1 && self.is_walking() || tries == 2 && objections == 1 && !bustle.is_thronged(turn);
-        let is_wary =
-            tries > WARY_FROM_TRY && !lane.is_silent(turn.now) && turn.dice.random_bool(WARY_CHANCE);
-        self.hand_over(turn, order, is_owed_haste || is_wary || told_settled > 1, tries == 1);
+        let is_wary = tries > WARY_FROM_TRY
+            && !lane.is_silent(turn.now)
+            && !turn.is_queueing()
+            && turn.dice.random_bool(WARY_CHANCE);
+        self.hand_over(
+            turn,
+            order,
+            is_owed_haste || is_wary || told_settled > 1 && !bustle.is_thronged(turn),
+            tries == 1,
+        );
     }
 
     /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
@@ -168,6 +214,7 @@ impl Purse {
             + 1;
         attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
         attempt.questions = 0;
+        attempt.is_entrusted |= assurance.is_hearsay && bustle.is_thronged(turn);
     }
 
     /// A batch came back in which the member's order did not get five votes.

@@ -109,7 +109,7 @@ impl Wallet {
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         let mut mattered = false;
         for clerk in &mut self.clerks {
-            mattered |= clerk.handle_message(turn, from, message);
+            mattered |= clerk.handle_message(turn, from, message, &self.bustle);
         }
         for purse in &mut self.purses {
             mattered |= purse.handle_message(turn, from, message);

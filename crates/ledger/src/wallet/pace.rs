@@ -92,8 +92,8 @@ impl Bustle {
             self.gap(turn, ward).max(if held_since.is_some() { FOLLOW_GAP } else { Duration::ZERO });
         let any_gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
         let any_gap = Duration::from_secs_f32(any_gap.map_or(0.0, |(_, gap)| *gap)).max(RUSH_GAP);
-        // A clerk that is fresh from the room has yet to hear who else is leaving.
-        let has_listened = !is_full || waited >= any_gap / 2;
+        // A clerk that is fresh from another channel has yet to hear who else is leaving.
+        let has_listened = !is_full && any_gap == RUSH_GAP || turn.carrier.listened_for() >= any_gap * 3 / 4;
         !self.is_thronged(turn)
             || has_listened
                 && is_clear(self.lane(ward), own_gap)

@@ -20,7 +20,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Heard;
-use super::attempt::{Attempt, ask_payee};
+use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::clerk::Handover;
 use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
@@ -311,7 +311,7 @@ impl Purse {
             Some(Some(request)) => self.payments.move_to(turn, request, Stage::Done(Outcome::Completed)),
             Some(None) => {}
             // The payee has heard the certificate, and this handset has missed it.
-            None => self.account.signed.filter(is_for).iter().for_each(|order| ask_payee(turn, order)),
+            None => self.account.signed.filter(is_for).iter().for_each(|order| ask_nearby(turn, order)),
         }
     }
 

@@ -25,7 +25,7 @@ const REST: Duration = Duration::from_secs(45);
 const CAREFUL_SPELL: Duration = Duration::from_secs(300);
 const SHORT_REST: Duration = Duration::from_secs(20);
 /// A tour that has not been heard of for this long is lost.
-const TOUR_SILENCE: Duration = Duration::from_secs(300);
+const TOUR_SILENCE: Duration = Duration::from_secs(120);
 /// A seat that is always hearing of others' tours still begins one this often.
 const REST_MAX: Duration = Duration::from_secs(900);
 /// Asides have no place to wait, so a dry ward lets one of each kind pass this often.

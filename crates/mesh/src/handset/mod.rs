@@ -54,6 +54,7 @@ pub struct Handset {
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
     spoke_in_room_at: Time,
+    left_room_at: Time,
     /// What the radio was last told to listen to.
     listening: Option<Tuning>,
     /// Where the prompt ack of the last frame will come.
@@ -100,6 +101,7 @@ impl Handset {
             proofs: Proofs::new(secret),
             room: None,
             spoke_in_room_at: Time::ZERO,
+            left_room_at: Time::ZERO,
             listening: None,
             ack_tuning: None,
             answer_due: Time::ZERO,
@@ -139,13 +141,17 @@ impl Handset {
 
     pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {
         if self.room != room {
-            self.room = room;
+            (self.room, self.left_room_at) = (room, now);
             self.core
                 .custody
                 .waiting
                 .retain(|held| !held.piece.is_offer() || Some(held.piece.to) == room.map(End::Room));
             self.core.wake_at(now);
         }
+    }
+
+    pub fn listened_for(&self, now: Time) -> Duration {
+        if self.room.is_some() { Duration::ZERO } else { now.since(self.left_room_at.max(self.answer_due)) }
     }
 
     pub fn spoke_in_room_at(&self, now: Time) -> Time {

@@ -175,7 +175,7 @@ impl Clerk {
     }
 
     /// Forgets the orders that some other batch has settled, and says whether there were any.
-    pub(super) fn strike_off(&mut self, turn: &Turn, certificate: &Certificate) -> bool {
+    pub(super) fn strike_off(&mut self, turn: &mut Turn, certificate: &Certificate) -> bool {
         let is_settled = |held: &SignedOrder| {
             certificate
                 .certified()
@@ -185,9 +185,16 @@ impl Clerk {
         if !is_news || !certificate.is_genuine(turn.charter, turn.verifier) {
             return false;
         }
-        self.sent.retain_mut(|sent| {
-            sent.orders.extract_if(.., |held| is_settled(held)).count() == 0 || !sent.orders.is_empty()
-        });
+        // The ward would not answer a batch that is mostly settled with a seal.
+        let is_spent = |sent: &mut Sent| {
+            sent.orders.extract_if(.., |held| is_settled(held)).count() > 0
+                && (sent.sendings == 0 || sent.orders.len() * 2 <= sent.submission.batch.chains().count())
+        };
+        for sent in self.sent.extract_if(.., is_spent).collect::<Vec<_>>() {
+            if sent.assure_at.is_some() {
+                self.dispatch_orders(turn, sent.orders);
+            }
+        }
         true
     }
 

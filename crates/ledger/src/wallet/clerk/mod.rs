@@ -97,7 +97,13 @@ impl Clerk {
     }
 
     /// Says whether the message may have concerned this clerk.
-    pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+    pub fn handle_message(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        message: &Message,
+        bustle: &Bustle,
+    ) -> bool {
         match message {
             Message::Offer { order, is_reluctant } => self.room.hear_offer(turn, *order, *is_reluctant),
             Message::Roll { call } => {
@@ -129,10 +135,13 @@ impl Clerk {
             Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
             Message::Show { record: Record::Certificate(certificate) }
-                if matches!(from, Address::Relay(_)) =>
+                if matches!(from, Address::Relay(_)) && certificate.batch.ward == self.ward =>
             {
                 let is_for_others = self.sent.iter().any(Sent::is_shared);
-                if self.strike_off(turn, certificate) && is_for_others {
+                let is_from_market = bustle.is_thronged(turn) && certificate.batch.orders.len() > 1;
+                if self.strike_off(turn, certificate) && is_for_others
+                    || is_from_market && certificate.is_genuine(turn.charter, turn.verifier)
+                {
                     self.calls.add(turn.now, certificate.clone(), None);
                 }
             }
