@@ -25,7 +25,10 @@ const REST: Duration = Duration::from_secs(45);
 const CAREFUL_SPELL: Duration = Duration::from_secs(300);
 const SHORT_REST: Duration = Duration::from_secs(20);
 /// A tour that has not been heard of for this long is lost.
-const TOUR_SILENCE: Duration = Duration::from_secs(120);
+const TOUR_SILENCE: Duration = Duration::from_secs(300);
+/// Where a market's worth of orders is waiting behind it, it is more likely that its seal went unheard.
+const CROWDED_ORDERS: usize = 48;
+const CROWDED_SILENCE: Duration = Duration::from_secs(60);
 /// A seat that is always hearing of others' tours still begins one this often.
 const REST_MAX: Duration = Duration::from_secs(900);
 /// Asides have no place to wait, so a dry ward lets one of each kind pass this often.
@@ -88,8 +91,9 @@ impl Lobby {
         self.under_way.remove(&batch);
     }
 
-    fn has_rested(&self, now: Time, rest: Duration) -> bool {
-        self.under_way.values().all(|&heard| now.since(heard) >= TOUR_SILENCE)
+    fn has_rested(&self, now: Time, rest: Duration, orders_waiting: usize) -> bool {
+        let silence = if orders_waiting >= CROWDED_ORDERS { CROWDED_SILENCE } else { TOUR_SILENCE };
+        self.under_way.values().all(|&heard| now.since(heard) >= silence)
             && now.since(self.stirred_at.max(self.began_at)) >= rest
             || now.since(self.began_at) >= REST_MAX
     }
@@ -118,7 +122,11 @@ impl Witness {
             self.lobby.careful_until = turn.now + CAREFUL_SPELL;
         }
         let rest = if is_dry { REST } else { SHORT_REST };
-        if turn.now < self.lobby.careful_until && (!self.lobby.has_rested(turn.now, rest) || turn.is_dry()) {
+        let batches = self.lobby.waiting.keys().filter_map(|&batch| self.hearsay.submission(batch));
+        let orders = batches.map(|(it, _)| it.batch.orders.len()).sum();
+        if turn.now < self.lobby.careful_until
+            && (!self.lobby.has_rested(turn.now, rest, orders) || turn.is_dry())
+        {
             return;
         }
         let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
