@@ -73,3 +73,4 @@ relays, one ward five hops from the market, 400 payments in 90 minutes, one witn
 seven switched off together. Of about 250 affordable payments, 232 were unpaid six hours later at 0f80bec, 72 at c7594d0
 and 168 at 31970cd. When it was traced, before c7594d0, the ward took over three hours to wake: every broken tour leaves
 a lock, and each waking witness must fetch the paper behind every lock of four peers, on 6 ms a second.
+[catching-up.md](catching-up.md) and [dry-wards.md](dry-wards.md) go on from there.

@@ -1,0 +1,35 @@
+# A ward that has run dry
+
+**Problem.** With catching up mended, the ordeal's seed 2 still failed, and 4 of 20 `hamlet-rush` seeds with it. The ward's relays sent at 99% of
+their budget for six hours. They took 650 to 760 steps of tours an hour, and sealed about 30 batches.
+
+Following single batches showed why. The seats stand in a line, and the middle one had a queue of over ten minutes. Every step that waited there was sent again, forked,
+or was dropped as stale, and its seats asked each other what had become of it. Meanwhile the seats at the ends had airtime, heard nothing, and began
+more tours: 139 calls in one hour. A tour that should cost 1.5 s cost 7.
+
+## What was tried
+
+On the ordeal's replay in the simulator, six draws of the radio's luck. About 235 payments are affordable.
+
+| each on top of the last | unpaid after 7.8 hours |
+|---|---|
+| A dry seat begins a trip every 30 s at most | 82 to 146 |
+| Small batches wait in the lobby too. A dry ward rests 60 s after the last step that it heard | 25 to 53 |
+| The same with 100 s | 7 to 48 |
+| It begins no tour while it knows of one that has not ended, and does not ask after tours for 90 s | 0 in all six |
+| The same, with two tours at a time (not kept) | 1 to 37 |
+| It stays careful for 5 minutes after airtime returns, and waits 200 s to ask. **73ae43a** | 0 in all six |
+
+Resting after silence failed because a step in a queue is silent. Only the tour's end shows that the ward is free.
+The last row is there because a restarted relay gets its burst back after an hour, and seven lobbies then began 15 tours in 50 s.
+
+Rests of 30 to 90 s, one or two dry seats, and 150 to 500 s of silence for a lost tour made no difference that six draws could show.
+On `hamlet-rush` 1 to 18 such settings gave a geometric mean of 134 to 169 s for p50 and 2,840 to 3,490 s for p99, with one seed or none unclean.
+On a market day without texts, stopped at 40,000 s, the rush's p50 went from 189 to 206 s and the unpaid from 10,165 to about 9,500. That day was collapsing for other reasons.
+
+## Where it stands
+
+@@@
+
+**Not cured.** The replay's slowest payments still wait four to five hours, and the last balances are checked close to the deadline. Half of the dry ward's airtime now
+goes on what passes through it: payers who try again, show certificates and ask for receipts.
