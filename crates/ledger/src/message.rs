@@ -120,6 +120,8 @@ messages! {
     20 Compared Upkeep { ward: WardId, lacks: Option<Lacks>, tag: Nonce }
     /// Send me these, which you named.
     23 Fetch Upkeep { ward: WardId, is_waking: bool, salt: Nonce, records: Vec<Reference>, papers: Vec<Reference> }
+    /// A witness to all its peers: I have caught up.
+    31 Awake Upkeep { ward: WardId }
 
     // Closing the books.
 

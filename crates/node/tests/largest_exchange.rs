@@ -160,6 +160,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             question: Question { is_waking: true, of: trip.visited, holding, locks: vec![batch] },
         },
         Message::Compared { ward, lacks: Some(lacks), tag },
+        Message::Awake { ward },
         Message::Fetch { ward, is_waking: true, salt: tag, records: vec![batch], papers: vec![batch] },
         Message::Close { closing: closing.clone(), trip },
         Message::Closed { ward, closing: Some(closing) },

@@ -22,6 +22,9 @@ const FOLLOW: Duration = Duration::from_secs(3);
 const DRY_SPARE: Duration = Duration::from_millis(1500);
 /// and is given this long. Sent again sooner, it forks the tour: `journal/storms.md`.
 const DRY_FOLLOW: Duration = Duration::from_secs(50);
+/// The mesh hands back a step for a dead neighbour, but keeps one for a dead seat further off. So its sender goes on
+/// without that seat after this long, or four times as long in a dry ward.
+const ENTRUSTED_WAIT: Duration = Duration::from_secs(25);
 const GUESTS_MAX: usize = 32;
 
 #[derive(Default)]
@@ -29,6 +32,8 @@ pub struct Guests {
     named: BTreeMap<Reference, Guest>,
     /// Steps that were said aloud and that nobody has been heard to follow yet.
     unanswered: BTreeMap<Reference, (Step, Time)>,
+    /// The same for steps that were sent to one seat.
+    entrusted: BTreeMap<Reference, (Step, Seat, Time)>,
 }
 
 /// A tour that this seat may take on.
@@ -81,6 +86,7 @@ impl Guests {
         earliest([
             self.named.values().map(|guest| guest.due).min(),
             self.unanswered.values().map(|(_, due)| *due).min(),
+            self.entrusted.values().map(|(.., due)| *due).min(),
         ])
     }
 
@@ -99,6 +105,7 @@ impl Guests {
     pub fn forget(&mut self, batch: Reference) {
         self.named.remove(&batch);
         self.unanswered.remove(&batch);
+        self.entrusted.remove(&batch);
     }
 
     /// Forgets whatever this step has gone past.
@@ -109,6 +116,7 @@ impl Guests {
         };
         self.named.retain(|_, guest| !is_passed(&guest.step));
         self.unanswered.retain(|_, (said, _)| !is_passed(said));
+        self.entrusted.retain(|_, (sent, ..)| !is_passed(sent));
     }
 
     /// All the takers that lacked the batch have it at once, and take their turns afresh.
@@ -139,6 +147,25 @@ impl Guests {
             SLOT * step.takers.len() as u32 + FOLLOW + echo
         };
         self.unanswered.insert(step.batch, (step, now + wait));
+    }
+
+    pub fn entrust(&mut self, now: Time, step: Step, to: Seat) {
+        let wait = if step.spare.at_least() < DRY_SPARE { ENTRUSTED_WAIT * 4 } else { ENTRUSTED_WAIT };
+        if self.entrusted.len() < GUESTS_MAX {
+            self.entrusted.insert(step.batch, (step, to, now + wait));
+        }
+    }
+
+    /// Says whether the tour was still in that seat's hands.
+    pub fn take_back(&mut self, batch: Reference, from: Seat) -> bool {
+        self.entrusted.extract_if(batch..=batch, |_, (_, to, _)| *to == from).count() > 0
+    }
+
+    pub fn take_swallowed(&mut self, now: Time) -> Vec<(Step, Seat)> {
+        self.entrusted
+            .extract_if(.., |_, (.., due)| *due <= now)
+            .map(|(_, (step, to, _))| (step, to))
+            .collect()
     }
 
     pub fn take_unanswered(&mut self, now: Time) -> Vec<Step> {

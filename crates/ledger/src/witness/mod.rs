@@ -175,6 +175,7 @@ impl Witness {
     }
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
+        self.trips.note_life(peer);
         match message {
             Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
             Message::Tour { step, .. } => self.hear_step(turn, peer, step, true),
@@ -204,6 +205,7 @@ impl Witness {
             Message::WantTotals { until, page, .. } => self.give_page(turn, peer, until, page),
             Message::Totals { until, page, bytes, .. } => self.hear_page(turn, peer, until, page, &bytes),
             Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
+            Message::Awake { .. } => self.catch_up.note_waking(turn, peer, false),
             Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
             Message::Fetch { is_waking, salt, records, papers, .. } => {
                 self.answer_fetch(turn, peer, is_waking, salt, &records, &papers)
@@ -217,7 +219,7 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
-        let peer = self.seat_of(from);
+        let peer = self.seat_of(from).inspect(|&peer| self.trips.note_life(peer));
         match message.clone() {
             Message::Submit { submission } if is_device(from) => {
                 _ = self.hear_batch(turn, submission, turn.carrier.locate(from))
@@ -242,7 +244,10 @@ impl Witness {
     pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
         let Some(peer) = self.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
         match message.clone() {
-            Message::Tour { step, .. } => self.pass_tour(turn, Step { trip: step.trip.past(peer), ..step }),
+            // One that was given up on long ago has gone on already.
+            Message::Tour { step, .. } if self.guests.take_back(step.batch, peer) => {
+                self.pass_tour(turn, Step { trip: step.trip.past(peer), ..step })
+            }
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
             }
@@ -291,6 +296,7 @@ impl Witness {
             | Message::Totals { ward, .. }
             | Message::Compare { ward, .. }
             | Message::Fetch { ward, .. }
+            | Message::Awake { ward }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
             Message::Missed { payer, .. } => turn.charter.member(*payer).ward,

@@ -131,12 +131,24 @@ impl Witness {
         self.resume_tours(turn);
         // Nobody followed, or nobody was heard to. The mesh is left to make sure.
         for step in self.guests.take_unanswered(turn.now) {
-            self.send_step(
+            self.entrust_step(
                 turn,
-                self.address_of(step.takers[0]),
+                step.takers[0],
                 Step { takers: Vec::new(), is_being_called: false, ..step },
             );
         }
+        for (step, peer) in self.guests.take_swallowed(turn.now) {
+            let trip = step.trip.past(peer);
+            self.trips.note_silence(turn.now, peer);
+            if step.tally.votes.len() + self.stops_left(turn, trip.visited) >= QUORUM {
+                self.pass_tour(turn, Step { trip, ..step });
+            }
+        }
+    }
+
+    fn entrust_step(&mut self, turn: &mut Turn, peer: Seat, step: Step) {
+        self.send_step(turn, self.address_of(peer), step.clone());
+        self.guests.entrust(turn.now, step, peer);
     }
 
     fn send_step(&self, turn: &mut Turn, to: Address, step: Step) {
@@ -257,7 +269,7 @@ impl Witness {
         step.takers = self.trips.takers(self.seat, &ranked);
         step.is_being_called = self.hearsay.was_called_since(batch, turn.now - HOLD);
         if step.takers.is_empty() {
-            self.send_step(turn, self.address_of(next), step);
+            self.entrust_step(turn, next, step);
         } else {
             self.send_step(turn, Address::Nearby, step.clone());
             self.guests.await_follower(turn.now, step);

@@ -20,10 +20,13 @@ const REMEMBERED_MAX: usize = 256;
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.
 const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
+const SILENCE_MEMORY: Duration = Duration::from_secs(300);
 /// The size of a frame with a sum of votes in it.
 const FRAME_BYTES: usize = 66;
 /// Makes a seat that is catching up, or seems down, the last to be tried.
 const LAST_RESORT: f32 = 1e6;
+/// And one that may be down, dearer than any way round it.
+const SILENT_FACTOR: f32 = 100.0;
 /// What the last witness's frame is worth for each peer that cannot overhear it, and must be told.
 const TELLING_SHARE: f32 = 0.7;
 
@@ -37,6 +40,8 @@ pub struct Trips {
     /// How far each lap had got when it was last here.
     progress: BTreeMap<(Reference, u8), (Time, usize)>,
     probed_at: Time,
+    /// Until when each seat is passed over, after it let a tour drop.
+    silent_until: [Time; SEATS],
     /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
     hops: [[f32; SEATS]; SEATS],
     /// The chance that a frame said aloud by one seat is heard by another.
@@ -69,7 +74,21 @@ impl Trips {
         for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
             hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
         }
-        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears }
+        Self {
+            progress: BTreeMap::new(),
+            probed_at: Time::ZERO,
+            silent_until: [Time::ZERO; SEATS],
+            hops,
+            hears,
+        }
+    }
+
+    pub fn note_silence(&mut self, now: Time, peer: Seat) {
+        self.silent_until[peer] = now + SILENCE_MEMORY;
+    }
+
+    pub fn note_life(&mut self, peer: Seat) {
+        self.silent_until[peer] = Time::ZERO;
     }
 
     pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {
@@ -174,6 +193,7 @@ impl Witness {
         match turn.carrier.price_of(self.seats[seat]) {
             None => 2.0 * LAST_RESORT,
             Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
+            Some(price) if turn.now < self.trips.silent_until[seat] => SILENT_FACTOR * libm::sqrtf(price),
             // At full strength, prices sent tours a long way round to whichever seat was idlest.
             Some(price) => libm::sqrtf(price),
         }

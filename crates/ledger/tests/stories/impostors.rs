@@ -19,7 +19,12 @@ fn nobody_can_wake_an_emptied_witness_without_its_peers_locks() {
     let votes = open_votes(&exchange.disks[&first]).unwrap();
 
     // Ann jams each question, and asks it herself as if the witness were awake and needed no locks.
-    exchange.lose(|_, _, message| matches!(message, Message::Compare { question, .. } if question.is_waking));
+    exchange.lose(|_, _, message| match message {
+        Message::Compare { question, .. } => question.is_waking,
+        // The tour stays held up, or it would end the lock.
+        Message::Tour { step, .. } => step.tally.votes.len() == 4,
+        _ => false,
+    });
     exchange.restart_from(first, Disk::new());
     for _ in 0..600 {
         let heard = exchange.said.len();

@@ -172,3 +172,18 @@ fn a_ward_that_has_next_to_no_airtime_begins_no_tour_while_one_is_held_up_and_lo
     exchange.wait_s(600);
     assert!(certificates(&exchange.disks[&first]).unwrap().len() >= 2);
 }
+
+#[test]
+fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
+    let submission = submission(&exchange, order(ANN, 0, BEN, 100), ANN);
+    exchange.say(handset(ANN), witnesses[0], Message::Submit { submission });
+    exchange.lose(move |from, to, message| {
+        let is_aloud = matches!(message, Message::Tour { step, .. } if !step.takers.is_empty());
+        is_aloud || [from, to].iter().any(|it| witnesses[3..5].contains(it))
+    });
+    exchange.wait_s(300);
+    assert_eq!(certificates(&exchange.disks[&witnesses[0]]).unwrap().len(), 1);
+}

@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{QUORUM, Urgency};
+use harrow_charter::{Address, QUORUM, Urgency};
 use rand::Rng;
 
 use super::comparison::Comparison;
@@ -70,6 +70,7 @@ impl Witness {
         if peers.is_empty() {
             if !self.is_awake() {
                 self.take_peers_locks(turn);
+                turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Awake { ward: self.ward });
             }
             return self.catch_up.end(turn);
         }
