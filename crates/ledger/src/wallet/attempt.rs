@@ -198,8 +198,7 @@ impl Purse {
     pub(super) fn hear_assurance(&mut self, turn: &mut Turn, assurance: &Assurance, bustle: &Bustle) {
         let Some(attempt) = &mut self.attempt else { return };
         let Some(began) = attempt.began else { return };
-        let lane = bustle.lane(self.ward);
-        if lane.is_silent(turn.now) || lane.patience(turn.now) > TRUST / 4 {
+        if bustle.may_have_queue(turn, self.ward) {
             attempt.stalled_at = turn.now;
         }
         if assurance.is_hearsay && turn.now.since(began.max(attempt.stalled_at)) > TRUST {

@@ -5,6 +5,7 @@ use alloc::collections::VecDeque;
 use harrow_base::{Duration, Time};
 
 use crate::message::{Spare, Ticket};
+use crate::papers::Stamp;
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
 const ROUND_TRIP: Duration = Duration::from_secs(12);
@@ -26,6 +27,7 @@ pub struct Lane {
     was_late: bool,
     spare: Option<(Time, Spare)>,
     pub left_at: Option<Time>,
+    pub latest_stamp: Option<Stamp>,
     answered_at: Option<Time>,
     /// When the first batch left that has had no answer after it, and how many have since.
     unanswered: Option<(Time, u32)>,
@@ -49,6 +51,7 @@ impl Lane {
             None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
         }
         self.left_at = Some(now);
+        self.latest_stamp = self.latest_stamp.max(Some(ticket.stamp.min(Stamp::at(now))));
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         is_news
     }

@@ -7,8 +7,9 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
-use super::bustle::Bustle;
+use super::bustle::{Bustle, FULL_ORDERS};
 use super::lane::Lane;
+use crate::message::Ticket;
 use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
@@ -33,13 +34,14 @@ const WARD_GAPS: [(f32, f32); 3] = [(1.5, 90.0), (3.0, 60.0), (4.5, 35.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 30.0), (1.35, 21.0), (1.25, 15.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_secs(8);
+const RUSH_GAP: Duration = Duration::from_secs(7);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
-/// and how far apart those that were held up follow, so that their tours do not collide.
-const FOLLOW_GAP: Duration = Duration::from_secs(16);
-/// The gaps are shorter by up to this share for a batch that has waited this long, so that the oldest goes first.
-const SENIORITY: (f32, Duration) = (0.35, Duration::from_secs(150));
+/// and the least, so that their tours do not collide.
+const WARD_GAP_MIN: Duration = Duration::from_secs(14);
+/// A batch waits this much longer for each tick by which its stamp is later than any that has left, so the oldest goes first.
+pub const YOUTH_SLOT: Duration = Duration::from_millis(1200);
+const YOUTH_MAX: Duration = Duration::from_secs(8);
 /// With so many payments in memory, frames collide enough to double a round trip.
 const SLOW_PAYMENTS: f32 = 600.0;
 
@@ -79,25 +81,29 @@ impl Bustle {
         let probe =
             lane.silence(turn.now).map(|silence| (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest));
         Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0))
-            .max(probe.unwrap_or_default())
+            .max(probe.unwrap_or(WARD_GAP_MIN))
     }
 
-    /// Whether a batch may go now, which has been waiting its turn since then, if at all.
-    pub fn may_send(&self, turn: &Turn, ward: WardId, is_full: bool, held_since: Option<Time>) -> bool {
-        let waited = held_since.map_or(Duration::ZERO, |since| turn.now.since(since));
-        let share = 1.0 - SENIORITY.0 * waited.div_duration_f32(SENIORITY.1).min(1.0);
-        let is_clear =
-            |lane: &Lane, gap: Duration| lane.left_at.is_none_or(|at| at + gap.mul_f32(share) <= turn.now);
-        let own_gap =
-            self.gap(turn, ward).max(if held_since.is_some() { FOLLOW_GAP } else { Duration::ZERO });
-        let any_gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
-        let any_gap = Duration::from_secs_f32(any_gap.map_or(0.0, |(_, gap)| *gap)).max(RUSH_GAP);
+    /// Whether batches for this ward may have to wait long for their turn.
+    pub fn may_have_queue(&self, turn: &Turn, ward: WardId) -> bool {
+        self.is_rush(turn.now) || market_gap(turn) > RUSH_GAP || self.gap(turn, ward) > WARD_GAP_MIN
+    }
+
+    /// When a batch may go, unless another does first.
+    pub fn turn_of(&self, turn: &Turn, ticket: Ticket) -> Time {
+        if !self.is_thronged(turn) {
+            return turn.now;
+        }
+        let gap = market_gap(turn);
+        let latest = self.lanes().iter().filter_map(|lane| lane.latest_stamp).max().unwrap_or(ticket.stamp);
+        let youth = (YOUTH_SLOT * ticket.stamp.0.saturating_sub(latest.0)).min(YOUTH_MAX);
+        let after = |lane: &Lane, gap: Duration| lane.left_at.map_or(Time::ZERO, |at| at + gap);
+        let after_any = self.lanes().iter().map(|lane| after(lane, gap + youth)).max().unwrap_or(Time::ZERO);
         // A clerk that is fresh from another channel has yet to hear who else is leaving.
-        let has_listened = !is_full && any_gap == RUSH_GAP || turn.carrier.listened_for() >= any_gap * 3 / 4;
-        !self.is_thronged(turn)
-            || has_listened
-                && is_clear(self.lane(ward), own_gap)
-                && self.lanes().iter().all(|lane| is_clear(lane, any_gap))
+        let may_be_queue = usize::from(ticket.orders) >= FULL_ORDERS || gap > RUSH_GAP;
+        let to_listen = if may_be_queue { gap + YOUTH_SLOT * 2 } else { Duration::ZERO };
+        let has_listened_at = turn.now + to_listen.saturating_sub(turn.carrier.listened_for());
+        after(self.lane(ticket.ward), self.gap(turn, ticket.ward)).max(after_any).max(has_listened_at)
     }
 
     /// How long a batch is away before it is taken to be lost.
@@ -110,6 +116,11 @@ impl Bustle {
             turn.allow_for_queues(patience)
         }
     }
+}
+
+fn market_gap(turn: &Turn) -> Duration {
+    let gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
+    gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
 }
 
 fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {

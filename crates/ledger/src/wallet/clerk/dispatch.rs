@@ -12,10 +12,10 @@ use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
-use crate::wallet::bustle::{Bustle, FULL_ORDERS};
+use crate::wallet::bustle::Bustle;
+use crate::wallet::pace::YOUTH_SLOT;
 
-/// A clerk that is held up looks within this whether its turn has come. If all looked often, several would leave
-/// before they heard of each other.
+/// How often a clerk that is held up looks whether it still is.
 const LOOK: Duration = Duration::from_secs(10);
 /// How often a clerk tells its payers that their batch is still in hand.
 pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
@@ -34,8 +34,6 @@ pub(super) struct Sent {
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
     sendings: u32,
-    /// Since when it has been waiting its turn.
-    held_since: Option<Time>,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -72,7 +70,7 @@ impl Sent {
         bustle.hear_departure(turn.now, ticket);
         self.send_at =
             turn.now + bustle.patience(turn, ticket.ward) * (1 << self.sendings.min(DOUBLINGS_MAX));
-        (self.sendings, self.held_since) = (self.sendings + 1, None);
+        self.sendings += 1;
     }
 }
 
@@ -98,7 +96,7 @@ impl Clerk {
             submission,
             orders,
             sendings: 0,
-            held_since: None,
+
             send_at,
             assure_at,
             was_asked: false,
@@ -113,11 +111,10 @@ impl Clerk {
             if sent.send_at <= now && !sent.is_worth_sending(turn, bustle) {
                 (sent.send_at, sent.assure_at) = (now + SEAL_WAIT, None);
                 continue;
-            } else if sent.send_at <= now
-                && !bustle.may_send(turn, self.ward, sent.orders.len() >= FULL_ORDERS, sent.held_since)
-            {
-                (sent.send_at, sent.held_since) =
-                    (now + LOOK.mul_f32(turn.dice.random_range(0.3..1.0)), sent.held_since.or(Some(now)));
+            }
+            let turn_at = bustle.turn_of(turn, Ticket::of(&sent.submission.batch));
+            if sent.send_at <= now && turn_at > now {
+                sent.send_at = turn_at.min(now + LOOK) + YOUTH_SLOT.mul_f32(turn.dice.random());
             } else if sent.send_at <= now {
                 let is_doubtful = if bustle.is_thronged(turn) {
                     sendings % 4 == 3
