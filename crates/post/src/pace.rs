@@ -10,7 +10,7 @@ const SCARCITY_FULL: f32 = 0.25;
 /// With airtime free, "delivered" shows in half a minute, and a lost text is repaired within five.
 const IDLE: Pace = Pace::from_secs(30, 200);
 /// Within a village an ack seldom needs a relay: holding it for 2 minutes, not 30, cost them 2% more.
-const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 1200);
+const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 3000);
 /// Against 120 s and 200 s, waits like these cut the relays' airtime on a busy evening by 37%.
 const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
 /// Each wait for a probe is this many times the last, up to the most.

@@ -4,50 +4,51 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use harrow_base::Time;
-use harrow_charter::Urgency;
+use harrow_base::{Duration, Time};
 
 use super::Handset;
-use crate::airtime::Scarcity;
-use crate::hop::{Held, OFFER_LIFE, Parked};
+use crate::hop::{BAG_LIFE, Held};
 use crate::route::Journey;
 use crate::wire::{End, Manifest, Mark, Piece, Place};
 
 /// A quarter of the share that a member can save up at a relay, which may have to take them all.
 const BYTES_MAX: usize = 1000;
-/// What a piece costs beside its bytes.
-const LABEL_BYTES: usize = 10;
+
+/// A piece is dropped once so many have gone its way without listing it. The first may have missed it.
+const TRAVELLERS: u8 = 2;
+/// A traveller has left about this long before the date of its word.
+const NOTICING: Duration = Duration::from_secs(45);
+/// The most pieces that are sent on, the newest first. More wait only where word of travellers does not come, and
+/// then others have brought the rest.
+const BROUGHT_MAX: usize = 16;
+
+struct Kept {
+    piece: Piece,
+    gist: u64,
+    journey: Journey,
+    heard: Time,
+    travellers: u8,
+}
 
 /// Oldest first.
 #[derive(Default)]
-pub struct Bag(VecDeque<(Parked, u64, Piece)>);
+pub struct Bag(VecDeque<Kept>);
 
 impl Bag {
-    fn put(&mut self, parked: Parked, piece: Piece) {
+    fn put(&mut self, now: Time, journey: Journey, piece: Piece) {
         let gist = piece.gist();
-        self.0.retain(|&(kept, other, _)| other != gist && parked.offered.since(kept.offered) < OFFER_LIFE);
-        self.0.push_back((parked, gist, piece));
-        while self.0.iter().map(|(.., piece)| piece.bytes.len() + LABEL_BYTES).sum::<usize>() > BYTES_MAX {
+        self.0.retain(|kept| kept.gist != gist);
+        self.0.push_back(Kept { piece, gist, journey, heard: now, travellers: 0 });
+        while self.0.len() > BROUGHT_MAX
+            || self.0.iter().map(|kept| kept.piece.bytes.len()).sum::<usize>() > BYTES_MAX
+        {
             self.0.pop_front();
         }
     }
 }
 
 impl Handset {
-    /// For a piece that has had all its direct tries. In a market the next are offers, and after those it is parked.
-    pub(super) fn offer_or_park(&mut self, now: Time, held: &mut Held) {
-        let journey = Journey::of_piece(&self.core.atlas, self.locator.place().spot, &held.piece);
-        let Some(journey) = journey.filter(|journey| held.own && journey.is_homeward) else { return };
-        let scarcity = self.core.neighbours.usual_scarcity(now);
-        let way = self.ways.get(&journey).filter(|(at, _)| now.since(*at) < OFFER_LIFE / 2);
-        let scarcity = way.map_or(scarcity, |&(_, way)| way.max(scarcity));
-        if held.piece.is_offered {
-            held.parked = Some(Parked::new(now, journey, held.urgency, scarcity));
-        }
-        held.piece.is_offered |= Parked::is_worth_it(scarcity);
-    }
-
-    pub(super) fn hear_offer(&mut self, now: Time, mut piece: Piece) {
+    pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) {
         let atlas = &self.core.atlas;
         let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return };
         let journey = Journey::of_piece(atlas, self.locator.place().spot, &piece);
@@ -59,17 +60,20 @@ impl Handset {
         {
             piece.to = End::Pocket(pocket, place);
         }
-        piece.is_offered = false;
+        piece.is_handed_out = false;
         piece.avoid.clear();
-        self.bag.put(Parked::new(now, journey, piece.urgency, Scarcity::default()), piece);
+        self.bag.put(now, journey, piece);
     }
 
     /// A neighbour has left. What it did not list, it may have missed, but the next will hardly miss it too.
     pub(super) fn hear_traveller(&mut self, now: Time, word: &Piece) {
         let Some((made, manifest)) = self.core.hear_traveller(now, word) else { return };
         self.ways.insert(made, (now, manifest.scarcity));
-        self.bag.0.retain_mut(|(parked, gist, _)| {
-            parked.journey != made || !(manifest.marks.contains(&Mark::of(*gist)) || parked.count(now, word))
+        let left = word.as_of.map_or(Time::ZERO, |at| at.time(now)) - NOTICING;
+        self.bag.0.retain_mut(|kept| {
+            kept.travellers += u8::from(kept.journey == made && kept.heard < left);
+            kept.journey != made
+                || kept.travellers < TRAVELLERS && !manifest.marks.contains(&Mark::of(kept.gist))
         });
     }
 
@@ -79,13 +83,11 @@ impl Handset {
             return Vec::new();
         };
         let mut manifest = Manifest::default();
-        for (parked, gist, piece) in core::mem::take(&mut self.bag.0) {
-            if parked.journey != made || now.since(parked.offered) >= OFFER_LIFE {
+        for Kept { piece, gist, journey, heard, .. } in core::mem::take(&mut self.bag.0) {
+            if journey != made || now.since(heard) >= BAG_LIFE {
                 continue;
             }
-            if piece.urgency == Urgency::Text {
-                manifest.marks.push(Mark::of(gist));
-            }
+            manifest.marks.push(Mark::of(gist));
             if piece.to.pocket() == Some(self.pocket()) {
                 self.core.arrive(now, piece);
             } else {

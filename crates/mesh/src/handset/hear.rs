@@ -8,6 +8,7 @@ use harrow_charter::{Address, Urgency};
 use super::speak::Owed;
 use super::{Handset, Name};
 use crate::Event;
+use crate::Port;
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
 use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Pocket, Speaker, Who};
@@ -86,7 +87,10 @@ impl Handset {
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
-            for held in waiting.iter_mut().filter(|held| held.piece.is_offered) {
+            for held in waiting
+                .iter_mut()
+                .filter(|held| held.piece.port == Port::Post && held.piece.to.pocket().is_some())
+            {
                 held.unpark(now);
             }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
@@ -153,8 +157,8 @@ impl Handset {
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
                 (Hop::Pocket, _) => {
                     turn += 1;
-                    if piece.is_offered && !is_relay {
-                        self.hear_offer(now, piece);
+                    if piece.is_handed_out && !is_relay {
+                        self.hear_hand_out(now, piece);
                     }
                 }
                 (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => match piece.from {
@@ -167,7 +171,7 @@ impl Handset {
                     }
                     _ => self.core.arrive(now, piece),
                 },
-                (Hop::All, End::Pocket(..)) if is_relay => self.hear_offer(now, piece),
+                (Hop::All, End::Pocket(..)) if is_relay => self.hear_hand_out(now, piece),
                 (Hop::All, End::Around(_)) => self.hear_traveller(now, &piece),
                 (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),

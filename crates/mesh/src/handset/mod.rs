@@ -4,6 +4,7 @@
 mod access;
 mod bag;
 mod echo;
+mod hand_out;
 mod hear;
 mod locator;
 mod speak;

@@ -159,7 +159,11 @@ impl Handset {
             (now.since(at) < NO_WAY_PAUSE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
         });
         held.route = fresh.or_else(|| Some((self.route(now, &mut held)?, now)));
-        if held.route.is_none() {
+        if let Some((route, _)) = held.route
+            && self.hold_back(now, &mut held, route)
+        {
+            self.core.wake_at(held.due);
+        } else if held.route.is_none() {
             held.put_off(now + NO_WAY_PAUSE);
             self.locator.lose_way(now);
             self.core.wake_at(now);
@@ -229,7 +233,7 @@ impl Handset {
         }
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
-        let is_offer = draft.body.pieces.iter().any(|(_, piece)| piece.is_offered);
+        let is_offer = draft.body.pieces.iter().any(|(_, piece)| piece.is_handed_out);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
             _ if self.asks_crowd(route) => Hint::ALL,
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,

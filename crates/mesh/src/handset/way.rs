@@ -5,7 +5,7 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::Handset;
+use super::{Handset, hand_out};
 use crate::hop::{Flight, Held, patience};
 use crate::route::{Din, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
@@ -15,7 +15,7 @@ const CONTACT_LIFE: Duration = Duration::from_secs(1800);
 /// A direct try costs no relay anything, so it is worth making at long odds.
 const DIRECT_CHANCE_MIN: f32 = 0.12;
 /// How long a stallholder whose own airtime is spent lets receipts gather.
-const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// One certificate sets many stallholders sending at once.
 const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
@@ -24,10 +24,6 @@ const CROWD_MEMORY: Duration = Duration::from_secs(120);
 /// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
 /// fills a channel and drains a battery.
 const HANDSET_PRICE: f32 = 0.06;
-/// How often a piece is offered to a market, where any one frame is missed by many.
-const OFFERS: u8 = 2;
-/// How many more tries a piece gets that was brought to a market. Its handset may be in a room.
-const BROUGHT_TRIES: u8 = 2;
 /// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
 const CROWD_PAUSE_S: f32 = 6.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
@@ -99,19 +95,18 @@ impl Handset {
         let is_payment = held.piece.urgency == Urgency::Payment;
         // Someone who lives nearer another market is seldom at this one.
         let in_crowd = self.in_crowd(now) && self.core.atlas.nearest_market(place.spot) == self.market();
-        let is_brought = !held.own && self.in_crowd(now);
-        let more = if held.piece.is_offered {
-            OFFERS
-        } else if is_brought {
-            BROUGHT_TRIES
-        } else {
-            0
-        };
+        let is_near = chance >= DIRECT_CHANCE_MIN;
+        if self.is_text_in_market(held) {
+            let is_in_market = self.core.atlas.markets.contains(&place.spot);
+            let tries =
+                hand_out::tries(held, heard.map(|_| is_near).or((is_in_market || is_near).then_some(true)));
+            return Some((if is_near { place } else { self.locator.place() }, tries));
+        }
         match self.market() {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
             Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),
-            _ if chance >= DIRECT_CHANCE_MIN => Some((place, more + if is_payment { 3 } else { 5 })),
-            Some(market) => Some((market, more + if heard.is_some() { 1 } else { 2 })),
+            _ if is_near => Some((place, if is_payment { 3 } else { 5 })),
+            Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
             None => None,
         }
     }
@@ -129,6 +124,9 @@ impl Handset {
         // A handset that has just started takes half a minute to earn each try.
         let is_dry =
             self.core.shares.allowance(now, false).headroom < patience::PROMPT_FRAME && !self.in_crowd(now);
+        if self.direct_way(now, held).is_some_and(|(_, tries)| held.pocket_misses >= tries) {
+            self.hand_out(now, held);
+        }
         match self.direct_way(now, held) {
             Some((place, tries)) if held.pocket_misses < if is_dry { 1 } else { tries } => {
                 return Some(Route::direct(Hop::Pocket, place.sf));
@@ -168,7 +166,7 @@ impl Handset {
                 let doubling = f32::from(1u8 << held.pocket_misses.min(6));
                 held.pocket_misses += 1;
                 if self.direct_way(now, &mut held).is_some_and(|(_, tries)| held.pocket_misses == tries) {
-                    self.offer_or_park(now, &mut held);
+                    self.park(now, &mut held);
                 }
                 let is_elsewhere = held.pocket_misses > 1 && !is_payment && self.in_crowd(now);
                 (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })

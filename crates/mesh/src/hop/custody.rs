@@ -17,7 +17,7 @@ const WAITING_MAX: usize = 8192;
 /// A text queues as if it had come this much later than it did, so that the ledger's receipts pass a backlog.
 const POST_HANDICAP: Duration = Duration::from_secs(1800);
 /// And this much later again if it may yet be brought by hand.
-const OFFERED_HANDICAP: Duration = Duration::from_secs(1500);
+const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
 /// After this long among the errands, one of the ledger's joins the queue of texts.
 const LEDGER_ERRAND_WAIT: Duration = Duration::from_secs(2700);
 /// And a text's ack. At 15 minutes they took a tenth of the busiest relays from the texts.
@@ -85,14 +85,14 @@ impl Held {
     /// which a witness catches up, since the rest may be in vain until it has.
     fn rank(&self) -> (Urgency, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
-            || self.is_for_earshot && self.piece.is_offered
+            || self.is_for_earshot && self.piece.is_handed_out
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
         let is_brief = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
             && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
         let handicap = match self.piece.port {
             Port::Ledger => Duration::ZERO,
-            Port::Post if self.piece.is_offered => POST_HANDICAP + OFFERED_HANDICAP,
+            Port::Post if self.piece.is_handed_out => POST_HANDICAP + HANDED_OUT_HANDICAP,
             Port::Post => POST_HANDICAP,
         };
         (self.urgency, !is_brief, !goes_ahead, self.since + handicap)
@@ -129,7 +129,7 @@ impl Held {
 
     /// One of its ends has moved, so no traveller will bring it.
     pub fn unpark(&mut self, now: Time) {
-        (self.parked, self.piece.is_offered, self.pocket_misses) = (None, false, 0);
+        (self.parked, self.piece.is_handed_out, self.pocket_misses) = (None, false, 0);
         self.put_off(now);
     }
 

@@ -16,7 +16,7 @@ pub use custody::{Custody, Flight, Held};
 pub use draft::Draft;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Parcel;
-pub use parking::{OFFER_LIFE, Parked};
+pub use parking::{BAG_LIFE, Parked};
 pub use proof::{Proofs, digest};
 use rand::Rng;
 use seen::Seen;

@@ -3,6 +3,7 @@
 
 use alloc::collections::BTreeMap;
 
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
@@ -14,6 +15,8 @@ use crate::wire::{Manifest, Mark, Piece};
 
 /// A journey that nobody has made for this long is not waited for.
 const TRAVEL_GAP_MAX: Duration = Duration::from_secs(3600);
+/// An errand is not handed out. It waits for its reader to come home, as most do within this.
+const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 /// About as long as a text is parked.
 const BROUGHT_MEMORY: Duration = Duration::from_secs(900);
 /// Several times what a market's travellers bring in that time.
@@ -45,7 +48,7 @@ impl Relay {
 
     /// Whether a handset has given up on travellers only because it missed the word of one.
     pub(super) fn was_brought(&self, now: Time, held: &Held) -> bool {
-        let Some(home) = held.piece.to.home(&self.core.atlas).filter(|_| held.piece.is_offered) else {
+        let Some(home) = held.piece.to.home(&self.core.atlas).filter(|_| held.piece.is_handed_out) else {
             return false;
         };
         let journey = Journey { village: self.core.atlas.village(home.spot), is_homeward: true };
@@ -63,10 +66,15 @@ impl Relay {
         if let Some((journey, (at, scarcity))) = ways.max_by_key(|&(_, way)| way)
             && now.since(at) < TRAVEL_GAP_MAX
             && Parked::is_worth_it(scarcity)
-            && !held.piece.is_offered
+            && !held.piece.is_handed_out
+            && !atlas.markets.iter().any(|&market| atlas.chance(self.id, market, Sf7) > 0.5)
         {
-            held.piece.is_offered = true;
-            held.parked = Some(Parked::new(held.due, journey, held.urgency, scarcity));
+            let parked = Parked::new(atlas, held.due, journey, scarcity);
+            if held.urgency == Urgency::Errand {
+                held.parked = Some(Parked { until: now + ERRAND_PARKING, ..parked });
+                return;
+            }
+            (held.piece.is_handed_out, held.parked) = (true, Some(parked));
             self.core.hold(now, Held { is_for_earshot: true, parked: None, ..held.clone() });
         }
     }

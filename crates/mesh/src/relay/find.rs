@@ -142,6 +142,6 @@ fn turn(held: &mut Held, to: End, as_of: Time) {
     held.piece.to = to;
     held.piece.as_of = Some(Moment::of(as_of));
     held.piece.avoid.clear();
-    held.piece.is_offered = false;
+    held.piece.is_handed_out = false;
     held.pocket_misses = 0;
 }

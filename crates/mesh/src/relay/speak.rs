@@ -22,6 +22,7 @@ const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
 pub const RIDERS_MAX: usize = 40;
 /// How many stamps are tried for a receipt that is not in use.
 const STAMPS_MAX: usize = 3;
+const LEAST_FRAME: f32 = 0.5;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
 
@@ -110,7 +111,8 @@ impl Relay {
             }
             let Some(route) = self.route(now, index - 1) else { continue };
             // When airtime is short, texts wait until there is enough to fill a frame.
-            let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
+            let least =
+                if urgency == Urgency::Payment { Duration::ZERO } else { full_frame.mul_f32(LEAST_FRAME) };
             let airtime = route.sf.time_on_air(bytes);
             let channel = self.channel_for(now, index - 1, route);
             if !self.may_start(now, channel, airtime.max(least), allowed) {
@@ -186,11 +188,15 @@ impl Relay {
     /// Adds whatever else is ready and can go the same way.
     fn fill(&mut self, now: Time, draft: &mut Draft, allowance: Allowance, longest: Duration) {
         let (mut index, mut tried) = (0, 0);
+        let is_express = draft.body.echo.is_some()
+            && draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
         while let Some(held) = self.core.custody.waiting.get(index)
             && tried < RIDERS_MAX
         {
             let allowed = allowance.for_piece(held).min(longest);
-            let is_worth_trying = held.ready <= now && !allowed.is_zero();
+            // Every byte on a payment's echo is sent again slowly, and more than once.
+            let is_welcome = !is_express || held.urgency == Urgency::Payment || held.piece.is_word();
+            let is_worth_trying = held.ready <= now && !allowed.is_zero() && is_welcome;
             tried += usize::from(is_worth_trying);
             let route = is_worth_trying.then(|| self.route(now, index)).flatten();
             let route = route.filter(|&route| self.suits(route, draft.tuning));

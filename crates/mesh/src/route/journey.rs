@@ -5,9 +5,6 @@ use harrow_charter::{SiteId, Urgency};
 use crate::wire::{End, Piece};
 use crate::{Atlas, Port};
 
-/// Nearer than this, the relays take a text there in a hop or two.
-const FAR_KM: f64 = 3.0;
-
 /// A way that people go, between a village and its market.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Journey {
@@ -16,13 +13,13 @@ pub struct Journey {
 }
 
 impl Journey {
-    /// `None` unless one of the spots is the other's market, and far from it.
+    /// `None` unless one of the spots is the other's market.
     pub fn between(atlas: &Atlas, from: SiteId, to: SiteId) -> Option<Self> {
         let is_homeward = atlas.markets.contains(&from);
         let (home, market) = if is_homeward { (to, from) } else { (from, to) };
         let village = atlas.village(home);
-        let is_far = atlas.charter().survey.km(village, market) > FAR_KM;
-        (is_far && atlas.nearest_market(village)?.spot == market).then_some(Self { village, is_homeward })
+        (!atlas.markets.contains(&home) && atlas.nearest_market(village)?.spot == market)
+            .then_some(Self { village, is_homeward })
     }
 
     /// The journey that would take a piece from `here` to where it is going. From a market that is its
@@ -32,6 +29,11 @@ impl Journey {
         let to = if atlas.markets.contains(&here) { piece.to.home(atlas)?.spot } else { place.spot };
         let is_text = piece.port == Port::Post && piece.urgency != Urgency::Payment;
         Self::between(atlas, here, to).filter(|_| is_text)
+    }
+
+    pub fn km(self, atlas: &Atlas) -> f32 {
+        let market = atlas.nearest_market(self.village);
+        market.map_or(0.0, |market| atlas.charter().survey.km(self.village, market.spot) as f32)
     }
 
     /// Whether a piece that was offered somewhere may have been offered to those who make this journey.

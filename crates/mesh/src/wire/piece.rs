@@ -66,7 +66,7 @@ pub struct Piece {
     pub as_of: Option<Moment>,
     pub avoid: Vec<RelayId>,
     /// It has been said to a crowd, of whom one may bring it by hand.
-    pub is_offered: bool,
+    pub is_handed_out: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -83,7 +83,7 @@ impl Piece {
             part: None,
             as_of: None,
             avoid: Vec::new(),
-            is_offered: false,
+            is_handed_out: false,
             bytes,
         }
     }
@@ -125,6 +125,11 @@ impl Piece {
         matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
     }
 
+    /// Whether it is word of a move.
+    pub fn is_word(&self) -> bool {
+        matches!((self.from, self.to), (End::Pocket(..), End::Around(_)))
+    }
+
     /// A guess from what is on the air anyway.
     pub fn purpose(&self) -> Purpose {
         match (self.port, self.urgency, self.from, self.to) {
@@ -150,7 +155,7 @@ impl Piece {
         out.fixed(self.serial.into(), SERIAL_BITS);
         out.number(self.bytes.len() as u64, LENGTH_ORDER);
         let is_rare =
-            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_offered;
+            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_handed_out;
         out.flag(is_rare);
         if is_rare {
             self.emit_rarities(atlas, out);
@@ -158,7 +163,7 @@ impl Piece {
     }
 
     fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
-        out.flag(self.is_offered);
+        out.flag(self.is_handed_out);
         out.flag(self.part.is_some());
         if let Some(Part { check, index, count }) = self.part {
             out.fixed(check.into(), CHECK_BITS);
@@ -202,7 +207,7 @@ impl Piece {
     }
 
     fn parse_rarities(&mut self, atlas: &Atlas, input: &mut Reader) -> Result<(), Malformed> {
-        self.is_offered = input.flag()?;
+        self.is_handed_out = input.flag()?;
         if input.flag()? {
             let check = input.fixed(CHECK_BITS)? as u32;
             let count: u8 = input.small(2)?;
