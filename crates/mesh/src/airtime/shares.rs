@@ -21,7 +21,7 @@ const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// The same while a market's full batches are heard. Once those queue for long, shoppers go home with
 /// payments still to make, and each of these costs many times what it would have.
-const MARKET_FLOOR_SHARE: f32 = 0.2;
+const MARKET_FLOOR_SHARE: f32 = 0.12;
 /// The share of the burst that texts then leave, so that the market opens with all of it.
 const MARKET_RESERVE_SHARE: f32 = 0.8;
 const DRY_SHARE: f32 = 0.42;

@@ -1,5 +1,5 @@
-//! A handset keeps for a while what is offered to its crowd, in case its owner leaves for where that is
-//! going. Whoever offered a piece keeps it until word comes that it was brought, so a bag may forget anything.
+//! A handset keeps for a while what is handed out to its village, in case its owner leaves for where that is
+//! going. Whoever handed a piece out keeps it until word comes that it was brought, so a bag may forget anything.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -7,20 +7,18 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 
 use super::Handset;
+use super::roll::{Entry, ROLL_WAIT};
 use crate::hop::{BAG_LIFE, Held};
 use crate::route::Journey;
 use crate::wire::{End, Manifest, Mark, Piece, Place};
 
-/// A quarter of the share that a member can save up at a relay, which may have to take them all.
+/// With their labels, a third of the share that a member can save up at a relay, which may have to take them all.
 const BYTES_MAX: usize = 1000;
-
+const PIECES_MAX: usize = 32;
 /// A piece is dropped once so many have gone its way without listing it. The first may have missed it.
 const TRAVELLERS: u8 = 2;
 /// A traveller has left about this long before the date of its word.
 const NOTICING: Duration = Duration::from_secs(45);
-/// The most pieces that are sent on, the newest first. More wait only where word of travellers does not come, and
-/// then others have brought the rest.
-const BROUGHT_MAX: usize = 16;
 
 struct Kept {
     piece: Piece,
@@ -35,25 +33,24 @@ struct Kept {
 pub struct Bag(VecDeque<Kept>);
 
 impl Bag {
-    fn put(&mut self, now: Time, journey: Journey, piece: Piece) {
-        let gist = piece.gist();
-        self.0.retain(|kept| kept.gist != gist);
-        self.0.push_back(Kept { piece, gist, journey, heard: now, travellers: 0 });
-        while self.0.len() > BROUGHT_MAX
-            || self.0.iter().map(|kept| kept.piece.bytes.len()).sum::<usize>() > BYTES_MAX
-        {
+    fn put(&mut self, new: Kept) {
+        self.0.retain(|kept| kept.gist != new.gist);
+        self.0.push_back(new);
+        let bytes = |bag: &Self| bag.0.iter().map(|kept| kept.piece.bytes.len()).sum::<usize>();
+        while self.0.len() > PIECES_MAX || bytes(self) > BYTES_MAX {
             self.0.pop_front();
         }
     }
 }
 
 impl Handset {
-    pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) {
+    /// Whether there is anything to say.
+    pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) -> bool {
         let atlas = &self.core.atlas;
-        let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return };
+        let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return false };
         let journey = Journey::of_piece(atlas, self.locator.place().spot, &piece);
         let Some(journey) = journey.filter(|journey| journey.village == atlas.village(home.spot)) else {
-            return;
+            return false;
         };
         if let (true, Some(pocket), Some(place)) =
             (journey.is_homeward, piece.to.pocket(), piece.to.home(atlas))
@@ -62,18 +59,27 @@ impl Handset {
         }
         piece.is_handed_out = false;
         piece.avoid.clear();
-        self.bag.put(now, journey, piece);
+        let gist = piece.gist();
+        let is_brought = journey.is_homeward && self.answer_roll(now, [Entry::of(gist, true)].into());
+        if !is_brought {
+            self.bag.put(Kept { piece, gist, journey, heard: now, travellers: 0 });
+        }
+        is_brought
     }
 
-    /// A neighbour has left. What it did not list, it may have missed, but the next will hardly miss it too.
+    /// A neighbour has left.
     pub(super) fn hear_traveller(&mut self, now: Time, word: &Piece) {
         let Some((made, manifest)) = self.core.hear_traveller(now, word) else { return };
         self.ways.insert(made, (now, manifest.scarcity));
         let left = word.as_of.map_or(Time::ZERO, |at| at.time(now)) - NOTICING;
         self.bag.0.retain_mut(|kept| {
             kept.travellers += u8::from(kept.journey == made && kept.heard < left);
-            kept.journey != made
-                || kept.travellers < TRAVELLERS && !manifest.marks.contains(&Mark::of(kept.gist))
+            let is_listed = kept.journey == made && manifest.marks.contains(&Mark::of(kept.gist));
+            let is_brought = is_listed || kept.travellers >= TRAVELLERS;
+            if is_brought {
+                self.roll.note(Entry::of(kept.gist, made.is_homeward));
+            }
+            !is_brought
         });
     }
 
@@ -82,18 +88,22 @@ impl Handset {
         let Some(made) = Journey::between(&self.core.atlas, left.spot, self.locator.place().spot) else {
             return Vec::new();
         };
-        let mut manifest = Manifest::default();
+        let (mut manifest, mut entries) = (Manifest::default(), Vec::new());
         for Kept { piece, gist, journey, heard, .. } in core::mem::take(&mut self.bag.0) {
             if journey != made || now.since(heard) >= BAG_LIFE {
                 continue;
             }
             manifest.marks.push(Mark::of(gist));
+            entries.push(Entry::of(gist, made.is_homeward));
             if piece.to.pocket() == Some(self.pocket()) {
                 self.core.arrive(now, piece);
             } else {
-                self.core.hold(now, Held::new(now, piece));
+                let mut held = Held::new(now, piece);
+                held.put_off(now + ROLL_WAIT);
+                self.core.hold(now, held);
             }
         }
+        self.call_roll(now, entries);
         manifest.emit()
     }
 }

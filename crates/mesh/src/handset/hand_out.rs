@@ -2,9 +2,10 @@
 //! parked. It goes to the relays only when they have room, since here they are needed for payments.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::Urgency;
+use harrow_charter::{RelayId, Urgency};
 
 use super::Handset;
+use super::roll::{self, ROLL_WAIT};
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{BAG_LIFE, Held, Parked};
@@ -12,12 +13,15 @@ use crate::route::{Journey, Route};
 use crate::wire::Hop;
 
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
-const NEAR_TRIES: u8 = 4;
-const BLIND_TRIES: u8 = 2;
+const NEAR_TRIES: u8 = 3;
+const BLIND_TRIES: u8 = 1;
 /// How often it is handed out. Any one frame is missed by many, and its reader may still answer.
 const HAND_OUTS: u8 = 2;
+const LOAD_MAX: f32 = 0.33;
+const BRISK_LOAD_MAX: f32 = 0.42;
+const LOAD_PAUSE: Duration = Duration::from_secs(15);
 /// A relay this short of airtime is not given a text.
-const CHOKED_LEVEL: u8 = 11;
+const CHOKED_LEVEL: u8 = 10;
 /// How long a piece is then kept back, and at most in all.
 const HOLD_BACK: Duration = Duration::from_secs(240);
 const HOLD_BACK_MAX: Duration = Duration::from_secs(4 * 3600);
@@ -55,20 +59,45 @@ impl Handset {
         held.parked = way.map(|(journey, scarcity)| Parked::new(&self.core.atlas, now, journey, scarcity));
     }
 
-    /// Puts off a piece whose relay is choked. Whether it did.
+    /// Puts off a piece that must give way. Whether it did.
     pub(super) fn hold_back(&mut self, now: Time, held: &mut Held, route: Route) -> bool {
-        let Hop::Relay { near, .. } = route.hop else { return false };
-        let choked = if held.urgency == Urgency::Text { CHOKED_LEVEL } else { Scarcity::BUSY - 2 };
-        if !self.is_text_in_market(held)
-            || self.core.neighbours.scarcity_of(now, near).level() < choked
-            || now.since(held.since) > HOLD_BACK_MAX
-        {
+        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
+        if held.piece.port != Port::Post || !is_in_market || now.since(held.since) > HOLD_BACK_MAX {
             return false;
         }
-        held.put_off(now + HOLD_BACK / 2 + self.core.jitter(HOLD_BACK));
-        if held.parked.take_if(|parked| now.since(parked.handed_out) > BAG_LIFE).is_some() {
-            held.pocket_misses = held.pocket_misses.saturating_sub(HAND_OUTS);
-        }
+        let is_calling =
+            !held.own && !held.is_for_earshot && self.core.custody.waiting.iter().any(roll::is_call);
+        let pause = match route.hop {
+            _ if is_calling => ROLL_WAIT * 2,
+            Hop::Relay { near, .. } if held.piece.to.pocket().is_some() => {
+                if let Some(parked) = held.parked.take()
+                    && self.is_choked(now, held, near)
+                {
+                    // Its word may have been missed, or it may have been missed itself.
+                    held.pocket_misses = held.pocket_misses.saturating_sub(1);
+                    now.since(parked.until).min(ROLL_WAIT)
+                } else if self.is_choked(now, held, near) {
+                    HOLD_BACK
+                } else {
+                    return false;
+                }
+            }
+            Hop::Pocket | Hop::All => {
+                let is_brisk =
+                    held.is_for_earshot || held.urgency == Urgency::Text && held.own && held.sendings == 0;
+                if self.access.load(now) < if is_brisk { BRISK_LOAD_MAX } else { LOAD_MAX } {
+                    return false;
+                }
+                if held.is_for_earshot { ROLL_WAIT / 4 } else { LOAD_PAUSE }
+            }
+            _ => return false,
+        };
+        held.put_off(now + pause / 2 + self.core.jitter(pause));
         true
+    }
+
+    fn is_choked(&self, now: Time, held: &Held, relay: RelayId) -> bool {
+        let level = if held.urgency == Urgency::Text { CHOKED_LEVEL } else { Scarcity::BUSY - 2 };
+        self.core.neighbours.scarcity_of(now, relay).level() >= level
     }
 }

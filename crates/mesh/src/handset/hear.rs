@@ -130,11 +130,11 @@ impl Handset {
         }
     }
 
-    /// Whether an ack is now owed.
+    /// Whether an ack or an answer is now owed.
     fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
         let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
         let speaker = frame.speaker.who();
-        let (mut turn, mut own_turn) = (0, None);
+        let (mut turn, mut own_turn, mut has_answer) = (0, None, false);
         for (hop, piece) in frame.body.pieces {
             match (hop, piece.to) {
                 (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
@@ -158,7 +158,7 @@ impl Handset {
                 (Hop::Pocket, _) => {
                     turn += 1;
                     if piece.is_handed_out && !is_relay {
-                        self.hear_hand_out(now, piece);
+                        has_answer |= self.hear_hand_out(now, piece);
                     }
                 }
                 (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => match piece.from {
@@ -171,14 +171,15 @@ impl Handset {
                     }
                     _ => self.core.arrive(now, piece),
                 },
-                (Hop::All, End::Pocket(..)) if is_relay => self.hear_hand_out(now, piece),
-                (Hop::All, End::Around(_)) => self.hear_traveller(now, &piece),
+                (Hop::All, End::Pocket(..)) if is_relay => has_answer |= self.hear_hand_out(now, piece),
+                (Hop::All, End::Around(_)) if is_relay => self.hear_traveller(now, &piece),
+                (Hop::All, End::Around(_)) => has_answer |= self.hear_roll(now, &piece),
                 (Hop::All, End::Nearby) if !is_relay => self.core.arrive(now, piece),
                 (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
                 _ => {}
             }
         }
-        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return false };
+        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return has_answer };
         let (receipt, channel) = (frame.receipt, self.core.atlas.channels.ack(frame.receipt.0));
         let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
         let mut owed =

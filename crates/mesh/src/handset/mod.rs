@@ -7,6 +7,7 @@ mod echo;
 mod hand_out;
 mod hear;
 mod locator;
+mod roll;
 mod speak;
 mod way;
 
@@ -23,6 +24,7 @@ use self::access::Access;
 use self::bag::Bag;
 use self::echo::Echoes;
 use self::locator::Locator;
+use self::roll::{ROLL_WAIT, Roll};
 use self::speak::Owed;
 use crate::Port;
 use crate::airtime::Scarcity;
@@ -49,6 +51,7 @@ pub struct Handset {
     locator: Locator,
     echoes: Echoes,
     bag: Bag,
+    roll: Roll,
     /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
     ways: BTreeMap<Journey, (Time, Scarcity)>,
     contacts: Whereabouts,
@@ -97,6 +100,7 @@ impl Handset {
             locator,
             echoes,
             bag: Bag::default(),
+            roll: Roll::default(),
             ways: BTreeMap::new(),
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
@@ -189,8 +193,12 @@ impl Handset {
             let brought = self.unpack(now, place);
             let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
             word.as_of = Some(Moment::of(now));
-            self.core.custody.waiting.retain(|held| held.piece.to != word.to);
-            self.core.hold(now, Held::new(now, word));
+            self.core.custody.waiting.retain(|held| held.piece.to != word.to || held.is_for_earshot);
+            let mut held = Held::new(now, word);
+            if self.core.custody.waiting.iter().any(roll::is_call) {
+                held.put_off(now + ROLL_WAIT);
+            }
+            self.core.hold(now, held);
         }
     }
 

@@ -209,6 +209,7 @@ impl Handset {
     ) -> Option<Command> {
         let Held { piece, .. } = &self.core.custody.waiting[first];
         let (to, urgency) = (piece.to, piece.urgency);
+        let is_call = super::roll::is_call(&self.core.custody.waiting[first]);
         let mut draft = self.empty_draft(tuning, Hint::ALL);
         draft.body.proofs = route.hop.relays().map(|_| 0).collect();
         if !draft.add_piece(&mut self.core, first, route, allowed) {
@@ -225,7 +226,8 @@ impl Handset {
                 && (route.hop != Hop::All || held.is_for_earshot)
                 && held.piece.urgency >= urgency
                 && index < 4 * POCKETS_MAX;
-            let is_same_way = |other: Route| (other.hop, other.sf) == (route.hop, route.sf);
+            let is_same_way =
+                |other: Route| (other.hop, other.sf, other.echo) == (route.hop, route.sf, route.echo);
             let goes_along = is_ready && self.route_at(now, index).is_some_and(is_same_way);
             if !(goes_along && draft.add_piece(&mut self.core, index, route, allowed)) {
                 index += 1;
@@ -237,6 +239,8 @@ impl Handset {
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
             _ if self.asks_crowd(route) => Hint::ALL,
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
+            (Hop::All, None) if is_call => (self.end().home(&self.core.atlas))
+                .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             (Hop::Pocket, _) if is_for_one && is_offer => (to.home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),

@@ -25,7 +25,7 @@ const CROWD_MEMORY: Duration = Duration::from_secs(120);
 /// fills a channel and drains a battery.
 const HANDSET_PRICE: f32 = 0.06;
 /// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
-const CROWD_PAUSE_S: f32 = 6.0;
+const CROWD_PAUSE_S: f32 = 12.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
 /// A relay that has left so many sendings unacked may be stolen or have a new key, however well it is heard.
 const SENDINGS_TO_SHUN: u8 = 6;

@@ -11,7 +11,7 @@ use crate::route::Journey;
 use crate::wire::{Manifest, Mark, Piece};
 
 /// How long a crowd keeps what was offered to it.
-pub const BAG_LIFE: Duration = Duration::from_secs(2400);
+pub const BAG_LIFE: Duration = Duration::from_secs(3000);
 /// How long a text is parked when the relays on its way are spending all that they have.
 const PARKING: Duration = Duration::from_secs(1000);
 /// Below this scarcity the relays are left to carry everything.
@@ -24,7 +24,6 @@ const FAR_KM: f32 = 5.0;
 #[derive(Clone, Copy, Debug)]
 pub struct Parked {
     pub journey: Journey,
-    pub handed_out: Time,
     pub until: Time,
 }
 
@@ -34,7 +33,7 @@ impl Parked {
         let share = (scarcity.share() - BY_HAND_SCARCITY)
             / (Scarcity::from_level(Scarcity::BUSY).share() - BY_HAND_SCARCITY);
         let span = PARKING.mul_f32(share.clamp(0.0, JAM_FACTOR) * (journey.km(atlas) / FAR_KM).min(1.0));
-        Self { journey, handed_out: now, until: now + span }
+        Self { journey, until: now + span }
     }
 
     pub fn is_worth_it(scarcity: Scarcity) -> bool {

@@ -66,7 +66,7 @@ impl Relay {
             }
         }
         for (_, piece) in &mut frame.body.pieces {
-            self.hear_traveller(now, piece, !matches!(frame.speaker, Speaker::Relay { .. }));
+            self.hear_traveller(now, piece);
         }
         if is_fresh {
             self.hear_express(now, last_end, &frame);
@@ -160,7 +160,10 @@ impl Relay {
         if standing == Standing::Refused {
             return;
         }
-        self.owe_acks(now, tuning, &frame);
+        // A handset that is its own echo waits for no ack.
+        if frame.body.echo.is_none() || matches!(frame.speaker, Speaker::Relay { .. }) {
+            self.owe_acks(now, tuning, &frame);
+        }
         self.core.wake_at(now);
         for (hop, piece) in frame.body.pieces {
             let (Hop::Relay { far, .. }, Some(_)) = (hop, self.place_in(hop)) else { continue };
@@ -170,9 +173,6 @@ impl Relay {
             }
             if standing == Standing::Over {
                 (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand);
-            }
-            if !matches!(frame.speaker, Speaker::Relay { .. }) && self.was_brought(now, &held) {
-                continue;
             }
             match far.filter(|&far| may_stand_by && far != self.id && !self.is_end_of(held.piece.to)) {
                 Some(far) => self.stand_by(last_end, frame.receipt, far, held),

@@ -183,7 +183,7 @@ impl Relay {
         }
         held.due = now + self.company_wait(held.urgency);
         if held.piece.port == Port::Post {
-            self.offer(now, &mut held);
+            self.hand_out(now, &mut held);
         }
         self.core.hold(now, held);
     }
