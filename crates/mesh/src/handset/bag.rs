@@ -77,7 +77,7 @@ impl Handset {
             let is_listed = kept.journey == made && manifest.marks.contains(&Mark::of(kept.gist));
             let is_brought = is_listed || kept.travellers >= TRAVELLERS;
             if is_brought {
-                self.roll.note(Entry::of(kept.gist, made.is_homeward));
+                self.roll.note(Entry::of(kept.gist, made.is_homeward), now);
             }
             !is_brought
         });

@@ -16,7 +16,7 @@ use crate::wire::Hop;
 const NEAR_TRIES: u8 = 3;
 const BLIND_TRIES: u8 = 1;
 /// How often it is handed out. Any one frame is missed by many, and its reader may still answer.
-const HAND_OUTS: u8 = 2;
+const HAND_OUTS: u8 = 1;
 const LOAD_MAX: f32 = 0.33;
 const BRISK_LOAD_MAX: f32 = 0.42;
 const LOAD_PAUSE: Duration = Duration::from_secs(15);

@@ -7,15 +7,18 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
+use rand::Rng;
 
 use super::Handset;
 use crate::Port;
-use crate::hop::Held;
+use crate::hop::{BAG_LIFE, Held};
 use crate::wire::{End, Manifest, Mark, Moment, Piece};
 
 /// How long a newcomer waits for answers, and the span over which they are spread so that one can hush the rest.
 pub const ROLL_WAIT: Duration = Duration::from_secs(7);
 const ANSWER_SPREAD: Duration = Duration::from_secs(4);
+/// A village has dozens in the market, and each that misses an answer would give it again.
+const ANSWER_CHANCE: f64 = 0.25;
 /// About an hour's pieces for a large village.
 const BROUGHT_MAX: usize = 96;
 /// Fewer cost less to send again than to ask about.
@@ -43,14 +46,20 @@ impl Entry {
     }
 }
 
-/// What this handset knows to have been brought, newest first.
 #[derive(Default)]
-pub struct Roll(VecDeque<Entry>);
+pub struct Roll {
+    /// What this handset knows to have been brought, and from when it may say so. Newest first.
+    brought: VecDeque<(Entry, Time)>,
+    /// Until when answers are to its own call. A later one may be to another's, who is leaving the pieces to it.
+    answers_due: Time,
+}
 
 impl Roll {
-    pub fn note(&mut self, entry: Entry) {
-        self.0.truncate(BROUGHT_MAX - 1);
-        self.0.push_front(entry);
+    pub fn note(&mut self, entry: Entry, from: Time) {
+        if self.brought.iter().all(|&(known, _)| known != entry) {
+            self.brought.truncate(BROUGHT_MAX - 1);
+            self.brought.push_front((entry, from));
+        }
     }
 }
 
@@ -61,20 +70,25 @@ pub fn is_call(held: &Held) -> bool {
 
 impl Handset {
     pub(super) fn call_roll(&mut self, now: Time, entries: Vec<Entry>) {
-        entries.iter().for_each(|&entry| self.roll.note(entry));
         if entries.len() >= CALLED_MIN {
             self.say_roll(now, now, Some(Moment::of(now)), &entries);
+        }
+        entries.into_iter().for_each(|entry| self.roll.note(entry, now + 2 * ROLL_WAIT));
+    }
+
+    /// The call is on the air. What was brought, and the word that lists it, wait for the answers.
+    pub(super) fn await_roll(&mut self, now: Time) {
+        self.roll.answers_due = now + ROLL_WAIT;
+        for held in self.core.custody.waiting.iter_mut().filter(|held| !held.own && !held.is_for_earshot) {
+            held.put_off(held.due.max(now + ROLL_WAIT));
         }
     }
 
     /// Whether any of these is known to have been brought.
     pub(super) fn answer_roll(&mut self, now: Time, mut entries: Vec<Entry>) -> bool {
-        entries.retain(|entry| self.roll.0.contains(entry));
-        // Of two who came together, neither must leave it to the other.
-        let is_unpacking =
-            self.core.custody.waiting.iter().any(|held| held.piece.is_word() && !held.is_for_earshot);
-        if !entries.is_empty() && !is_unpacking {
-            let due = now + self.core.jitter(ANSWER_SPREAD / entries.len().isqrt() as u32);
+        entries.retain(|&entry| self.roll.brought.iter().any(|&(known, from)| known == entry && from <= now));
+        if !entries.is_empty() && self.core.dice.random_bool(ANSWER_CHANCE) {
+            let due = now + self.core.jitter(ANSWER_SPREAD);
             self.say_roll(now, due, None, &entries);
         }
         !entries.is_empty()
@@ -84,7 +98,7 @@ impl Handset {
         let to = End::Around(self.locator.place());
         let piece =
             Piece { as_of, ..Piece::new(Port::Post, Urgency::Text, self.end(), to, Entry::emit(entries)) };
-        let stale = if as_of.is_some() { now + crate::hop::BAG_LIFE } else { now + 2 * ROLL_WAIT };
+        let stale = if as_of.is_some() { now + BAG_LIFE } else { now + 2 * ROLL_WAIT };
         self.core.hold(now, Held { is_for_earshot: true, ready: due, due, stale, ..Held::new(now, piece) });
     }
 
@@ -92,14 +106,14 @@ impl Handset {
     pub(super) fn hear_roll(&mut self, now: Time, roll: &Piece) -> bool {
         let entries = Entry::parse(&roll.bytes);
         if roll.as_of.is_some() {
+            entries.iter().for_each(|&entry| self.roll.note(entry, now + 2 * ROLL_WAIT));
             return self.echoes.may_give() && self.answer_roll(now, entries);
         }
         let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
+        let is_to_own_call = now < self.roll.answers_due;
         self.core.custody.let_go(|held| {
             let entry = Entry::of(held.gist, held.piece.is_handed_out || !is_in_market);
-            (held.piece.is_handed_out || !held.own)
-                && held.piece.to.pocket().is_some()
-                && entries.contains(&entry)
+            (held.piece.is_handed_out || !held.own && is_to_own_call) && entries.contains(&entry)
         });
         self.core.custody.waiting.retain_mut(|held| {
             if !held.piece.is_word() || is_call(held) || held.piece.bytes.is_empty() {
@@ -109,7 +123,7 @@ impl Handset {
                 let mut unsaid = Entry::parse(&held.piece.bytes);
                 unsaid.retain(|entry| !entries.contains(entry));
                 held.piece.bytes = Entry::emit(&unsaid);
-            } else {
+            } else if is_to_own_call {
                 let mut manifest = Manifest::parse(&held.piece.bytes);
                 manifest.marks.retain(|&mark| entries.iter().all(|entry| entry.mark() != mark));
                 held.piece.bytes = manifest.emit();

@@ -258,6 +258,9 @@ impl Handset {
         if let End::Room(_) = to {
             self.spoke_in_room_at = now + draft.airtime(&self.core.atlas);
         }
+        if is_call {
+            self.await_roll(now);
+        }
         let (command, receipt) = draft.send(&mut self.core, now);
         if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {
             let own_copies =

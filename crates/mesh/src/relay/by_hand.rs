@@ -15,6 +15,8 @@ use crate::wire::{Manifest, Piece};
 
 /// A journey that nobody has made for this long is not waited for.
 const TRAVEL_GAP_MAX: Duration = Duration::from_secs(3600);
+/// How long a mark is not passed on again.
+const LISTED_MEMORY: Duration = Duration::from_secs(900);
 /// An errand is not handed out. It waits for its reader to come home, as most do within this.
 const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 
@@ -23,13 +25,17 @@ const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 pub struct Travel(BTreeMap<Journey, (Time, Scarcity)>);
 
 impl Relay {
-    /// For every piece that is heard. A word goes on with this relay's scarcity in it.
-    pub(super) fn hear_traveller(&mut self, now: Time, word: &mut Piece) {
+    /// For every piece that is heard. A word goes on with this relay's scarcity in it, and
+    /// without what an earlier traveller has listed.
+    pub(super) fn hear_traveller(&mut self, now: Time, word: &mut Piece, is_first_hand: bool) {
         let Some(made) = Journey::of_word(&self.core.atlas, word) else { return };
-        self.core.hear_traveller(now, word);
+        let is_fresh = self.core.hear_traveller(now, word).is_some();
         let mut manifest = Manifest::parse(&word.bytes);
         manifest.scarcity = manifest.scarcity.max(self.scarcity_at(now));
         self.travel.0.insert(made, (now, manifest.scarcity));
+        manifest.marks.retain(|&mark| {
+            self.core.seen.insert(now, mark.name(made.village), LISTED_MEMORY) || !(is_first_hand && is_fresh)
+        });
         word.bytes = manifest.emit();
     }
 

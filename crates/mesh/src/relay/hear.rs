@@ -66,7 +66,7 @@ impl Relay {
             }
         }
         for (_, piece) in &mut frame.body.pieces {
-            self.hear_traveller(now, piece);
+            self.hear_traveller(now, piece, !matches!(frame.speaker, Speaker::Relay { .. }));
         }
         if is_fresh {
             self.hear_express(now, last_end, &frame);
@@ -160,10 +160,7 @@ impl Relay {
         if standing == Standing::Refused {
             return;
         }
-        // A handset that is its own echo waits for no ack.
-        if frame.body.echo.is_none() || matches!(frame.speaker, Speaker::Relay { .. }) {
-            self.owe_acks(now, tuning, &frame);
-        }
+        self.owe_acks(now, tuning, &frame);
         self.core.wake_at(now);
         for (hop, piece) in frame.body.pieces {
             let (Hop::Relay { far, .. }, Some(_)) = (hop, self.place_in(hop)) else { continue };

@@ -73,7 +73,7 @@ pub(super) struct Step {
     height: f32,
     price: f32,
     /// From there to the end.
-    pub cost_ms: f32,
+    cost_ms: f32,
 }
 
 impl Sender<'_> {
@@ -169,13 +169,6 @@ impl Sender<'_> {
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        if piece.is_word()
-            && self.names_takers
-            && !self.is_relay()
-            && let Some(route) = self.shout(&steps)
-        {
-            return Some(route);
-        }
         let is_express = piece.urgency == Urgency::Payment && self.names_takers;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
         let leaps =

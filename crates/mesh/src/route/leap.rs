@@ -5,11 +5,11 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{Sf7, Sf9, Sf10};
 
+use super::Sender;
 use super::choice::Step;
 use super::cost::{USUAL_BYTES, airtime_ms};
 use super::slope::Slope;
-use super::{Route, Sender};
-use crate::wire::{Echo, Hop};
+use crate::wire::Echo;
 
 /// A spot is not asked unless its echo is this likely to be sent.
 const SENT_MIN: f32 = 0.5;
@@ -25,31 +25,7 @@ pub(super) struct Leap {
     pub cost_ms: f32,
 }
 
-const SHOUT_CHANCE_MIN: f32 = 0.85;
-const SHOUT_PRICE_MIN: f32 = 4.0;
-/// What a lost word is worth, in frames.
-const LOST_WORD_FRAMES: f32 = 15.0;
-
 impl Sender<'_> {
-    /// A newcomer to a busy market says its word twice to a relay beyond those that hear the square, and waits for no
-    /// ack, so that those spend nothing on it.
-    pub(super) fn shout(&self, steps: &[Step]) -> Option<Route> {
-        let lost_ms = LOST_WORD_FRAMES * airtime_ms(Sf7, USUAL_BYTES) * self.usual_price;
-        let route = |step: &Step| {
-            let both = Echo { spot: self.site, sf: Sf10, copies: 2, is_ack: false };
-            let chance = self.odds().copies(both, step.relay);
-            let direct = Route::direct(Hop::Relay { near: step.relay, far: None }, Sf10);
-            let cost_ms = step.cost_ms + (1.0 - chance) * lost_ms * 0.5;
-            (chance >= SHOUT_CHANCE_MIN).then_some(Route {
-                echo: Some(Echo { copies: 1, ..both }),
-                cost_ms,
-                ..direct
-            })
-        };
-        let best = steps.iter().filter_map(route).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms));
-        best.filter(|_| self.usual_price >= SHOUT_PRICE_MIN)
-    }
-
     pub(super) fn leaps(&self, size: f32, slope: &Slope, prices: &[f32]) -> Vec<Leap> {
         let mut leaps = Vec::new();
         if !self.is_relay() || self.atlas.channels.echoes().is_none() {

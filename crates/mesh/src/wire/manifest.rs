@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Reader, Writer};
+use harrow_charter::SiteId;
 
 use crate::airtime::Scarcity;
 
@@ -16,6 +17,11 @@ pub struct Mark(u16);
 impl Mark {
     pub fn of(gist: u64) -> Self {
         Self((gist % (1 << MARK_BITS)) as u16)
+    }
+
+    /// For knowing it again among those of other villages.
+    pub fn name(self, village: SiteId) -> u64 {
+        u64::from(village.0) << MARK_BITS | u64::from(self.0)
     }
 }
 
