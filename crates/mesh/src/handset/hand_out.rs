@@ -82,6 +82,8 @@ impl Handset {
                     return false;
                 }
             }
+            // An answer to a roll saves far more than it takes.
+            Hop::All if !roll::is_call(held) => return false,
             Hop::Pocket | Hop::All => {
                 let is_brisk =
                     held.is_for_earshot || held.urgency == Urgency::Text && held.own && held.sendings == 0;
