@@ -159,6 +159,12 @@ impl Atlas {
         self.markets.iter().any(|&market| self.chance(spot, market, SpreadingFactor::Sf7) > EARSHOT_CHANCE)
     }
 
+    /// The market in which a handset at this spot can be heard, if any.
+    pub(crate) fn market_in_earshot(&self, spot: SiteId) -> Option<SiteId> {
+        let is_heard = |&market: &SiteId| self.chance(spot, market, SpreadingFactor::Sf7) > NEIGHBOUR_CHANCE;
+        self.markets.iter().copied().find(is_heard)
+    }
+
     pub(crate) fn nearest_market(&self, spot: SiteId) -> Option<Place> {
         let km = |market| self.charter.survey.km(spot, market);
         self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b))).map(|market| self.place(market))

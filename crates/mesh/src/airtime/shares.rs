@@ -21,11 +21,9 @@ const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
 const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// The same while a market's full batches are heard. Once those queue for long, shoppers go home with
 /// payments still to make, and each of these costs many times what it would have.
-const MARKET_FLOOR_SHARE: f32 = 0.12;
+const MARKET_FLOOR_SHARE: f32 = 0.05;
 /// The share of the burst that texts then leave, so that the market opens with all of it.
 const MARKET_RESERVE_SHARE: f32 = 0.8;
-const DRY_SHARE: f32 = 0.42;
-const DRY_FLOOR: f32 = 0.04;
 /// A market is gathering once so many handsets have been heard to arrive lately.
 const GATHERING_ARRIVALS: f32 = 25.0;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
@@ -180,15 +178,7 @@ impl Shares {
 
     fn text_credit(&self, now: Time) -> Duration {
         let (at, credit) = self.text_credit;
-        let floor = if self.is_market_on(now) {
-            if self.duty.headroom(now) < self.duty.burst().mul_f32(DRY_SHARE) {
-                DRY_FLOOR
-            } else {
-                MARKET_FLOOR_SHARE
-            }
-        } else {
-            TEXT_FLOOR_SHARE
-        };
+        let floor = if self.is_market_on(now) { MARKET_FLOOR_SHARE } else { TEXT_FLOOR_SHARE };
         (credit + now.since(at).mul_f32(self.duty.even_share() * floor)).min(TEXT_CREDIT_MAX)
     }
 }

@@ -1,11 +1,10 @@
 //! A text in a market. It is tried on the crowd, then *handed out* to those who live where its reader does, then
-//! parked. It goes to the relays only when they have room, since here they are needed for payments.
+//! parked. Here the common channel and the relays are needed for payments, so it takes either only when there is room.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{RelayId, Urgency};
+use harrow_charter::{RelayId, SiteId, Urgency};
 
-use super::Handset;
-use super::roll::{self, ROLL_WAIT};
+use super::{Handset, roll};
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{BAG_LIFE, Held, Parked};
@@ -15,37 +14,41 @@ use crate::wire::Hop;
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
 const NEAR_TRIES: u8 = 3;
 const BLIND_TRIES: u8 = 1;
-/// How often it is handed out. Any one frame is missed by many, and its reader may still answer.
-const HAND_OUTS: u8 = 1;
-const LOAD_MAX: f32 = 0.33;
-const BRISK_LOAD_MAX: f32 = 0.42;
-const LOAD_PAUSE: Duration = Duration::from_secs(15);
-/// A relay this short of airtime is not given a text.
-const CHOKED_LEVEL: u8 = 10;
+/// The load of the common channel at which a text waits, and at which even its first try does.
+const LOAD_MAX: f32 = 0.3;
+const FIRST_LOAD_MAX: f32 = 0.42;
+/// It then waits for a quarter of its age, within these bounds, so that a backlog does not fill every lull.
+const LOAD_PAUSES: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(240));
+/// A relay this short of airtime is not given a text, or an errand.
+const CHOKED_LEVELS: (u8, u8) = (10, 7);
 /// How long a piece is then kept back, and at most in all.
 const HOLD_BACK: Duration = Duration::from_secs(240);
 const HOLD_BACK_MAX: Duration = Duration::from_secs(4 * 3600);
 
-/// `is_near` is what is known of the reader.
+/// `is_near` is what is known of the reader. A hand-out is one more try, which its reader may still answer.
 pub(super) fn tries(held: &Held, is_near: Option<bool>) -> u8 {
     is_near.map_or(BLIND_TRIES, |is_near| if is_near { NEAR_TRIES } else { 0 })
-        + if held.piece.is_handed_out { HAND_OUTS } else { 0 }
+        + u8::from(held.piece.is_handed_out)
 }
 
 impl Handset {
-    pub(super) fn is_text_in_market(&self, held: &Held) -> bool {
-        held.piece.port == Port::Post
-            && held.piece.to.pocket().is_some()
-            && self.core.atlas.markets.contains(&self.locator.place().spot)
+    /// The market whose crowd this handset is in, or lives beside.
+    pub(super) fn square(&self) -> Option<SiteId> {
+        self.core.atlas.market_in_earshot(self.locator.place().spot)
+    }
+
+    pub(super) fn is_text_in_market(&self, now: Time, held: &Held) -> bool {
+        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
+        held.piece.port == Port::Post && (is_in_market || self.was_in_crowd(now))
     }
 
     /// The journey that would bring a text home, and how busy the relays are on that way.
     fn way_home(&self, now: Time, held: &Held) -> Option<(Journey, Scarcity)> {
-        let journey = Journey::of_piece(&self.core.atlas, self.locator.place().spot, &held.piece)?;
+        let is_text = self.is_text_in_market(now, held) && held.urgency == Urgency::Text;
+        let journey = Journey::of_piece(&self.core.atlas, self.square().filter(|_| is_text)?, &held.piece)?;
         let here = self.core.neighbours.usual_scarcity(now);
         let way = self.ways.get(&journey).filter(|(at, _)| now.since(*at) < BAG_LIFE / 2);
-        let is_text = journey.is_homeward && held.urgency == Urgency::Text;
-        is_text.then(|| (journey, way.map_or(here, |&(_, way)| way.max(here))))
+        Some((journey, way.map_or(here, |&(_, way)| way.max(here))))
     }
 
     /// For a piece that has had its tries.
@@ -53,7 +56,7 @@ impl Handset {
         held.piece.is_handed_out |= self.way_home(now, held).is_some_and(|(_, it)| Parked::is_worth_it(it));
     }
 
-    /// For one that has had those too.
+    /// For one that has been handed out too.
     pub(super) fn park(&self, now: Time, held: &mut Held) {
         let way = self.way_home(now, held).filter(|_| held.piece.is_handed_out);
         held.parked = way.map(|(journey, scarcity)| Parked::new(&self.core.atlas, now, journey, scarcity));
@@ -61,36 +64,27 @@ impl Handset {
 
     /// Puts off a piece that must give way. Whether it did.
     pub(super) fn hold_back(&mut self, now: Time, held: &mut Held, route: Route) -> bool {
-        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
-        if held.piece.port != Port::Post || !is_in_market || now.since(held.since) > HOLD_BACK_MAX {
+        if !self.is_text_in_market(now, held) || now.since(held.since) > HOLD_BACK_MAX {
             return false;
         }
-        let is_calling =
+        let load_pause = (now.since(held.since) / 4).clamp(LOAD_PAUSES.0, LOAD_PAUSES.1);
+        let awaits_roll =
             !held.own && !held.is_for_earshot && self.core.custody.waiting.iter().any(roll::is_call);
+        let is_first = held.own && held.sendings == 0 && held.urgency == Urgency::Text;
+        let load_max = if is_first || roll::is_call(held) { FIRST_LOAD_MAX } else { LOAD_MAX };
         let pause = match route.hop {
-            _ if is_calling => ROLL_WAIT * 2,
-            Hop::Relay { near, .. } if held.piece.to.pocket().is_some() => {
-                if let Some(parked) = held.parked.take()
-                    && self.is_choked(now, held, near)
-                {
-                    // Its word may have been missed, or it may have been missed itself.
-                    held.pocket_misses = held.pocket_misses.saturating_sub(1);
-                    now.since(parked.until).min(ROLL_WAIT)
-                } else if self.is_choked(now, held, near) {
-                    HOLD_BACK
-                } else {
-                    return false;
-                }
-            }
+            _ if awaits_roll => load_pause,
             // An answer to a roll saves far more than it takes.
             Hop::All if !roll::is_call(held) => return false,
-            Hop::Pocket | Hop::All => {
-                let is_brisk =
-                    held.is_for_earshot || held.urgency == Urgency::Text && held.own && held.sendings == 0;
-                if self.access.load(now) < if is_brisk { BRISK_LOAD_MAX } else { LOAD_MAX } {
-                    return false;
+            Hop::Pocket | Hop::All if self.access.load(now) >= load_max => load_pause,
+            Hop::Relay { near, .. } if !held.piece.is_word() && self.is_choked(now, held, near) => {
+                if held.parked.take().is_some() {
+                    // It is handed out again: the crowd may have missed it, or this handset the word.
+                    held.pocket_misses = held.pocket_misses.saturating_sub(1);
+                    LOAD_PAUSES.0
+                } else {
+                    HOLD_BACK
                 }
-                if held.is_for_earshot { ROLL_WAIT / 4 } else { LOAD_PAUSE }
             }
             _ => return false,
         };
@@ -99,7 +93,7 @@ impl Handset {
     }
 
     fn is_choked(&self, now: Time, held: &Held, relay: RelayId) -> bool {
-        let level = if held.urgency == Urgency::Text { CHOKED_LEVEL } else { Scarcity::BUSY - 2 };
+        let level = if held.urgency == Urgency::Text { CHOKED_LEVELS.0 } else { CHOKED_LEVELS.1 };
         self.core.neighbours.scarcity_of(now, relay).level() >= level
     }
 }

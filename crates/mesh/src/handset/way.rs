@@ -63,12 +63,7 @@ impl Handset {
 
     /// The market that this handset can be heard in, if any.
     fn market(&self) -> Option<Place> {
-        let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
-        atlas
-            .markets
-            .iter()
-            .find(|&&market| atlas.chance(here, market, Sf7) > 0.5)
-            .map(|&market| atlas.place(market))
+        self.square().map(|market| self.core.atlas.place(market))
     }
 
     /// The same for longer, since a handset that waits on another channel hears nothing of the crowd.
@@ -96,7 +91,7 @@ impl Handset {
         // Someone who lives nearer another market is seldom at this one.
         let in_crowd = self.in_crowd(now) && self.core.atlas.nearest_market(place.spot) == self.market();
         let is_near = chance >= DIRECT_CHANCE_MIN;
-        if self.is_text_in_market(held) {
+        if self.is_text_in_market(now, held) {
             let is_in_market = self.core.atlas.markets.contains(&place.spot);
             let tries =
                 hand_out::tries(held, heard.map(|_| is_near).or((is_in_market || is_near).then_some(true)));

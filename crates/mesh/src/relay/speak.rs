@@ -22,6 +22,7 @@ const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
 pub const RIDERS_MAX: usize = 40;
 /// How many stamps are tried for a receipt that is not in use.
 const STAMPS_MAX: usize = 3;
+/// When airtime is short, texts wait until there is enough for this share of a full frame.
 const LEAST_FRAME: f32 = 0.5;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
@@ -110,7 +111,6 @@ impl Relay {
                 continue;
             }
             let Some(route) = self.route(now, index - 1) else { continue };
-            // When airtime is short, texts wait until there is enough to fill a frame.
             let least =
                 if urgency == Urgency::Payment { Duration::ZERO } else { full_frame.mul_f32(LEAST_FRAME) };
             let airtime = route.sf.time_on_air(bytes);

@@ -23,10 +23,14 @@ impl Journey {
     }
 
     /// The journey that would take a piece from `here` to where it is going. From a market that is its
-    /// handset's home, wherever it was thought to be.
+    /// handset's home, wherever it was thought to be. One who lives beside a market is reached from it.
     pub fn of_piece(atlas: &Atlas, here: SiteId, piece: &Piece) -> Option<Self> {
         let End::Pocket(_, place) = piece.to else { return None };
-        let to = if atlas.markets.contains(&here) { piece.to.home(atlas)?.spot } else { place.spot };
+        let to = if atlas.markets.contains(&here) {
+            piece.to.home(atlas)?.spot
+        } else {
+            atlas.market_in_earshot(place.spot).unwrap_or(place.spot)
+        };
         let is_text = piece.port == Port::Post && piece.urgency != Urgency::Payment;
         Self::between(atlas, here, to).filter(|_| is_text)
     }
@@ -41,7 +45,7 @@ impl Journey {
         let End::Pocket(_, place) = piece.to else { return false };
         let is_of_village =
             |end: End| end.home(atlas).is_some_and(|home| atlas.village(home.spot) == self.village);
-        atlas.markets.contains(&place.spot) != self.is_homeward
+        atlas.market_in_earshot(place.spot).is_some() != self.is_homeward
             && (is_of_village(piece.to) || !self.is_homeward && is_of_village(piece.from))
     }
 
