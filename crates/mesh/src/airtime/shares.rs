@@ -24,6 +24,12 @@ const TEXT_FLOOR_SHARE: f32 = 0.15;
 const MARKET_FLOOR_SHARE: f32 = 0.05;
 /// The share of the burst that texts then leave, so that the market opens with all of it.
 const MARKET_RESERVE_SHARE: f32 = 0.8;
+/// Once trade has shown which relays it uses, one that it leaves alone keeps only this. The whole is kept from this
+/// pace of payments.
+const BYSTANDER_RESERVE_SHARE: f32 = 0.25;
+const PAYING_PACE_FULL: f32 = 0.35;
+/// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
+const PRESSED_SHARE: f32 = 0.45;
 /// A market is gathering once so many handsets have been heard to arrive lately.
 const GATHERING_ARRIVALS: f32 = 25.0;
 /// How much of their floor texts can save up: a full frame at any spreading factor.
@@ -43,6 +49,11 @@ pub struct Shares {
     trade: (Time, f32),
     /// Until when a market is taken to be on.
     market_until: Time,
+    /// From when and until when its batches have been heard.
+    trading_since: Time,
+    trading_until: Time,
+    /// How fast this radio has lately sent for payments, where 1 would spend the budget.
+    paying: (Time, f32),
     /// How many handsets have been heard to arrive at a market lately.
     arrivals: (Time, f32),
 }
@@ -73,6 +84,9 @@ impl Shares {
             text_credit: (now, TEXT_CREDIT_MAX),
             trade: (now, 0.0),
             market_until: Time::ZERO,
+            trading_since: now,
+            trading_until: now,
+            paying: (now, 0.0),
             arrivals: (now, 0.0),
         }
     }
@@ -80,7 +94,8 @@ impl Shares {
     pub fn allowance(&self, now: Time, texts_wait: bool) -> Allowance {
         let headroom = self.duty.headroom(now);
         let above = |share| headroom.saturating_sub(self.duty.burst().mul_f32(share));
-        let credit = self.text_credit(now);
+        let is_pressed = self.is_market_on(now) && above(PRESSED_SHARE).is_zero();
+        let credit = if is_pressed { Duration::ZERO } else { self.text_credit(now) };
         let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
         let text = above(self.reserve_share(now)).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {
@@ -107,6 +122,8 @@ impl Shares {
     /// `on_texts` is the part of `airtime` that did not go on payments.
     pub fn spend(&mut self, now: Time, airtime: Duration, on_texts: Duration) {
         self.duty.spend(now, airtime);
+        let paid = airtime.saturating_sub(on_texts).div_duration_f32(TRADE_MEMORY) / self.duty.even_share();
+        self.paying = (now, self.paying(now) + paid);
         self.text_credit = (now, self.text_credit(now).saturating_sub(on_texts));
     }
 
@@ -142,16 +159,24 @@ impl Shares {
         let (at, arrivals) = self.arrivals;
         self.arrivals = (now, arrivals * libm::expf(-now.since(at).div_duration_f32(TRADE_MEMORY)) + 1.0);
         if self.arrivals.1 >= GATHERING_ARRIVALS {
-            self.hear_full_batch(now);
+            self.market_until = now + TRADE_MEMORY;
         }
     }
 
     pub fn hear_full_batch(&mut self, now: Time) {
+        if now >= self.trading_until {
+            self.trading_since = now;
+        }
+        self.trading_until = now + 4 * TRADE_MEMORY;
         self.market_until = now + TRADE_MEMORY;
     }
 
     pub fn is_market_on(&self, now: Time) -> bool {
         now < self.market_until
+    }
+
+    fn paying(&self, now: Time) -> f32 {
+        self.paying.1 * libm::expf(-now.since(self.paying.0).div_duration_f32(TRADE_MEMORY))
     }
 
     fn trade(&self, now: Time) -> f32 {
@@ -160,7 +185,9 @@ impl Shares {
 
     fn reserve_share(&self, now: Time) -> f32 {
         if self.is_market_on(now) {
-            return MARKET_RESERVE_SHARE;
+            let is_known = now.since(self.trading_since) > TRADE_MEMORY && now < self.trading_until;
+            let need = if is_known { (self.paying(now) / PAYING_PACE_FULL).min(1.0) } else { 1.0 };
+            return BYSTANDER_RESERVE_SHARE + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * need;
         }
         let (least, most) = RESERVE_SHARES;
         least + (most - least) * (self.trade(now) / BRISK_FRAMES).min(1.0)

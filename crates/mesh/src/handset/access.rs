@@ -3,6 +3,7 @@
 use harrow_base::radio::{Answer, Command, Heard, Tuning};
 use harrow_base::{Duration, Time};
 
+use crate::channels::COMMON;
 use crate::hop::Core;
 
 /// Who may start first after a frame, once relays have had their chance.
@@ -22,6 +23,10 @@ pub enum Rank {
     Question,
 }
 
+/// At this load most frames collide, and so go uncounted. A lull just after it is no sign that there is room.
+const RUSH_LOAD: f32 = 0.48;
+const RUSH_MEMORY: Duration = Duration::from_secs(60);
+
 /// Carrier sense with backoff.
 #[derive(Default)]
 pub struct Access {
@@ -29,6 +34,8 @@ pub struct Access {
     heard_on: Option<Tuning>,
     /// The share of the last seconds that the channel was busy, as of `last_end`.
     load: f32,
+    /// Until when a rush is taken to be on.
+    pub rush_until: Time,
     /// When the load was last that of a crowd.
     pub crowd_heard: Option<Time>,
     /// Busy answers in a row.
@@ -61,6 +68,9 @@ impl Access {
         self.load =
             self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
         (self.last_end, self.heard_on) = (now, Some(heard.tuning));
+        if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
+            self.rush_until = now + RUSH_MEMORY;
+        }
         if self.awaits_gap {
             self.not_before = now;
         }

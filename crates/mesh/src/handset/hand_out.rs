@@ -13,7 +13,7 @@ use crate::wire::Hop;
 
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
 const NEAR_TRIES: u8 = 3;
-const BLIND_TRIES: u8 = 1;
+const BLIND_TRIES: u8 = 2;
 /// The load of the common channel at which a text waits, and at which even its first try does.
 const LOAD_MAX: f32 = 0.3;
 const FIRST_LOAD_MAX: f32 = 0.42;
@@ -24,12 +24,6 @@ const CHOKED_LEVELS: (u8, u8) = (10, 7);
 /// How long a piece is then kept back, and at most in all.
 const HOLD_BACK: Duration = Duration::from_secs(240);
 const HOLD_BACK_MAX: Duration = Duration::from_secs(4 * 3600);
-
-/// `is_near` is what is known of the reader. A hand-out is one more try, which its reader may still answer.
-pub(super) fn tries(held: &Held, is_near: Option<bool>) -> u8 {
-    is_near.map_or(BLIND_TRIES, |is_near| if is_near { NEAR_TRIES } else { 0 })
-        + u8::from(held.piece.is_handed_out)
-}
 
 impl Handset {
     /// The market whose crowd this handset is in, or lives beside.
@@ -51,9 +45,20 @@ impl Handset {
         Some((journey, way.map_or(here, |&(_, way)| way.max(here))))
     }
 
+    /// `is_near` is what is known of the reader. A hand-out is a try too, which its reader may still answer.
+    pub(super) fn market_tries(&self, now: Time, held: &Held, is_near: Option<bool>) -> u8 {
+        let blind_tries = BLIND_TRIES - u8::from(self.is_for_hand(now, held));
+        is_near.map_or(blind_tries, |is_near| if is_near { NEAR_TRIES } else { 0 })
+            + u8::from(held.piece.is_handed_out)
+    }
+
+    fn is_for_hand(&self, now: Time, held: &Held) -> bool {
+        held.piece.is_handed_out || self.way_home(now, held).is_some_and(|(_, it)| Parked::is_worth_it(it))
+    }
+
     /// For a piece that has had its tries.
     pub(super) fn hand_out(&self, now: Time, held: &mut Held) {
-        held.piece.is_handed_out |= self.way_home(now, held).is_some_and(|(_, it)| Parked::is_worth_it(it));
+        held.piece.is_handed_out = self.is_for_hand(now, held);
     }
 
     /// For one that has been handed out too.
@@ -73,7 +78,7 @@ impl Handset {
         let is_first = held.own && held.sendings == 0 && held.urgency == Urgency::Text;
         let load_max = if is_first || roll::is_call(held) { FIRST_LOAD_MAX } else { LOAD_MAX };
         let pause = match route.hop {
-            _ if awaits_roll => load_pause,
+            _ if awaits_roll || now < self.access.rush_until => load_pause,
             // An answer to a roll saves far more than it takes.
             Hop::All if !roll::is_call(held) => return false,
             Hop::Pocket | Hop::All if self.access.load(now) >= load_max => load_pause,

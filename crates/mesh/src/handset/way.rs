@@ -5,7 +5,7 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::{Handset, hand_out};
+use super::Handset;
 use crate::hop::{Flight, Held, patience};
 use crate::route::{Din, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
@@ -93,8 +93,11 @@ impl Handset {
         let is_near = chance >= DIRECT_CHANCE_MIN;
         if self.is_text_in_market(now, held) {
             let is_in_market = self.core.atlas.markets.contains(&place.spot);
-            let tries =
-                hand_out::tries(held, heard.map(|_| is_near).or((is_in_market || is_near).then_some(true)));
+            let tries = self.market_tries(
+                now,
+                held,
+                heard.map(|_| is_near).or((is_in_market || is_near).then_some(true)),
+            );
             return Some((if is_near { place } else { self.locator.place() }, tries));
         }
         match self.market() {

@@ -14,10 +14,6 @@ use crate::wire::{End, Hop, Piece, Receipt, Who};
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
 
-/// A text queues as if it had come this much later than it did, so that the ledger's receipts pass a backlog.
-const POST_HANDICAP: Duration = Duration::from_secs(1800);
-/// And this much later again if it may yet be brought by hand.
-const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
 /// After this long among the errands, one of the ledger's joins the queue of texts.
 const LEDGER_ERRAND_WAIT: Duration = Duration::from_secs(2700);
 /// And a text's ack. At 15 minutes they took a tenth of the busiest relays from the texts.
@@ -40,6 +36,8 @@ pub struct Held {
     /// It is said once to whoever is in earshot, and not acked.
     pub is_for_earshot: bool,
     pub parked: Option<Parked>,
+    /// It queues as if it had come this much later.
+    pub handicap: Duration,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
     pub since: Time,
@@ -67,6 +65,7 @@ impl Held {
             audience: None,
             is_for_earshot: false,
             parked: None,
+            handicap: Duration::ZERO,
             urgency: piece.urgency,
             since: now,
             stale: now + patience::life_of(&piece),
@@ -90,12 +89,7 @@ impl Held {
         let is_brief = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
             && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
-        let handicap = match self.piece.port {
-            Port::Ledger => Duration::ZERO,
-            Port::Post if self.piece.is_handed_out => POST_HANDICAP + HANDED_OUT_HANDICAP,
-            Port::Post => POST_HANDICAP,
-        };
-        (self.urgency, !is_brief, !goes_ahead, self.since + handicap)
+        (self.urgency, !is_brief, !goes_ahead, self.since + self.handicap)
     }
 
     /// Whether its route is that of an early sending, which may well have got there. Trying the same relay

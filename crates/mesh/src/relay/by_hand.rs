@@ -24,6 +24,12 @@ const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 #[derive(Default)]
 pub struct Travel(BTreeMap<Journey, (Time, Scarcity)>);
 
+impl Travel {
+    pub fn is_on(&self, now: Time) -> bool {
+        self.0.values().any(|&(at, scarcity)| now.since(at) < TRAVEL_GAP_MAX && Parked::is_worth_it(scarcity))
+    }
+}
+
 impl Relay {
     /// For every piece that is heard. A word goes on with this relay's scarcity in it, and
     /// without what an earlier traveller has listed.
@@ -58,6 +64,7 @@ impl Relay {
                 return;
             }
             (held.piece.is_handed_out, held.parked) = (true, Some(parked));
+            held.handicap = self.handicap(&held.piece);
             self.core.hold(now, Held { is_for_earshot: true, parked: None, ..held.clone() });
         }
     }

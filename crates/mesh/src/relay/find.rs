@@ -16,6 +16,8 @@ const TEXT_AGE: Duration = Duration::from_secs(600);
 const LATE_TEXT_AGE: Duration = Duration::from_secs(4000);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
+/// On a market day it has more likely left, and its word is on the way.
+const MARKET_DAY_PAUSES_S: [u64; 7] = [2, 45, 600, 900, 1200, 2400, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
 /// A handset that is a little wrong about its spot may hear only the relay that keeps it. So after this many
 /// misses any other relay lets the piece go round it.
@@ -102,6 +104,7 @@ impl Relay {
         held.pocket_misses += 1;
         let pause = match held.piece.urgency {
             Urgency::Payment => PAYMENT_PAUSES_MS.get(misses).copied().map(Duration::from_millis),
+            _ if self.travel.is_on(now) => MARKET_DAY_PAUSES_S.get(misses).copied().map(Duration::from_secs),
             _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
         };
         let is_answer = held.piece.urgency == Urgency::Payment && matches!(held.piece.from, End::Relay(_));

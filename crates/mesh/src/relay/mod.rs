@@ -39,7 +39,7 @@ use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, patience};
 use crate::route::{DinMeter, Sender, Whereabouts};
-use crate::wire::{End, Hop, Pocket, Who};
+use crate::wire::{End, Hop, Piece, Pocket, Who};
 
 /// Room for guests, beside every handset of the directory.
 const GUESTS_MAX: usize = 256;
@@ -53,6 +53,13 @@ const SENDINGS_MAX: u8 = 40;
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
 const ERRAND_WAIT_FACTOR: u32 = 8;
+/// A text queues as if it had come this much later than it did, so that the ledger's receipts pass a backlog.
+const TEXT_HANDICAP: Duration = Duration::from_secs(1200);
+/// And later again the further it goes, since one far text takes the airtime of several near ones,
+const HANDICAP_PER_KM: Duration = Duration::from_secs(200);
+const HANDICAP_KM_MAX: f64 = 15.0;
+/// and if it may yet be brought by hand.
+const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
 
 pub struct Relay {
     pub core: Core,
@@ -186,6 +193,16 @@ impl Relay {
             self.hand_out(now, &mut held);
         }
         self.core.hold(now, held);
+    }
+
+    fn handicap(&self, piece: &Piece) -> Duration {
+        let (Port::Post, End::Pocket(_, from), End::Pocket(_, to)) = (piece.port, piece.from, piece.to)
+        else {
+            return Duration::ZERO;
+        };
+        let km = self.core.atlas.charter().survey.km(from.spot, to.spot);
+        let by_hand = if piece.is_handed_out { HANDED_OUT_HANDICAP } else { Duration::ZERO };
+        TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX)) + by_hand
     }
 
     fn company_wait(&mut self, urgency: Urgency) -> Duration {
