@@ -9,6 +9,7 @@ use super::speak::Owed;
 use super::{Handset, Name};
 use crate::Event;
 use crate::Port;
+use crate::channels::COMMON;
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
 use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Pocket, Speaker, Who};
@@ -188,8 +189,12 @@ impl Handset {
             owed.hint = Hint::of(speaker);
         } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
             self.owed.push(owed);
-            // In a market the rooms keep SF7 busy.
-            let least = if self.was_in_crowd(now) { SpreadingFactor::Sf8 } else { SpreadingFactor::Sf7 };
+            // In a market the rooms keep SF7 busy, and a ward's answer is the dearest frame to send again.
+            let least = match self.was_in_crowd(now) {
+                true if heard.tuning.channel != COMMON => SpreadingFactor::Sf9,
+                true => SpreadingFactor::Sf8,
+                false => SpreadingFactor::Sf7,
+            };
             let strong_enough =
                 |&sf: &SpreadingFactor| sf >= least && heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
             owed.tuning.sf =

@@ -35,7 +35,7 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
 /// Nearly every ward answers within this.
-const ANSWER_WAIT: Duration = Duration::from_secs(45);
+const ANSWER_WAIT: Duration = Duration::from_secs(60);
 /// A batch is worth staying for while it waits in a relay's queue.
 const JAM_ANSWER_WAIT: Duration = Duration::from_secs(120);
 

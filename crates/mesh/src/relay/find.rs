@@ -18,7 +18,7 @@ const LATE_TEXT_AGE: Duration = Duration::from_secs(4000);
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 /// On a market day it has more likely left, and its word is on the way.
 const MARKET_DAY_PAUSES_S: [u64; 7] = [2, 45, 600, 900, 1200, 2400, 3600];
-const PAYMENT_PAUSES_MS: [u64; 6] = [0, 500, 1500, 4000, 10_000, 20_000];
+const PAYMENT_PAUSES_MS: [u64; 6] = [500, 1500, 4000, 6000, 10_000, 20_000];
 /// A handset that is a little wrong about its spot may hear only the relay that keeps it. So after this many
 /// misses any other relay lets the piece go round it.
 const MISSES_TO_STAND_ASIDE: u8 = 4;

@@ -55,7 +55,7 @@ impl Relay {
             self.core.shares.hear_full_batch(now);
         }
         if self.core.atlas.is_in_square(frame.speaker.site()) {
-            self.answered.hear(now, &frame);
+            self.ears.hear(now, heard, &frame);
         }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);

@@ -1,11 +1,11 @@
 //! A relay: it hears every channel, cannot sense the carrier, and is short of airtime.
 
 mod acks;
-mod answered;
 mod beacons;
 mod by_hand;
 mod claims;
 mod cry;
+mod ears;
 mod expect;
 mod express;
 mod fairness;
@@ -26,10 +26,10 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::{Acks, Receipts};
-use self::answered::Answered;
 use self::beacons::Beacons;
 use self::by_hand::Travel;
 use self::claims::Claims;
+use self::ears::Ears;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
@@ -74,7 +74,7 @@ pub struct Relay {
     receipts: Receipts,
     express: Express,
     claims: Claims,
-    answered: Answered,
+    ears: Ears,
     beacons: Beacons,
     crowd: Crowd,
     spent: Spent,
@@ -98,7 +98,7 @@ impl Relay {
             receipts: Receipts::default(),
             express: Express::default(),
             claims: Claims::default(),
-            answered: Answered::default(),
+            ears: Ears::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             crowd: Crowd::default(),
             spent: Spent::default(),

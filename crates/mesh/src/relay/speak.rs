@@ -228,9 +228,11 @@ impl Relay {
                 self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
             }),
         };
-        let is_back = |pocket| held.pocket_misses < 2 && self.answered.has_gone_back(now, pocket);
-        let route = route.map(|route| match (route.hop, held.piece.to.pocket().is_some_and(is_back)) {
-            (Hop::Pocket, true) => Route { channel: None, ..route },
+        let ear = held.piece.to.pocket().filter(|_| held.pocket_misses < 2);
+        let route = route.map(|route| match (route.hop, route.channel) {
+            (Hop::Pocket, Some(_)) => {
+                Route { channel: ear.and_then(|it| self.ears.channel_of(now, it)).or(route.channel), ..route }
+            }
             _ => route,
         });
         held.route = route.map(|route| (route, now));

@@ -1,0 +1,48 @@
+//! Where each handset in a market is listening. One waits for its ward's answer on a trunk, but goes back to the
+//! common channel once it has one, and may be called into a room.
+
+use alloc::collections::VecDeque;
+
+use harrow_base::radio::Heard;
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use crate::channels::COMMON;
+use crate::hop::patience;
+use crate::wire::{End, Opened, Pocket, Who};
+
+const EARS_MAX: usize = 256;
+/// How long a handset is taken to stay on the common channel, and in a room, after it was last heard there.
+const COMMON_MEMORY: Duration = Duration::from_secs(600);
+const ROOM_MEMORY: Duration = Duration::from_secs(4);
+
+struct Ear {
+    pocket: Pocket,
+    channel: u8,
+    span: core::ops::Range<Time>,
+}
+
+/// Those that are not waiting for an answer, the latest first.
+#[derive(Default)]
+pub struct Ears(VecDeque<Ear>);
+
+impl Ears {
+    pub fn hear(&mut self, now: Time, heard: Heard, frame: &Opened) {
+        let Who::Pocket(pocket) = frame.speaker.who() else { return };
+        let ear = match frame.body.pieces.first().map(|(_, piece)| (piece.to, piece.urgency)) {
+            Some((End::Ward(_) | End::Relay(_), Urgency::Payment)) => None,
+            Some((End::Room(_), _)) => Some((heard.tuning.channel, now..now + ROOM_MEMORY)),
+            _ if frame.body.acks.is_empty() => return,
+            _ => Some((COMMON, now + patience::ANSWER_LINGER..now + COMMON_MEMORY)),
+        };
+        self.0.retain(|ear| ear.pocket != pocket);
+        if let Some((channel, span)) = ear {
+            self.0.truncate(EARS_MAX - 1);
+            self.0.push_front(Ear { pocket, channel, span });
+        }
+    }
+
+    pub fn channel_of(&self, now: Time, pocket: Pocket) -> Option<u8> {
+        self.0.iter().find(|ear| ear.pocket == pocket && ear.span.contains(&now)).map(|ear| ear.channel)
+    }
+}
