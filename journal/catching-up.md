@@ -28,7 +28,16 @@ Locks are named by their vote and not their batch where a batch has few left, si
 
 ## Where it stands
 
-@@@
+On a market day at half the load with no texts, fifteen witnesses were each switched off for ten minutes, up to three of a ward at once, and one more was wiped (3f04140, one run):
+
+| | median | worst |
+|---|---|---|
+| From power returning to its last question | 296 s | 2,398 s |
+| Its questions and their answers, in all | 277 bytes | 699 |
+| Records and papers asked for | 5 | 24 |
+
+The wiped one asked for 184 and was still asking 2.6 hours later, at the pace of texts. In the ordeal's replay, where all seven lose power in a jam, the
+four that were followed asked their last questions after 24 to 51 minutes.
 
 **Not cured.** A ward in a jam has dozens of open locks, and each costs a waking witness a paper. After its first 60 records an emptied witness
 is fed at the pace of texts, so on market day it may be out until evening.
@@ -42,6 +51,6 @@ at once on `ordinary-day`, with none to three earlier payments each.
 |---|---|---|
 | Before | 184 s | 264, 316, 405 s |
 | It does not announce its batch, and shows an old payee their certificate five minutes later (7a26bf8) | 139 s | 220, 232, 321 s |
-| It tries the payee directly only once (88069c2) | @@B |
+| It tries the payee directly only once (88069c2), and counts no try that has not left | 131 to 136 s | 229, 274, 779 s, the slowest of each of three draws |
 
-A payment that needs takings from other wards must first fetch their statements, and was not timed.
+Of those last 180, one took over five minutes. A payment that needs takings from other wards must first fetch their statements, and was not timed.

@@ -27,9 +27,18 @@ Rests of 30 to 90 s, one or two dry seats, and 150 to 500 s of silence for a los
 On `hamlet-rush` 1 to 18 such settings gave a geometric mean of 134 to 169 s for p50 and 2,840 to 3,490 s for p99, with one seed or none unclean.
 On a market day without texts, stopped at 40,000 s, the rush's p50 went from 189 to 206 s and the unpaid from 10,165 to about 9,500. That day was collapsing for other reasons.
 
+## With two seats down
+
+A half-load market day with witnesses switched off in turn showed a second way to lose tours. One ward sealed 1 to 3 batches in ten minutes instead of 10. Each tour
+walked to the end of the line, and from there was sent back to a seat that was off. The mesh hands back a step for a dead *neighbour*, but that seat
+was two hops away, so the step waited for it to come back. And a seat that had woken was passed over for eight more minutes, since it was never asked and so never heard.
+
+Now a sender goes on without a seat after 25 s and avoids it for five minutes, and a witness says when it is awake (3f04140). On that day p90 was 2,188 s with
+the first of those and 5,535 s without. `hamlet-rush` 1 to 18 were all clean, with 119 s and 2,050 s.
+
 ## Where it stands
 
-@@@
+`tests/ordeal/ordeal.py RUN --seed 2` kept all 18 promises at 73ae43a, unchanged and at its first try, though it ran to its deadline.
 
 **Not cured.** The replay's slowest payments still wait four to five hours, and the last balances are checked close to the deadline. Half of the dry ward's airtime now
 goes on what passes through it: payers who try again, show certificates and ask for receipts.

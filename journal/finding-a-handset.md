@@ -32,3 +32,10 @@ for it ended, was out of earshot. Our guess had been two spots with one loudest 
 | The handset counts its keeper's silence as evidence | Built. It costs nothing on the air. After 25 to 75 minutes, by how well the keeper should be heard, it prefers a spot kept by a relay that it does hear |
 
 The belief may still be wrong, but it is then wrong about a spot whose keeper reaches the handset.
+
+Two more ways to be unreachable for ever turned up in the swarm, and each has a story in `mesh/tests/mesh/faults.rs`.
+
+| what happened | cure |
+|---|---|
+| Relays went on calling a handset at SF8 after its keeper was back and it had returned to SF7 | Where the keeper is up, every other try is at the spot's usual spreading factor. Doing so everywhere lost texts to villages whose keeper was down |
+| A handset that had missed a relay's replacement sent to it over 80 times with a proof under the old key. It heard that relay well, so never took it for down | After six sendings it tries another relay, and after 18 it asks for amendments. A replaced relay takes that question unproved, on one common share (fc06ec7) |

@@ -47,3 +47,6 @@ later round with no grounds passes as genuine, but the rules then refuse it for 
 | A commit is not synced | 3 |  | daemon: `whatever_was_saved_survives_a_power_cut` |
 
 All 35 are now caught. A blank means that the bug was not planted again.
+
+After catching up was rewritten, all were planted again at 1bebbc7, with three more: a sketch that is too short is believed, a waking witness stops at the
+first page of names, and it does not wait for the records that it lacks. All 38 were caught.

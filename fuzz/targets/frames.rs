@@ -45,7 +45,10 @@ impl Cast for Nodes {
     fn hear(&mut self, stage: &mut Stage, _: Address, cue: u8, bytes: &[u8]) {
         let now = stage.now;
         let frame = match wire::parse_unsealed(&ATLAS, bytes) {
-            Ok((header, body)) => wire::seal(&ATLAS, now, header.speaker, &body).0,
+            Ok((header, body)) => {
+                let copy_mark = body.echo.filter(|_| stage.dice.random()).map(|_| cue % 4);
+                wire::seal(&ATLAS, now, header.speaker, &body).0.into_iter().chain(copy_mark).collect()
+            }
             Err(_) => bytes.into(),
         };
         let tuning = Tuning { channel: cue % 8, sf: SpreadingFactor::ALL[usize::from(cue / 8 % 4)] };
@@ -69,7 +72,9 @@ fn carry_out(node: &mut dyn Node, stage: &mut Stage) {
             None => return,
             Some(Output::Radio(Command::Send(frame))) => {
                 assert!(frame.bytes.len() <= stage.charter.band.max_frame_bytes, "a frame is too long");
-                let said = wire::open(&ATLAS, now, &frame.bytes).expect("a node's own frame is well formed");
+                let said = wire::open(&ATLAS, now, &frame.bytes)
+                    .or_else(|_| wire::open_copy(&ATLAS, now, &frame.bytes))
+                    .expect("a node's own frame is well formed");
                 let header = Header::new(said.speaker, now).emit(&ATLAS);
                 stage.note_said([header, said.body.emit(&ATLAS, said.speaker)].concat());
                 node.handle_answer(now, Answer::Sent);

@@ -25,6 +25,8 @@ const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(8, 90);
 /// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
+/// A handset that has just started earns a try within this many of the shortest waits.
+const PUT_OFFS_MAX: u32 = 8;
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
 /// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
 /// relays. In a throng it is fewer still.
@@ -45,6 +47,8 @@ struct Delivery {
     tries: u32,
     /// The tries that troubled the relays.
     searches: u32,
+    /// How often a try was put off for want of airtime.
+    put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
 }
@@ -141,6 +145,7 @@ impl Deliveries {
                     due,
                     tries: 0,
                     searches: 0,
+                    put_offs: 0,
                     has_asked: false,
                 },
             );
@@ -176,6 +181,11 @@ impl Deliveries {
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
         for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
+            // The last try may not have left yet.
+            if delivery.tries > 0 && turn.is_dry() && delivery.put_offs < PUT_OFFS_MAX {
+                (delivery.due, delivery.put_offs) = (now + AGAIN.first, delivery.put_offs + 1);
+                continue;
+            }
             let wait = delivery.try_again(turn, self.payer, seq, bustle);
             delivery.due = turn.after_about(wait);
         }
