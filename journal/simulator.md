@@ -29,7 +29,8 @@ The target is a whole `market-day` in five minutes. Each figure is one run on a 
 | Thin link-time optimisation, and a polynomial for the error function (`033c585`), with porters taken out meanwhile | the same | 50 s | 41 s | yes: a rebuild takes 29 s against 25 |
 | A frame's hearers shared between two threads | the same | 38 s | 34 s | yes |
 | and between four | the same | 34 s | 37 s | no |
-| `mimalloc`, with huge pages (`033c585`) | the same | 41 s | 34 s | no: a handset's process went from 14 MiB to 25 |
+| The second thread kept awake, and given shares half as large | half a market day to 09:43, on two cores of an idle machine, thrice | 47 to 60 s | 44 to 56 s | yes: the medians are 60 and 44 |
+| `mimalloc`, with huge pages (`033c585`) | the first ten hours | 41 s | 34 s | no: a handset's process went from 14 MiB to 25 |
 | `mimalloc` without huge pages | the same | 45 s | 41 s | no: too little for a C library |
 | The daemon's crates optimised for size | a rebuild | 29 s | 33 s | no |
 | An index of what waits in a relay's queue (`d8bde5d`) | eighteen collapsed hours | 653 s | 646 s | no |

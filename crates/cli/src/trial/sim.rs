@@ -1,6 +1,8 @@
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
+use std::{panic, thread};
 
 use harrow_base::Time;
 use harrow_scenario::fates::Fates;
@@ -61,10 +63,25 @@ impl TraceArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    rayon::ThreadPoolBuilder::new().num_threads(args.threads.get()).build()?.install(|| play(args))
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.get()).build()?;
+    let is_over = AtomicBool::new(false);
+    let part = |thread: rayon::BroadcastContext| {
+        if thread.index() == 0 {
+            let played = panic::catch_unwind(|| play(&args));
+            is_over.store(true, Relaxed);
+            return played.unwrap_or_else(|panic| panic::resume_unwind(panic));
+        }
+        // The helpers stay awake, since waking one takes about as long as its share of a frame.
+        while !is_over.load(Relaxed) {
+            rayon::yield_now();
+            thread::yield_now();
+        }
+        Ok(())
+    };
+    pool.broadcast(part).into_iter().collect()
 }
 
-fn play(args: Args) -> anyhow::Result<()> {
+fn play(args: &Args) -> anyhow::Result<()> {
     // A trace is often piped to `head`, and should then end quietly.
     sigpipe::reset();
     let began = Instant::now();

@@ -10,7 +10,7 @@ use harrow_scenario::NodeId;
 use crate::station::Station;
 
 /// Fewer hearers than this are not worth handing to another thread.
-const SHARE_MIN: usize = 48;
+const SHARE_MIN: usize = 24;
 
 /// The nodes that have something to follow up. `receptions` are in the order of their radios, one for each.
 pub fn hear(stations: &mut [Station], now: Time, frame: &Frame, receptions: &[Reception]) -> Vec<NodeId> {
