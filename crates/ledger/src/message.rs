@@ -2,19 +2,22 @@
 
 mod comparing;
 mod fields;
+mod market;
+mod touring;
 
 use alloc::vec::Vec;
 
-use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
-use harrow_charter::{Address, Charter, MemberId, SEATS, WardId};
+use harrow_charter::{Address, Charter, MemberId, WardId};
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 pub use self::fields::{Nonce, is_device};
+pub use self::market::{Paid, RollCall, Spare, Ticket};
+pub use self::touring::{Step, Trip, Want};
 use crate::papers::{
-    Batch, Certificate, Closing, Opening, Record, Reference, Reports, Seat, Seats, SignedOrder, Stamp,
-    Statement, Submission, Tally, Wire,
+    Certificate, Closing, Opening, Record, Reference, Reports, Seats, SignedOrder, Stamp, Statement,
+    Submission, Tally, Wire,
 };
 use crate::rules::Seq;
 
@@ -145,219 +148,5 @@ impl Message {
             .to_bytes(charter)
             .first_chunk()
             .copied()
-    }
-}
-
-/// A clerk's answer to offers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RollCall {
-    pub ward: WardId,
-    /// Picked by chance, to break a tie between two clerks.
-    pub clerk: u8,
-    /// How many payers are in the batch so far.
-    pub orders: u8,
-    pub leaves_in_s: u8,
-    pub is_last: bool,
-    pub taken: Vec<MemberId>,
-    /// A payer who is to be the clerk from now on.
-    pub successor: Option<MemberId>,
-}
-
-impl Wire for RollCall {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.ward.emit(to, charter);
-        to.bytes(&[self.clerk, self.orders, self.leaves_in_s]);
-        to.flag(self.is_last);
-        self.taken.emit(to, charter);
-        self.successor.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (ward, [clerk, orders, leaves_in_s], is_last) =
-            (Wire::parse(from, charter)?, from.array()?, from.flag()?);
-        let (taken, successor) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { ward, clerk, orders, leaves_in_s, is_last, taken, successor })
-    }
-}
-
-/// What bystanders know a batch by. It takes no hashing, and a clash only upsets their count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ticket {
-    pub ward: WardId,
-    pub stamp: Stamp,
-    pub orders: u8,
-}
-
-impl Ticket {
-    pub fn of(batch: &Batch) -> Self {
-        Self { ward: batch.ward, stamp: batch.stamp, orders: batch.orders.len() as u8 }
-    }
-}
-
-impl Wire for Ticket {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.ward.emit(to, charter);
-        self.stamp.emit(to, charter);
-        to.index(self.orders.into(), Batch::ORDERS_MAX + 1);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (ward, stamp) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { ward, stamp, orders: from.index(Batch::ORDERS_MAX + 1)? as u8 })
-    }
-}
-
-/// A receipt, and whose it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Paid {
-    pub payer: MemberId,
-    pub tag: Nonce,
-}
-
-impl Wire for Paid {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.payer.emit(to, charter);
-        self.tag.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { payer: Wire::parse(from, charter)?, tag: Wire::parse(from, charter)? })
-    }
-}
-
-/// The airtime that the hardest pressed of a batch's voters had in hand. Clerks pace the ward's next batches by it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Spare(u8);
-
-impl Spare {
-    pub const PLENTY: Self = Self(7);
-    const UNIT: Duration = Duration::from_millis(1500);
-
-    pub fn of(reserve: Duration) -> Self {
-        Self((reserve.div_duration_f32(Self::UNIT) as u8).min(Self::PLENTY.0))
-    }
-
-    pub fn at_least(self) -> Duration {
-        Self::UNIT * self.0.into()
-    }
-}
-
-impl Wire for Spare {
-    fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.fixed(self.0.into(), 3);
-    }
-
-    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        Ok(Self(from.fixed(3)? as u8))
-    }
-}
-
-/// One step of a batch's tour.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Step {
-    pub batch: Reference,
-    pub trip: Trip,
-    /// The batch has just been called out, and an echo may yet bring it to those who lack it.
-    pub is_being_called: bool,
-    /// The speaker is still catching up, and has not voted.
-    pub is_from_waking: bool,
-    /// Who is to go on, the first that can. Empty in a step that is sent to one seat.
-    pub takers: Vec<Seat>,
-    pub spare: Spare,
-    pub tally: Tally,
-}
-
-impl Step {
-    pub const TAKERS_MAX: usize = 3;
-}
-
-impl Wire for Step {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.batch.emit(to, charter);
-        self.trip.emit(to, charter);
-        to.flag(self.is_being_called);
-        to.flag(self.is_from_waking);
-        to.index(self.takers.len(), Self::TAKERS_MAX + 1);
-        self.takers.iter().for_each(|&seat| to.index(seat, SEATS));
-        self.spare.emit(to, charter);
-        self.tally.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (batch, trip) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        let (is_being_called, is_from_waking) = (from.flag()?, from.flag()?);
-        let takers =
-            (0..from.index(Self::TAKERS_MAX + 1)?).map(|_| from.index(SEATS)).collect::<Result<_, _>>()?;
-        let (spare, tally) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { batch, trip, is_being_called, is_from_waking, takers, spare, tally })
-    }
-}
-
-/// What a witness has missed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Want {
-    /// The votes on a batch that it has.
-    Seal(Reference),
-    /// A batch, with its votes if it has them yet.
-    Batch(Reference),
-    /// What settles this payer's numbers from this one on, or else what proves their latest takings, but
-    /// for the records that the asker holds already, given by a byte of each one's hash.
-    Account(MemberId, Seq, Reference),
-}
-
-impl Wire for Want {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let (kind, reference) = match *self {
-            Self::Seal(reference) => (0, reference),
-            Self::Batch(reference) => (1, reference),
-            Self::Account(payer, next, held) => {
-                to.fixed(2, 2);
-                payer.emit(to, charter);
-                next.emit(to, charter);
-                return held.emit(to, charter);
-            }
-        };
-        to.fixed(kind, 2);
-        reference.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(match from.fixed(2)? {
-            0 => Self::Seal(Wire::parse(from, charter)?),
-            1 => Self::Batch(Wire::parse(from, charter)?),
-            2 => Self::Account(
-                Wire::parse(from, charter)?,
-                Wire::parse(from, charter)?,
-                Wire::parse(from, charter)?,
-            ),
-            _ => return Err(Malformed),
-        })
-    }
-}
-
-/// How far something has got on its way round a ward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Trip {
-    pub visited: Seats,
-    /// Tells one try from another.
-    pub lap: u8,
-}
-
-impl Trip {
-    pub const LAPS: u8 = 32;
-
-    pub fn past(self, seat: Seat) -> Self {
-        Self { visited: self.visited.with(seat), ..self }
-    }
-}
-
-impl Wire for Trip {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.visited.emit(to, charter);
-        to.index(self.lap.into(), Self::LAPS.into());
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { visited: Wire::parse(from, charter)?, lap: from.index(Self::LAPS.into())? as u8 })
     }
 }
