@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::Heard;
 use super::bustle::Bustle;
-use super::clerk::{ASSURANCE_GAP, Assurance, Handover};
+use super::clerk::{Assurance, Handover};
 use super::purse::Purse;
 use crate::message::Message;
 use crate::papers::{Batch, Grounds, Opening, Order, Reports, Stamp, Submission};
@@ -206,10 +206,9 @@ impl Purse {
         }
         let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
         let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
-        let on_grid = (assurance.at
-            + (ASSURANCE_GAP * (1 + u32::from(bustle.is_rush(turn.now)))).mul_f32(missed))
-        .as_secs()
-        .next_multiple_of(grid_s)
+        let on_grid = (assurance.at + bustle.assurance_gap(turn.now, began).mul_f32(missed))
+            .as_secs()
+            .next_multiple_of(grid_s)
             + 1;
         attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
         attempt.questions = 0;

@@ -26,7 +26,8 @@ pub struct Lane {
     round_trip: Option<Duration>,
     was_late: bool,
     spare: Option<(Time, Spare)>,
-    pub left_at: Option<Time>,
+    /// When a batch was last heard to leave, and its stamp.
+    pub last_left: Option<(Time, Stamp)>,
     pub latest_stamp: Option<Stamp>,
     answered_at: Option<Time>,
     /// When the first batch left that has had no answer after it, and how many have since.
@@ -50,7 +51,7 @@ impl Lane {
             Some(away) => away.sent_at = now,
             None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
         }
-        self.left_at = Some(now);
+        self.last_left = Some((now, ticket.stamp));
         self.latest_stamp = self.latest_stamp.max(Some(ticket.stamp.min(Stamp::at(now))));
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         is_news
@@ -82,6 +83,10 @@ impl Lane {
         self.batches.push_back(away);
     }
 
+    pub fn left_at(&self) -> Option<Time> {
+        self.last_left.map(|(at, _)| at)
+    }
+
     pub fn round_trip(&self, now: Time) -> Duration {
         let is_recent = self.answered_at.is_some_and(|at| now.since(at) < MEMORY);
         self.round_trip.filter(|_| is_recent).unwrap_or(ROUND_TRIP)
@@ -95,7 +100,7 @@ impl Lane {
     /// For how long the ward has been silent, if it is.
     pub fn silence(&self, now: Time) -> Option<Duration> {
         let (since, sendings) =
-            self.unanswered.filter(|_| self.left_at.is_some_and(|at| now.since(at) < MEMORY))?;
+            self.unanswered.filter(|_| self.left_at().is_some_and(|at| now.since(at) < MEMORY))?;
         Some(now.since(since)).filter(|&silence| sendings >= SILENT_SENDINGS && silence > self.patience(now))
     }
 

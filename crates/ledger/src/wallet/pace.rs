@@ -10,6 +10,7 @@ use harrow_charter::WardId;
 use super::bustle::{Bustle, FULL_ORDERS};
 use super::lane::Lane;
 use crate::message::Ticket;
+use crate::papers::Stamp;
 use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
@@ -45,6 +46,12 @@ const YOUTH_MAX: Duration = Duration::from_secs(8);
 /// With so many payments in memory, frames collide enough to double a round trip.
 const SLOW_PAYMENTS: f32 = 600.0;
 
+/// How often a clerk tells its payers that their batch is still in hand. It is twice this in a rush, and grows with the
+/// wait: otherwise a long queue of clerks would fill the channel.
+const ASSURANCE_GAP: Duration = Duration::from_secs(20);
+const ASSURANCE_GAP_MAX: Duration = Duration::from_secs(180);
+const ASSURANCES_PER_WAIT: u32 = 5;
+
 impl Bustle {
     /// When a batch that is begun now is to leave. `None` if an order can leave at once.
     pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
@@ -54,7 +61,7 @@ impl Bustle {
             return Some(turn.now + headway);
         }
         let is_crowded = self.is_brisk(turn.now) || turn.is_queueing();
-        self.lane(ward).left_at.map(|at| at + headway).filter(|&at| is_crowded && at > turn.now)
+        self.lane(ward).left_at().map(|at| at + headway).filter(|&at| is_crowded && at > turn.now)
     }
 
     fn headway(&self, turn: &Turn, ward: WardId) -> Duration {
@@ -97,13 +104,25 @@ impl Bustle {
         let gap = market_gap(turn);
         let latest = self.lanes().iter().filter_map(|lane| lane.latest_stamp).max().unwrap_or(ticket.stamp);
         let youth = (YOUTH_SLOT * ticket.stamp.0.saturating_sub(latest.0)).min(YOUTH_MAX);
-        let after = |lane: &Lane, gap: Duration| lane.left_at.map_or(Time::ZERO, |at| at + gap);
+        let after = |lane: &Lane, gap: Duration| lane.left_at().map_or(Time::ZERO, |at| at + gap);
         let after_any = self.lanes().iter().map(|lane| after(lane, gap + youth)).max().unwrap_or(Time::ZERO);
         // A clerk that is fresh from another channel has yet to hear who else is leaving.
         let may_be_queue = usize::from(ticket.orders) >= FULL_ORDERS || gap > RUSH_GAP;
         let to_listen = if may_be_queue { gap + YOUTH_SLOT * 2 } else { Duration::ZERO };
         let has_listened_at = turn.now + to_listen.saturating_sub(turn.carrier.listened_for());
         after(self.lane(ticket.ward), self.gap(turn, ticket.ward)).max(after_any).max(has_listened_at)
+    }
+
+    /// For a batch that has been waited for `since` then.
+    pub fn assurance_gap(&self, now: Time, since: Time) -> Duration {
+        let least = ASSURANCE_GAP * (1 + u32::from(self.is_rush(now)));
+        (now.since(since) / ASSURANCES_PER_WAIT).clamp(least, ASSURANCE_GAP_MAX)
+    }
+
+    /// Whether a batch that is no younger than this has just been heard to leave.
+    pub fn is_queue_ahead(&self, now: Time, stamp: Stamp) -> bool {
+        let is_ahead = |(at, left): (Time, Stamp)| left <= stamp && now.since(at) < ASSURANCE_GAP * 2;
+        self.lanes().iter().filter_map(|lane| lane.last_left).any(is_ahead)
     }
 
     /// How long a batch is away before it is taken to be lost.

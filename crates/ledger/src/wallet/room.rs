@@ -72,7 +72,9 @@ struct Desk {
 pub struct Entrusted {
     pub payer: MemberId,
     pub clerk: Address,
-    pub leaves_at: Time,
+    /// When the clerk means to close the batch, at the latest.
+    pub closes_at: Time,
+    pub has_left: bool,
 }
 
 pub struct Room {
@@ -222,9 +224,11 @@ impl Room {
             }
             return Vec::new();
         }
-        let leaves_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
+        let closes_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
         let taken = self.tray.extract_if(.., |held| call.taken.contains(&held.order.payer));
-        let entrusted = taken.map(|held| Entrusted { payer: held.order.payer, clerk, leaves_at }).collect();
+        let entrusted = taken
+            .map(|held| Entrusted { payer: held.order.payer, clerk, closes_at, has_left: false })
+            .collect();
         let is_successor = self.tray.iter().any(|held| Some(held.order.payer) == call.successor);
         match &mut self.duty {
             _ if self.tray.is_empty() => self.duty = Duty::Away,

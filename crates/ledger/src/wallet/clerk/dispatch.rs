@@ -17,8 +17,9 @@ use crate::wallet::pace::YOUTH_SLOT;
 
 /// How often a clerk that is held up looks whether it still is.
 const LOOK: Duration = Duration::from_secs(10);
-/// How often a clerk tells its payers that their batch is still in hand.
-pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
+
+/// However many payers ask after a batch, they are answered this seldom.
+const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
 const MARKET_LIFE: Duration = Duration::from_secs(1800);
 const VILLAGE_SENDINGS: u32 = 2;
@@ -38,6 +39,7 @@ pub(super) struct Sent {
     send_at: Time,
     /// `None` once it is given up.
     assure_at: Option<Time>,
+    assured_at: Time,
     /// Whether a payer has asked after it since they were last told.
     was_asked: bool,
 }
@@ -99,6 +101,7 @@ impl Clerk {
 
             send_at,
             assure_at,
+            assured_at: turn.now,
             was_asked: false,
         });
     }
@@ -124,13 +127,19 @@ impl Clerk {
                 let to = if is_doubtful { any_seat(turn, self.ward) } else { Address::Ward(self.ward) };
                 sent.send(turn, to, bustle);
             }
-            if sent.sendings == sendings && sent.assure_at.is_some_and(|at| at > now) {
-                continue;
-            } else if sent.sendings == sendings && sent.is_shared() {
-                turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
+            let stamp = sent.submission.batch.stamp;
+            if sent.sendings == sendings {
+                if sent.assure_at.is_some_and(|at| at > now) {
+                    continue;
+                }
+                let goes_without_saying =
+                    sendings == 0 && !sent.was_asked && bustle.is_queue_ahead(now, stamp);
+                if sent.is_shared() && !goes_without_saying {
+                    turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
+                }
             }
-            (sent.assure_at, sent.was_asked) =
-                (Some(now + ASSURANCE_GAP * (1 + u32::from(bustle.is_rush(now)))), false);
+            (sent.assured_at, sent.was_asked) = (now, false);
+            sent.assure_at = Some(now + bustle.assurance_gap(now, stamp.time()));
             let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
             self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
         }
@@ -141,7 +150,7 @@ impl Clerk {
         let holds =
             |sent: &&mut Sent| !sent.was_asked && sent.orders.iter().any(|held| held.order.payer == payer);
         let Some(sent) = self.sent.iter_mut().find(holds) else { return false };
-        (sent.assure_at, sent.was_asked) = (sent.assure_at.map(|at| at - ASSURANCE_GAP * 3 / 4), true);
+        (sent.assure_at, sent.was_asked) = (sent.assure_at.map(|_| sent.assured_at + ANSWER_GAP), true);
         true
     }
 

@@ -10,12 +10,12 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, WardId};
 
 use self::calls::Calls;
-pub use self::dispatch::ASSURANCE_GAP;
+
 use self::dispatch::Sent;
 use super::bustle::Bustle;
 use super::room::{Entrusted, Room};
 use crate::message::Message;
-use crate::papers::{Record, SignedOrder, Submission};
+use crate::papers::{Record, SignedOrder, Stamp, Submission};
 use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
@@ -62,7 +62,7 @@ impl Clerk {
 
     /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
     pub fn is_gathering(&self, now: Time, payer: MemberId) -> bool {
-        let is_in_time = |it: &Entrusted| it.payer == payer && now + LAST_OFFER < it.leaves_at;
+        let is_in_time = |it: &Entrusted| it.payer == payer && now + LAST_OFFER < it.closes_at;
         self.room.holds(payer) || self.entrusted.iter().any(is_in_time)
     }
 
@@ -110,24 +110,15 @@ impl Clerk {
                 for entrusted in self.room.hear_roll_call(turn, from, call) {
                     self.assurances.push(Assurance {
                         payer: entrusted.payer,
-                        at: entrusted.leaves_at,
+                        at: entrusted.closes_at,
                         is_hearsay: true,
                     });
                     self.entrusted.retain(|other| other.payer != entrusted.payer);
                     self.entrusted.push(entrusted);
                 }
             }
-            Message::Departed { .. } | Message::Delayed {} => {
-                for entrusted in self.entrusted.iter_mut().filter(|entrusted| entrusted.clerk == from) {
-                    entrusted.leaves_at = turn.now;
-                    self.assurances.push(Assurance {
-                        payer: entrusted.payer,
-                        at: turn.now,
-                        is_hearsay: true,
-                    });
-                }
-                return !self.assurances.is_empty();
-            }
+            Message::Departed { ticket } => return self.hear_of_queue(turn.now, from, Some(ticket.stamp)),
+            Message::Delayed {} => return self.hear_of_queue(turn.now, from, None),
             Message::Missed { payer, seq } => {
                 return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
             }
@@ -148,6 +139,22 @@ impl Clerk {
             _ => return false,
         }
         true
+    }
+
+    /// Batches leave oldest first. So while older ones are leaving, a clerk need not say that its own still waits.
+    fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Stamp>) -> bool {
+        for entrusted in &mut self.entrusted {
+            let is_behind = departed.is_some_and(|stamp| stamp <= Stamp::at(entrusted.closes_at));
+            if entrusted.clerk == clerk {
+                entrusted.closes_at = entrusted.closes_at.min(now);
+                entrusted.has_left |= departed.is_some();
+            } else if entrusted.has_left || !is_behind {
+                continue;
+            }
+            let at = now.max(entrusted.closes_at);
+            self.assurances.push(Assurance { payer: entrusted.payer, at, is_hearsay: true });
+        }
+        !self.assurances.is_empty()
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
