@@ -29,7 +29,7 @@ const MARKET_RESERVE_SHARE: f32 = 0.8;
 const BYSTANDER_RESERVE_SHARE: f32 = 0.25;
 const PAYING_PACE_FULL: f32 = 0.35;
 /// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
-const PRESSED_SHARE: f32 = 0.45;
+const PRESSED_SHARE: f32 = 0.35;
 /// A market is gathering once so many handsets have been heard to arrive lately.
 const GATHERING_ARRIVALS: f32 = 25.0;
 /// How much of their floor texts can save up: a full frame at any spreading factor.

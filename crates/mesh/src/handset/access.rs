@@ -21,11 +21,20 @@ pub enum Rank {
     /// Its sender will ask again. In a rush hundreds have one, and if they all stayed in line for the channel
     /// they would drown the very answers that they are waiting for.
     Question,
+    /// A text in a market.
+    Text,
 }
 
 /// At this load most frames collide, and so go uncounted. A lull just after it is no sign that there is room.
 const RUSH_LOAD: f32 = 0.48;
 const RUSH_MEMORY: Duration = Duration::from_secs(60);
+/// A jammed channel delivers few frames, and so looks idle to one who counts them. A text must instead find it clear so
+/// many times, at least this far apart.
+const TEXT_CLEARS: u8 = 4;
+const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
+/// If it does not, it waits this long, doubling so many times.
+const TEXT_BACKOFF: Duration = Duration::from_secs(1);
+const TEXT_DOUBLINGS_MAX: u8 = 8;
 
 /// Carrier sense with backoff.
 #[derive(Default)]
@@ -34,8 +43,11 @@ pub struct Access {
     heard_on: Option<Tuning>,
     /// The share of the last seconds that the channel was busy, as of `last_end`.
     load: f32,
-    /// Until when a rush is taken to be on.
-    pub rush_until: Time,
+    /// Texts keep off a market's channel until then.
+    pub texts_from: Time,
+    /// Clear answers in a row for a text, and how often in a row one has been turned away.
+    clears: u8,
+    text_refusals: u8,
     /// When the load was last that of a crowd.
     pub crowd_heard: Option<Time>,
     /// Busy answers in a row.
@@ -69,7 +81,7 @@ impl Access {
             self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
         (self.last_end, self.heard_on) = (now, Some(heard.tuning));
         if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
-            self.rush_until = now + RUSH_MEMORY;
+            self.texts_from = self.texts_from.max(now + RUSH_MEMORY);
         }
         if self.awaits_gap {
             self.not_before = now;
@@ -100,7 +112,7 @@ impl Access {
             Rank::Call => (Self::SLOT, Self::SLOT / 8),
             Rank::First => (Self::SLOT * 2, Self::SLOT / 8),
             Rank::Offer => (Self::SLOT, Self::SLOT * 2),
-            Rank::Rest | Rank::Question => (Self::SLOT * 3, Self::SLOT * 6),
+            Rank::Rest | Rank::Question | Rank::Text => (Self::SLOT * 3, Self::SLOT * 6),
         };
         // On a crowded channel, the only safe time to start is in one's own slot after a frame.
         let is_careful = matches!(rank, Rank::Call | Rank::First)
@@ -124,6 +136,18 @@ impl Access {
 
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
         match (answer, self.sensing.take()) {
+            (Answer::Clear, Some((_, Rank::Text))) if self.clears + 1 < TEXT_CLEARS => {
+                self.clears += 1;
+                self.not_before = now + TEXT_SENSE_GAP + core.jitter(TEXT_SENSE_GAP);
+            }
+            (Answer::Clear, Some((tuning, Rank::Text))) => {
+                (self.clear, self.clears, self.text_refusals) = (Some((tuning, now)), 0, 0);
+            }
+            (Answer::Busy, Some((_, Rank::Text))) => {
+                let span = TEXT_BACKOFF * (1 << self.text_refusals.min(TEXT_DOUBLINGS_MAX));
+                self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
+                (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));
+            }
             (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
             (Answer::Busy, Some((tuning, rank))) => {
                 let span = match rank {
@@ -131,7 +155,9 @@ impl Access {
                     Rank::Answer | Rank::Call | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }
-                    Rank::Rest | Rank::Question => Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX)),
+                    Rank::Rest | Rank::Question | Rank::Text => {
+                        Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX))
+                    }
                 };
                 self.not_before = now + Self::SLOT + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 self.busy = self.busy.saturating_add(1);

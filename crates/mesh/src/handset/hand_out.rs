@@ -78,7 +78,8 @@ impl Handset {
         let is_first = held.own && held.sendings == 0 && held.urgency == Urgency::Text;
         let load_max = if is_first || roll::is_call(held) { FIRST_LOAD_MAX } else { LOAD_MAX };
         let pause = match route.hop {
-            _ if awaits_roll || now < self.access.rush_until => load_pause,
+            _ if awaits_roll => load_pause,
+            _ if now < self.access.texts_from => self.access.texts_from.since(now) * 3 / 2,
             // An answer to a roll saves far more than it takes.
             Hop::All if !roll::is_call(held) => return false,
             Hop::Pocket | Hop::All if self.access.load(now) >= load_max => load_pause,

@@ -17,8 +17,9 @@ use crate::wire::{End, Manifest, Mark, Moment, Piece};
 /// How long a newcomer waits for answers, and the span over which they are spread so that one can hush the rest.
 pub const ROLL_WAIT: Duration = Duration::from_secs(7);
 const ANSWER_SPREAD: Duration = Duration::from_secs(4);
-/// A village has dozens in the market, and each that misses an answer would give it again.
-const ANSWER_CHANCE: f64 = 0.25;
+/// A village has dozens in the market, and each that misses an answer would give it again. So one is given
+/// with this chance for each piece that it would save.
+const ANSWER_CHANCE: f64 = 0.15;
 /// About an hour's pieces for a large village.
 const BROUGHT_MAX: usize = 96;
 /// Fewer cost less to send again than to ask about.
@@ -87,7 +88,7 @@ impl Handset {
     /// Whether any of these is known to have been brought.
     pub(super) fn answer_roll(&mut self, now: Time, mut entries: Vec<Entry>) -> bool {
         entries.retain(|&entry| self.roll.brought.iter().any(|&(known, from)| known == entry && from <= now));
-        if !entries.is_empty() && self.core.dice.random_bool(ANSWER_CHANCE) {
+        if self.core.dice.random_bool((ANSWER_CHANCE * entries.len() as f64).min(1.0)) {
             let due = now + self.core.jitter(ANSWER_SPREAD);
             self.say_roll(now, due, None, &entries);
         }

@@ -103,7 +103,10 @@ impl Handset {
         let (index, route, allowed) = self.first_due(now)?;
         let Held { piece, urgency, purpose, .. } = &self.core.custody.waiting[index];
         let to = piece.to;
+        let is_text = self.is_text_in_market(now, &self.core.custody.waiting[index]);
         let rank = match (to, route.hop) {
+            (_, Hop::Pocket) if is_text => Rank::Text,
+            (_, Hop::All) if is_text && piece.as_of.is_some() => Rank::Text,
             _ if piece.is_offer() => Rank::Offer,
             (End::Room(_), _) => Rank::Answer,
             (_, Hop::All) if *purpose == Purpose::Retries => Rank::Question,

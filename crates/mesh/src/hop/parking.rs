@@ -17,7 +17,7 @@ const PARKING: Duration = Duration::from_secs(1000);
 /// Below this scarcity the relays are left to carry everything.
 const BY_HAND_SCARCITY: f32 = 0.4;
 /// And how many times longer at most, when they have a backlog.
-const JAM_FACTOR: f32 = 2.0;
+const JAM_FACTOR: f32 = 4.0;
 /// A nearer village is parked for in proportion, since its texts take fewer hops.
 const FAR_KM: f32 = 5.0;
 
@@ -32,6 +32,7 @@ impl Parked {
     pub fn new(atlas: &Atlas, now: Time, journey: Journey, scarcity: Scarcity) -> Self {
         let share = (scarcity.share() - BY_HAND_SCARCITY)
             / (Scarcity::from_level(Scarcity::BUSY).share() - BY_HAND_SCARCITY);
+        let share = if scarcity.level() > Scarcity::BUSY + 1 { JAM_FACTOR } else { share };
         let span = PARKING.mul_f32(share.clamp(0.0, JAM_FACTOR) * (journey.km(atlas) / FAR_KM).min(1.0));
         Self { journey, until: now + span }
     }
