@@ -44,7 +44,7 @@ impl Cast for Nodes {
 
     fn hear(&mut self, stage: &mut Stage, _: Address, cue: u8, bytes: &[u8]) {
         let now = stage.now;
-        let frame = match wire::parse_unsealed(&ATLAS, bytes) {
+        let frame: Vec<u8> = match wire::parse_unsealed(&ATLAS, bytes) {
             Ok((header, body)) => {
                 let copy_mark = body.echo.filter(|_| stage.dice.random()).map(|_| cue % 4);
                 wire::seal(&ATLAS, now, header.speaker, &body).0.into_iter().chain(copy_mark).collect()
