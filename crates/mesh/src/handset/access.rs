@@ -30,11 +30,11 @@ const RUSH_LOAD: f32 = 0.48;
 const RUSH_MEMORY: Duration = Duration::from_secs(60);
 /// A jammed channel delivers few frames, and so looks idle to one who counts them. A text must instead find it clear so
 /// many times, at least this far apart.
-const TEXT_CLEARS: u8 = 4;
+const TEXT_CLEARS: u8 = 3;
 const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
 /// If it does not, it waits this long, doubling so many times.
 const TEXT_BACKOFF: Duration = Duration::from_secs(1);
-const TEXT_DOUBLINGS_MAX: u8 = 8;
+const TEXT_DOUBLINGS_MAX: u8 = 5;
 
 /// Carrier sense with backoff.
 #[derive(Default)]

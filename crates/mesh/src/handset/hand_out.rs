@@ -4,21 +4,17 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, SiteId, Urgency};
 
-use super::{Handset, roll};
+use super::Handset;
+use super::roll::{self, ROLL_WAIT};
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{BAG_LIFE, Held, Parked};
 use crate::route::{Journey, Route};
 use crate::wire::Hop;
 
-/// How often a piece is tried on a reader who should be in earshot, and on one who may be.
+/// How often a piece is tried on a reader who should be in earshot, and on one who may be. In a crowd, that is twice.
 const NEAR_TRIES: u8 = 3;
-const BLIND_TRIES: u8 = 2;
-/// The load of the common channel at which a text waits, and at which even its first try does.
-const LOAD_MAX: f32 = 0.3;
-const FIRST_LOAD_MAX: f32 = 0.42;
-/// It then waits for a quarter of its age, within these bounds, so that a backlog does not fill every lull.
-const LOAD_PAUSES: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(240));
+const BLIND_TRIES_IN_CROWD: u8 = 2;
 /// A relay this short of airtime is not given a text, or an errand.
 const CHOKED_LEVELS: (u8, u8) = (10, 7);
 /// How long a piece is then kept back, and at most in all.
@@ -47,7 +43,8 @@ impl Handset {
 
     /// `is_near` is what is known of the reader. A hand-out is a try too, which its reader may still answer.
     pub(super) fn market_tries(&self, now: Time, held: &Held, is_near: Option<bool>) -> u8 {
-        let blind_tries = BLIND_TRIES - u8::from(self.is_for_hand(now, held));
+        let blind_tries = if self.was_in_crowd(now) { BLIND_TRIES_IN_CROWD } else { NEAR_TRIES };
+        let blind_tries = blind_tries - u8::from(self.is_for_hand(now, held));
         is_near.map_or(blind_tries, |is_near| if is_near { NEAR_TRIES } else { 0 })
             + u8::from(held.piece.is_handed_out)
     }
@@ -72,22 +69,16 @@ impl Handset {
         if !self.is_text_in_market(now, held) || now.since(held.since) > HOLD_BACK_MAX {
             return false;
         }
-        let load_pause = (now.since(held.since) / 4).clamp(LOAD_PAUSES.0, LOAD_PAUSES.1);
         let awaits_roll =
             !held.own && !held.is_for_earshot && self.core.custody.waiting.iter().any(roll::is_call);
-        let is_first = held.own && held.sendings == 0 && held.urgency == Urgency::Text;
-        let load_max = if is_first || roll::is_call(held) { FIRST_LOAD_MAX } else { LOAD_MAX };
         let pause = match route.hop {
-            _ if awaits_roll => load_pause,
             _ if now < self.access.texts_from => self.access.texts_from.since(now) * 3 / 2,
-            // An answer to a roll saves far more than it takes.
-            Hop::All if !roll::is_call(held) => return false,
-            Hop::Pocket | Hop::All if self.access.load(now) >= load_max => load_pause,
+            _ if awaits_roll => ROLL_WAIT,
             Hop::Relay { near, .. } if !held.piece.is_word() && self.is_choked(now, held, near) => {
                 if held.parked.take().is_some() {
                     // It is handed out again: the crowd may have missed it, or this handset the word.
                     held.pocket_misses = held.pocket_misses.saturating_sub(1);
-                    LOAD_PAUSES.0
+                    ROLL_WAIT
                 } else {
                     HOLD_BACK
                 }
