@@ -50,7 +50,11 @@ impl Handset {
     }
 
     fn is_for_hand(&self, now: Time, held: &Held) -> bool {
-        held.piece.is_handed_out || self.way_home(now, held).is_some_and(|(_, it)| Parked::is_worth_it(it))
+        // Before anyone has been heard to go home, the relays are tried if they can be.
+        let is_travel_on = self.ways.keys().any(|journey| journey.is_homeward);
+        let is_worth_it =
+            |it: Scarcity| Parked::is_worth_it(it) && (is_travel_on || it.level() >= CHOKED_LEVELS.0);
+        held.piece.is_handed_out || self.way_home(now, held).is_some_and(|(_, it)| is_worth_it(it))
     }
 
     /// For a piece that has had its tries.

@@ -238,13 +238,13 @@ impl Handset {
         }
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
-        let is_offer = draft.body.pieces.iter().any(|(_, piece)| piece.is_handed_out);
+        let is_hand_out = draft.body.pieces.iter().any(|(_, piece)| piece.is_handed_out);
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
             _ if self.asks_crowd(route) => Hint::ALL,
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
             (Hop::All, None) if is_call => (self.end().home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
-            (Hop::Pocket, _) if is_for_one && is_offer => (to.home(&self.core.atlas))
+            (Hop::Pocket, _) if is_for_one && is_hand_out => (to.home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,

@@ -1,4 +1,4 @@
-//! A piece that has been offered to a crowd is *parked*: its holder keeps it back from the relays while it waits
+//! A piece that has been handed out to a crowd is *parked*: its holder keeps it back from the relays while it waits
 //! for word that a traveller has brought it by hand.
 
 use harrow_base::{Duration, Time};
@@ -10,14 +10,15 @@ use crate::airtime::Scarcity;
 use crate::route::Journey;
 use crate::wire::{Manifest, Mark, Piece};
 
-/// How long a crowd keeps what was offered to it.
+/// How long a crowd keeps what was handed out to it.
 pub const BAG_LIFE: Duration = Duration::from_secs(3000);
-/// How long a text is parked when the relays on its way are spending all that they have.
+/// How long a text is parked when the relays on its way are spending all that they have. Between 12 and 23 minutes,
+/// longer was a little better.
 const PARKING: Duration = Duration::from_secs(1000);
+/// And how many times longer when they have a backlog.
+const JAM_FACTOR: f32 = 4.0;
 /// Below this scarcity the relays are left to carry everything.
 const BY_HAND_SCARCITY: f32 = 0.4;
-/// And how many times longer at most, when they have a backlog.
-const JAM_FACTOR: f32 = 4.0;
 /// A nearer village is parked for in proportion, since its texts take fewer hops.
 const FAR_KM: f32 = 5.0;
 

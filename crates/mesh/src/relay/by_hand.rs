@@ -1,4 +1,4 @@
-//! A relay's part in bringing texts by hand. It offers a far village what is bound for the market, and passes on
+//! A relay's part in bringing texts by hand. It hands out to a village what is bound for the market, and passes on
 //! travellers' word of what they brought.
 
 use alloc::collections::BTreeMap;

@@ -40,7 +40,7 @@ impl Journey {
         market.map_or(0.0, |market| atlas.charter().survey.km(self.village, market.spot) as f32)
     }
 
-    /// Whether a piece that was offered somewhere may have been offered to those who make this journey.
+    /// Whether a piece that was handed out somewhere may have been handed out to those who make this journey.
     pub fn suits(self, atlas: &Atlas, piece: &Piece) -> bool {
         let End::Pocket(_, place) = piece.to else { return false };
         let is_of_village =

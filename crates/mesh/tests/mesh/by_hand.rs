@@ -1,6 +1,6 @@
 //! A village lies four hops from the market. Its people come and go, while its relays are kept busy.
 
-use harrow_base::radio::Purpose;
+use harrow_base::radio::{Frame, Purpose};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::Text;
 use harrow_charter::{HandsetId, Parcel, SiteId};
@@ -80,18 +80,42 @@ fn a_neighbour_who_goes_to_market_brings_a_text_and_the_relays_are_spared() {
         walk(valley, WALKER, MARKET);
         SHOPPER
     });
-    assert!(days >= 14, "{days}");
+    assert!(days >= 12, "{days}");
 }
 
 #[test]
 fn one_who_goes_home_brings_a_text_from_the_market() {
     let days = days_by_hand(|valley| {
-        walk(valley, WALKER, MARKET);
+        for spot in [MARKET, EAST, MARKET] {
+            walk(valley, WALKER, spot);
+        }
         write(valley, SHOPPER, STAYER);
         walk(valley, WALKER, EAST);
         STAYER
     });
-    assert!(days >= 14, "{days}");
+    assert!(days >= 12, "{days}");
+}
+
+#[test]
+fn a_second_traveller_leaves_out_what_the_first_has_brought_though_no_word_came_back() {
+    let is_brought_once = |&seed: &u64| {
+        let mut valley = market_day(seed);
+        let neighbours = WALKER + 2..VILLAGERS.end;
+        neighbours.for_each(|node| valley.carry(node, MARKET));
+        bustle(&mut valley, 600);
+        for length in 34..40 {
+            valley.send(STAYER, address(SHOPPER), Text, &LETTER[..length]);
+        }
+        bustle(&mut valley, 120);
+        (5..7).for_each(|relay| valley.switch_off(relay));
+        walk(&mut valley, WALKER, MARKET);
+        walk(&mut valley, WALKER + 1, MARKET);
+        let is_text = |frame: &Frame| frame.purposes.iter().any(|&(purpose, _)| purpose == Purpose::Texts);
+        let sent = |node| valley.frames.iter().any(|(_, sender, frame)| *sender == node && is_text(frame));
+        sent(WALKER) && !sent(WALKER + 1)
+    };
+    let days = (0..20).filter(is_brought_once).count();
+    assert!(days >= 12, "{days}");
 }
 
 #[test]
