@@ -26,6 +26,9 @@ impl Relay {
         let last_end = now + patience::rest_of_echo(&frame, heard.bytes.len());
         let is_trade = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
         self.din.hear(now, heard, &frame, is_trade);
+        if let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) {
+            self.core.neighbours.heard_copy(now, echo.spot, heard.tuning.sf.time_on_air(heard.bytes.len()));
+        }
         if frame.speaker.who() == Who::Relay(self.id) {
             return is_fresh && self.hear_own_echo(now, last_end, &frame);
         }

@@ -48,19 +48,33 @@ const DOWN_ODDS: f32 = 0.02;
 /// How long a spot's record of echoes counts, and as how many echoes the survey's word does.
 const ECHO_MEMORY: Duration = Duration::from_secs(1800);
 const SURVEY_ECHOES: f32 = 3.0;
+/// Each echo that is overdue makes the next this much less likely, for about this long.
+const OVERDUE_KEEP: f32 = 0.8;
+const OVERDUE_MEMORY: Duration = Duration::from_secs(90);
 
 /// How many of a spot's echoes should have been heard by the survey, and how many were.
 #[derive(Clone, Copy, Default)]
 struct Echoes {
     expected: f32,
     heard: f32,
+    /// How many were expected since the last was heard. Residents run out of airtime together.
+    overdue: f32,
+    /// The seconds that its copies were heard for, whoever asked.
+    spent_s: f32,
     at: Time,
 }
 
 impl Echoes {
     fn as_of(self, now: Time) -> Self {
         let kept = libm::expf(-now.since(self.at).div_duration_f32(ECHO_MEMORY));
-        Self { expected: kept * self.expected, heard: kept * self.heard, at: now }
+        let overdue = self.overdue * libm::expf(-now.since(self.at).div_duration_f32(OVERDUE_MEMORY));
+        Self {
+            expected: kept * self.expected,
+            heard: kept * self.heard,
+            overdue,
+            spent_s: kept * self.spent_s,
+            at: now,
+        }
     }
 }
 
@@ -138,11 +152,22 @@ impl Neighbours {
 
     /// An echo was asked for, and has this chance of being heard.
     pub fn expect_echo(&mut self, now: Time, spot: SiteId, chance: f32) {
-        self.echoes_at(now, spot).expected += chance;
+        let echoes = self.echoes_at(now, spot);
+        (echoes.expected, echoes.overdue) = (echoes.expected + chance, echoes.overdue + chance);
     }
 
     pub fn heard_echo(&mut self, now: Time, spot: SiteId) {
         self.echoes_at(now, spot).heard += 1.0;
+    }
+
+    pub fn heard_copy(&mut self, now: Time, spot: SiteId, airtime: Duration) {
+        let echoes = self.echoes_at(now, spot);
+        (echoes.spent_s, echoes.overdue) = (echoes.spent_s + airtime.as_secs_f32(), 0.0);
+    }
+
+    /// The share of the time that a spot's residents, all together, were heard to send copies.
+    pub fn echo_duty(&self, now: Time, spot: SiteId) -> f32 {
+        self.echoes.get(&spot).map_or(0.0, |echoes| echoes.as_of(now).spent_s) / ECHO_MEMORY.as_secs_f32()
     }
 
     fn echoes_at(&mut self, now: Time, spot: SiteId) -> &mut Echoes {
@@ -153,8 +178,9 @@ impl Neighbours {
 
     /// A spot's echoes as a share of what was expected. Its residents may be away, spent or unwilling.
     pub fn echo_record(&self, now: Time, spot: SiteId) -> f32 {
-        let Echoes { expected, heard, .. } = self.echoes.get(&spot).copied().unwrap_or_default().as_of(now);
-        (heard + SURVEY_ECHOES) / (expected + SURVEY_ECHOES)
+        let Echoes { expected, heard, overdue, .. } =
+            self.echoes.get(&spot).copied().unwrap_or_default().as_of(now);
+        (heard + SURVEY_ECHOES) / (expected + SURVEY_ECHOES) * libm::powf(OVERDUE_KEEP, overdue)
     }
 
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {

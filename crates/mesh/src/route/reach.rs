@@ -17,9 +17,13 @@ const CONFIRMED_MIN: f32 = 0.45;
 /// What a millisecond of an echo is worth. It delays the piece, so idle relays do without,
 const ECHO_DELAY_PRICE: f32 = 0.03;
 /// and it fills a channel and drains a battery, which counts beside the price of relays' airtime.
-const ECHO_AIRTIME_PRICE: f32 = 0.005;
+const ECHO_AIRTIME_PRICE: f32 = 0.001;
 /// It costs more where it is likely to spoil another.
 const ECHO_CROWDING_PRICE: f32 = 0.02;
+/// And more as a spot's residents near the end of what they can give: this share of the time each, counting those
+/// who are away. Small spots on the way to a market ran out, and one retry in ten was for that.
+const ECHO_SPENT_PRICE: f32 = 0.06;
+const RESIDENT_DUTY: f32 = 0.004;
 
 pub struct Reach {
     pub sf: SpreadingFactor,
@@ -123,8 +127,14 @@ impl<'a> Sender<'a> {
     }
 
     fn copies_ms(&self, echo: Echo, bytes: usize) -> f32 {
-        let price = ECHO_DELAY_PRICE
-            + (ECHO_AIRTIME_PRICE + ECHO_CROWDING_PRICE * self.din.copies) * self.usual_price;
-        price * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
+        let able = RESIDENT_DUTY * self.atlas.crowds.residents(echo.spot).max(1) as f32;
+        let spent = if self.is_relay() {
+            (self.neighbours.echo_duty(self.now, echo.spot) / able).min(2.0)
+        } else {
+            0.0
+        };
+        let price =
+            ECHO_AIRTIME_PRICE + ECHO_CROWDING_PRICE * self.din.copies + ECHO_SPENT_PRICE * spent * spent;
+        (ECHO_DELAY_PRICE + price * self.usual_price) * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
     }
 }
