@@ -64,11 +64,7 @@ impl Channels {
 
     /// An echo is long and loud, so it needs channels on which relays are not spoken to.
     pub fn echoes(&self) -> Option<Range<u8>> {
-        Some(if self.rooms.start == COMMON {
-            self.trunks.clone()
-        } else {
-            self.rooms.start..self.rooms.end.min(self.uplinks.start)
-        })
+        (self.rooms.start != COMMON).then(|| self.rooms.start..self.rooms.end.min(self.uplinks.start))
     }
 
     pub fn is_uplink(&self, channel: u8) -> bool {
@@ -78,7 +74,11 @@ impl Channels {
     /// For a relay's frame that no handset needs to hear. Relays cannot sense each other, so the more
     /// channels they spread over the better, and away from a market they have the uplinks too.
     pub fn trunks(&self, is_near_market: bool) -> Range<u8> {
-        if is_near_market { self.trunks.clone() } else { self.uplinks.start..self.trunks.end }
+        if is_near_market {
+            self.trunks.clone()
+        } else {
+            self.echoes().map_or(self.rooms.start, |echoes| echoes.end)..self.trunks.end
+        }
     }
 
     /// Where a handset in a market waits for a ward's answer. On the common channel half of them were lost.

@@ -15,7 +15,6 @@ const CHATTER_LOSS: f32 = 1.5;
 /// And a copy: to other copies, and to the rooms of a market that is far louder.
 const COPY_LOSS: f32 = 0.5;
 const ROOM_LOSS: f32 = 5.0;
-const SINGLE: f32 = 3.0;
 /// What is lost to local talk, however quiet the relays are.
 const QUIET_LOSS: f32 = 0.03;
 /// A frame must be this much louder than another at its own spreading factor.
@@ -39,16 +38,13 @@ impl<'a> Odds<'a> {
     }
 
     /// The share of frames over a link that find a trunk clear.
-    pub fn trunk_clear(self, from: SiteId, link: &Link) -> f32 {
-        if self.atlas.channels.is_single() {
-            return self.common_clear(from, link);
-        }
+    pub fn trunk_clear(self, link: &Link) -> f32 {
         libm::expf(-TRUNK_LOSS * self.rivalry(link))
     }
 
     /// The share of copies that other copies spare.
     pub fn echo_clear(self) -> f32 {
-        libm::expf(-COPY_LOSS * self.din.copies * if self.atlas.channels.is_single() { SINGLE } else { 1.0 })
+        libm::expf(-COPY_LOSS * self.din.copies)
     }
 
     /// The share of frames that find the common channel clear. A market's handsets take turns, so they seldom drown each other.
