@@ -163,12 +163,6 @@ impl Echoes {
         task.is_sensing = false;
         match (task.stage, answer == Answer::Clear) {
             (Stage::Waiting(_), false) => return true,
-            (Stage::Waiting(_), true) => {
-                let airtime =
-                    task.sf.time_on_air(task.bytes.len() + Echo::MARK_BYTES) * task.copies_left.into();
-                self.gift = self.gift.map(|_| (now, self.gift(now).saturating_sub(airtime)));
-                task.stage = Stage::Clear;
-            }
             (Stage::Scouting(slot), true) => task.stage = Stage::Waiting(slot),
             (_, true) => task.stage = Stage::Clear,
             (_, false) => (task.lane, task.busy_lanes) = (task.lane + 1, task.busy_lanes + 1),
@@ -218,6 +212,12 @@ impl Echoes {
             ..task
         });
         Some(Command::Send(frame))
+    }
+
+    /// The limit is on all that a handset sends, so its own frames come out of what it has to give.
+    pub fn spend(&mut self, now: Time, frame: &Frame) {
+        let left = self.gift(now).saturating_sub(frame.tuning.sf.time_on_air(frame.bytes.len()));
+        self.gift = self.gift.map(|_| (now, left));
     }
 
     fn gift(&self, now: Time) -> Duration {

@@ -39,6 +39,9 @@ impl Handset {
             .send_ack(now)
             .or_else(|| self.echoes.poll_radio(&mut self.core, now))
             .or_else(|| self.speak(now));
+        if let Some(Command::Send(frame)) = &command {
+            self.echoes.spend(now, frame);
+        }
         let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).filter(|&due| due > now);
         if let Some(next) =
             timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
