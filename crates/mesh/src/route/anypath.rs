@@ -26,8 +26,6 @@ const DELAY_MS: f32 = 50.0;
 
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many frames.
 const LOST_FRAMES: f32 = 20.0;
-/// A rush's noise makes takers miss a handset's frame together, so there the odds flatter.
-const RUSH_LOST_FRAMES: f32 = 100.0;
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
 const TRUSTED_TRADE_MAX: f32 = 0.15;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
@@ -146,12 +144,7 @@ impl Sender<'_> {
         let Outcome { cost_ms, untaken, answered } = self.outcome(plan, takers, chances);
         let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
         let (chance, untaken_ms) = match is_trusted {
-            true => (
-                1.0 - untaken,
-                if self.is_in_rush() { RUSH_LOST_FRAMES } else { LOST_FRAMES }
-                    * airtime_ms(Sf7, bytes)
-                    * self.usual_price,
-            ),
+            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, bytes) * self.usual_price),
             false => (answered, DELAY_MS),
         };
         let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);

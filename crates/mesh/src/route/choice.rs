@@ -25,10 +25,6 @@ const POCKET_MISS_DB: f32 = 2.0;
 /// A keeper that has missed three beacons may be down.
 pub const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 
-/// The share of the time that a handset hears frames in a rush. Many more collide, and are not counted.
-const RUSH_LOAD: f32 = 0.25;
-/// A seat that a handset hears this often is next door.
-const NEXT_DOOR_CHANCE: f32 = 0.8;
 const UNREACHED_PRICE: f32 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -127,18 +123,6 @@ impl Sender<'_> {
         slope.height(other) < self.height(&slope)
     }
 
-    /// For a handset only.
-    pub(super) fn is_in_rush(&self) -> bool {
-        !self.is_relay() && self.din.market() > RUSH_LOAD
-    }
-
-    /// In a rush a frame to a seat next door is worth an ack.
-    fn is_beside_end(&self, piece: &Piece) -> bool {
-        let End::Ward(ward) = piece.to else { return false };
-        let mut seats = self.atlas.charter().ward(ward).seats.into_iter();
-        self.is_in_rush() && seats.any(|seat| self.atlas.chance(seat, self.site, Sf7) > NEXT_DOOR_CHANCE)
-    }
-
     fn delay_ms(&self, urgency: Urgency) -> f32 {
         // A payment is in as much of a hurry when airtime is dear.
         let hurry = if urgency == Urgency::Payment { 0.4 * self.usual_price } else { 1.0 };
@@ -185,7 +169,7 @@ impl Sender<'_> {
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        let is_express = piece.urgency == Urgency::Payment && self.names_takers && !self.is_beside_end(piece);
+        let is_express = piece.urgency == Urgency::Payment && self.names_takers;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
         let leaps =
             if piece.urgency == Urgency::Payment { Vec::new() } else { self.leaps(size, slope, prices) };
