@@ -75,6 +75,8 @@ A call to a ward's seats reaches 4.7 of the other six with an echo, and 3.6 with
 - *The cost to go worked out over several takers* (`be9e70f`): 1,345 ms against 1,313.
 - *A surcharge on the relays round a market for batches, and dropping a last taker's stale copy* (`fbe30d4`). Three days without texts came out as often worse as better.
 - *Echoes on a single channel* (`5ab670e`). About 65% of round trips succeed either way, since relays run dry. **One channel is still not carried.**
+- *In a rush, an ack from a seat next door and more takers for a clerk* (`20f6ee8`): 95.6% of batches arrive, against 94.7%. A handset counts only the frames that it
+  receives, so it seldom knows of the rush. Done always, 96.4% arrive, and the busiest relays spend 4% more.
 - *Tuning.* Fifteen constants were varied at random over 120 runs. In steady trade none moved the cost by more than 5%.
 
 ## Wrong guesses
@@ -87,3 +89,5 @@ A call to a ward's seats reaches 4.7 of the other six with an echo, and 3.6 with
 
 Of the airtime of the fourteen relays nearest the market, on a day without texts, about 9% goes on pieces that two takers carried, 6% on retries and 5% on claims.
 Seals arrive 98.7% of the time where 99% was the aim, and in a rush one piece in twenty is lost.
+The whole rush is on a knife's edge. On three seeds of `market-day` without texts, stopped at 09:30, the 200th slowest payment took 407 s, 857 s and for ever.
+Without `e78a54b` and the commit after it, it took 391, 589 and 603 s, which three runs cannot tell from chance.
