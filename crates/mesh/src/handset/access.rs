@@ -144,6 +144,7 @@ impl Access {
                 (self.clear, self.clears, self.text_refusals) = (Some((tuning, now)), 0, 0);
             }
             (Answer::Busy, Some((_, Rank::Text))) => {
+                self.not_before = now + Self::SLOT;
                 let span = TEXT_BACKOFF * (1 << self.text_refusals.min(TEXT_DOUBLINGS_MAX));
                 self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
                 (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));

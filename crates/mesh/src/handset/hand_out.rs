@@ -8,7 +8,7 @@ use super::Handset;
 use super::roll::{self, ROLL_WAIT};
 use crate::Port;
 use crate::airtime::Scarcity;
-use crate::hop::{BAG_LIFE, Held, Parked};
+use crate::hop::{BAG_LIFE, Held, Parked, patience};
 use crate::route::{Journey, Route};
 use crate::wire::Hop;
 
@@ -70,13 +70,13 @@ impl Handset {
 
     /// Puts off a piece that must give way. Whether it did.
     pub(super) fn hold_back(&mut self, now: Time, held: &mut Held, route: Route) -> bool {
-        if !self.is_text_in_market(now, held) || now.since(held.since) > HOLD_BACK_MAX {
+        if !self.is_text_in_market(now, held) {
             return false;
         }
         let awaits_roll =
             !held.own && !held.is_for_earshot && self.core.custody.waiting.iter().any(roll::is_call);
         let pause = match route.hop {
-            _ if now < self.access.texts_from => self.access.texts_from.since(now) * 3 / 2,
+            _ if now < self.access.texts_from => self.access.texts_from.since(now) * 3 / 2 + patience::SLACK,
             _ if awaits_roll => ROLL_WAIT,
             Hop::Relay { near, .. } if !held.piece.is_word() && self.is_choked(now, held, near) => {
                 if held.parked.take().is_some() {
@@ -95,6 +95,6 @@ impl Handset {
 
     fn is_choked(&self, now: Time, held: &Held, relay: RelayId) -> bool {
         let level = if held.urgency == Urgency::Text { CHOKED_LEVELS.0 } else { CHOKED_LEVELS.1 };
-        self.core.neighbours.scarcity_of(now, relay).level() >= level
+        self.core.neighbours.scarcity_of(now, relay).level() >= level && now.since(held.since) < HOLD_BACK_MAX
     }
 }
