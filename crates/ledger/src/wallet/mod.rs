@@ -23,7 +23,7 @@ use alloc::vec::Vec;
 use core::cell::OnceCell;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{RequestId, Start, Time};
+use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
 
@@ -34,6 +34,9 @@ use self::purse::Purse;
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, Record};
 use crate::turn::Turn;
+
+/// About what it takes to call the roll, send a batch and call out its certificate.
+const CLERKS_RESERVE: Duration = Duration::from_secs(2);
 
 pub struct Wallet {
     purses: Vec<Purse>,
@@ -161,7 +164,9 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let is_stallholder = self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
+        // A stallholder has customers to hear, and a handset that has just started cannot afford to be clerk.
+        let is_reluctant = turn.carrier.reserve() < CLERKS_RESERVE
+            || self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
@@ -170,7 +175,7 @@ impl Wallet {
                     purse.lengthen_order(turn);
                 }
                 if let Some(handover) = purse.handover.take() {
-                    clerk.take(turn, handover, is_stallholder, &mut self.bustle);
+                    clerk.take(turn, handover, is_reluctant, &mut self.bustle);
                 } else if purse.attempt.is_none() {
                     clerk.withdraw(purse.member);
                 }

@@ -39,6 +39,8 @@ const TEXT_TURN: Duration = Duration::from_millis(350);
 
 /// What is always left for acks. A relay that cannot ack is sent everything again.
 const ACK_RESERVE: Duration = Duration::from_millis(200);
+/// And on a handset, for two. A ward's answer that goes unacked is sent three more times by a relay that can least afford it.
+const HANDSET_ACK_RESERVE: Duration = Duration::from_millis(85);
 const ANSWER_RESERVE: Duration = Duration::from_millis(600);
 /// The pace of this last share of the window tells early that a relay is getting busy.
 const LATELY_SHARE: f32 = 0.2;
@@ -114,7 +116,7 @@ impl Shares {
         let headroom = self.duty.headroom(now);
         let floor = self.text_credit(now).min(headroom.saturating_sub(ACK_RESERVE));
         match urgency {
-            Urgency::Payment => headroom,
+            Urgency::Payment => headroom.saturating_sub(HANDSET_ACK_RESERVE),
             _ => floor.max(headroom.saturating_sub(self.duty.burst().mul_f32(RESERVE_SHARES.0))),
         }
     }

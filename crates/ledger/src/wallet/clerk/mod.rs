@@ -70,7 +70,7 @@ impl Clerk {
         self.room.is_inside()
     }
 
-    pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_stallholder: bool, bustle: &mut Bustle) {
+    pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_reluctant: bool, bustle: &mut Bustle) {
         let (order, is_alone, is_first_try) = match handover {
             Handover::Ballot(submission) => return self.dispatch(turn, submission, Vec::new()),
             Handover::Order { order, is_alone, is_first_try } => (order, is_alone, is_first_try),
@@ -81,7 +81,7 @@ impl Clerk {
         match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| !is_alone) {
             Some(leaves_at) => {
                 bustle.stop_listening(turn.now);
-                self.room.enter(turn, order, leaves_at, is_stallholder);
+                self.room.enter(turn, order, leaves_at, is_reluctant);
             }
             None => {
                 self.room.withdraw(order.order.payer);
