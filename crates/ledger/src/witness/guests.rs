@@ -23,8 +23,9 @@ const DRY_SPARE: Duration = Duration::from_millis(1500);
 /// and is given this long. Sent again sooner, it forks the tour: `journal/storms.md`.
 const DRY_FOLLOW: Duration = Duration::from_secs(50);
 /// The mesh hands back a step for a dead neighbour, but keeps one for a dead seat further off. So its sender goes on
-/// without that seat after this long, or four times as long in a dry ward.
+/// without that seat after this long, and longer in a dry ward.
 const ENTRUSTED_WAIT: Duration = Duration::from_secs(25);
+const DRY_ENTRUSTED_WAIT: Duration = Duration::from_secs(400);
 const GUESTS_MAX: usize = 32;
 
 #[derive(Default)]
@@ -150,7 +151,7 @@ impl Guests {
     }
 
     pub fn entrust(&mut self, now: Time, step: Step, to: Seat) {
-        let wait = if step.spare.at_least() < DRY_SPARE { ENTRUSTED_WAIT * 4 } else { ENTRUSTED_WAIT };
+        let wait = if step.spare.at_least() < DRY_SPARE { DRY_ENTRUSTED_WAIT } else { ENTRUSTED_WAIT };
         if self.entrusted.len() < GUESTS_MAX {
             self.entrusted.insert(step.batch, (step, to, now + wait));
         }
