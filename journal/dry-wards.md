@@ -38,7 +38,9 @@ the first of those and 5,535 s without. `hamlet-rush` 1 to 18 were all clean, wi
 
 ## Where it stands
 
-`tests/ordeal/ordeal.py RUN --seed 2` kept all 18 promises at 73ae43a, unchanged and at its first try, though it ran to its deadline.
+`tests/ordeal/ordeal.py RUN --seed 2` kept all 18 promises at 73ae43a, unchanged and at its first try, though it ran to its deadline. **At 6d311e7 it failed again.** Every payment
+had ended and no rule of safety was broken, but 42 texts and 6 balances were still waiting. In the replay the payments' p99 had gone from about 17,600 s to 23,000 s between the two,
+and texts get nothing on a pressed relay while a market seems to be on. Going on without a seat after only 100 s probably forked a dry ward's tours, so it now waits 400 s there.
 
 **Not cured.** The replay's slowest payments still wait four to five hours, and the last balances are checked close to the deadline. Half of the dry ward's airtime now
 goes on what passes through it: payers who try again, show certificates and ask for receipts.

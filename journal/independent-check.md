@@ -4,6 +4,7 @@ By a reviewer who wrote none of the system. [docs/promises.md](../docs/promises.
 
 **No run broke a rule of safety for money or texts. But a ward under moderate load and faults can stay jammed for more
 than six hours after the last fault, and then the check fails.** Its load, faults and deadline were not eased for that.
+[dry-wards.md](dry-wards.md) has the later runs of that seed: one passed, and one failed on texts and balances alone.
 
 ## The ordeal
 

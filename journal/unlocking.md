@@ -70,3 +70,5 @@ easily have signed a second value.
 | The payer takes two values in different rounds for a split | payer |
 
 One more change was caught by nothing, and is no bug: a vote that does not raise the promise. Oaths rest on the promise alone.
+
+The rules have not changed since, and the default check was run again after catching up was rewritten.

@@ -148,6 +148,8 @@ impl Access {
                 let span = TEXT_BACKOFF * (1 << self.text_refusals.min(TEXT_DOUBLINGS_MAX));
                 self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
                 (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));
+                // A text that is too old to be held back would otherwise sense again without a pause.
+                self.not_before = now + Self::SLOT + core.jitter(Self::BACKOFF);
             }
             (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
             (Answer::Busy, Some((tuning, rank))) => {
