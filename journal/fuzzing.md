@@ -14,7 +14,7 @@ failed round trip.**
 | `client` | The API's JSON forms, amounts, recovery words, slips, certificates and charters | 10 million | 5,436 | 154,000 |
 
 All ran on the code of `3960a7c`. The first three ran again on `9828d5a`, after chains and the review's fixes.
-After 3f04140 all but `compression` ran again for a million inputs each, and found nothing in the product. `frames` stopped once, because it did not know
+After 3f04140 all seven ran again for a million inputs each, and found nothing in the product. `frames` stopped once, because it did not know
 an echo's copy for a sound frame. It has since been made to feed copies in too, and has not been run with that.
 
 ## Getting deep
