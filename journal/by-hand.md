@@ -70,6 +70,20 @@ capacity was sent, little of it was received, and texts kept coming. Carrier sen
 
 Without texts, to 10:00, payments were 72 / 150 / 383. Runs that should not differ differ by as much as these do.
 
+## The whole day
+
+| 202d148, reference valley | texts while trading | payments | |
+|---|---|---|---|
+| `market-day` | 930 / 11,214 / 26,400 | 88 / 241 / 720 | Every text delivered and acknowledged. The backlog lasts until about 22:00 |
+| A relay that misses a handset three times takes it to be at the market | 929 / 10,760 / 26,501 | 91 / 262 / 764 | Not kept |
+| `ordinary-day` (b8557ef, all texts) | 2 / 58 / 193 | 6 / 14 / 28 | |
+
+So **the targets for texts on a market day (60 / 900 / 3,600) are missed by far.** Even texts within the market wait 15 minutes at the median.
+Before, 13,637 were never delivered, though the payments' own path has changed as much since.
+
+The first whole days hung at about 12:10: a text over four hours old skipped its backoff, and sensed a busy channel again at the same instant.
+Every trial before had stopped at 11:00.
+
 ## What binds, and what to try
 
 - **The common channel in the square.** Payments fill a quarter to two fifths of it, and texts want another quarter. Idle shoppers could listen
