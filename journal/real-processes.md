@@ -66,14 +66,43 @@ Each figure is one run, and a storm that spends a ward's airtime varies widely. 
 | frames by relays, handsets | 10,393, 142,591 (`sim`: 10,061, 140,029) | |
 
 The machine kept up, and the protocol did not: 7 payments had arrived by 2,100 s, against 6 in `sim`. The rooms collapse under
-the rush. No safety promise was broken, but the run was stopped unsettled, so **`check_run.py` has not been clean on
-`market-hour`, and the comparison at speed 1 has not been made.** With a stand-in node that sent one frame a request,
+the rush. No safety promise was broken, but the run was stopped unsettled. With a stand-in node that sent one frame a request,
 speed 20 left 31% of deliveries late: a frame in the market wakes some hundreds of processes.
 
 At `2df418b`, with the pages and the steward in the program, a handset peaked at 13.7 MiB in the first 600 s of `market-hour`.
 An idle one has 1.4 MiB of its own, and the rest is code that all share. So it is the program's size that will reach 16 MiB first.
 
 The first run of a thousand real nodes failed because another rehearsal took a port between the search and the air's binding it. Ports are now claimed.
+
+## The market with real processes
+
+**A margin that only the simulator could keep.** At `79b79f9` and speed 4, handsets sent 14% more frames than in `sim`, nearly all of them short. An ack came on
+another channel 6 ms after its frame. A real handset first learns from its modem that the frame has left, and only then retunes. With 30 ms
+(`572697a`) the excess in the first 1,100 s fell from 22% to 7%, and `sim`'s waits were no longer.
+
+**At speed 1**, the first 40 minutes of `market-hour` at `572697a`, rush included, with nothing late and a handset at 15.1 MiB at most:
+
+| payments keyed in | | `cluster` | `sim`, three seeds |
+|---|---|---|---|
+| before the rush (1,977) | p50 | 65 s | 63, 65, 76 s |
+| | p99 | 222 s | 143 s, 225 s, and over the run's end |
+| up to 2,000 s (4,215) | p50 | 77 s | 70, 75, 148 s |
+| | still pending at 2,400 s | 744 | 469, 688, 1,624 |
+| | frames by relays, handsets | 8,677, 34,047 | 8,476 to 8,585, 32,042 to 33,540 |
+
+So the waits lie within `sim`'s own spread. The whole hour has not been played at speed 1.
+
+**To the end, `check_run.py` has not been clean.** These were at speed 8, on a machine whose other work took its load as high as 85, and each said that it had not kept up.
+
+| | deliveries late | unpaid in `cluster` | unpaid in `sim` |
+|---|---|---|---|
+| `market-hour` (`f404aa0`) | 3.4% | 1,434 of 5,478 | 0 in three seeds, with p50 89 to 99 s and p99 577 to 1,493 s |
+| with `--storm 60` | 3.7% | 2,223 of 5,482 | 916 |
+| half its payments and texts, with `--storm 60` (`548154a`) | 4.3% | 388 of 2,715 | 1 |
+
+What the checker found was unfinished business: payments pending, texts undelivered or unacknowledged, and balances and audits that lag
+them. Nothing was paid twice or past a limit. The calm run should be repeated on an idle machine: speed 4 kept up at a load of 25. The storm is
+not the machine's fault, since `sim` does not recover from it either. In each run the thousand processes were up within 7 s.
 
 ## Several machines, rehearsed on one
 

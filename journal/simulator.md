@@ -35,6 +35,9 @@ The target is a whole `market-day` in five minutes. Each figure is one run on a 
 | The daemon's crates optimised for size | a rebuild | 29 s | 33 s | no |
 | An index of what waits in a relay's queue (`d8bde5d`) | eighteen collapsed hours | 653 s | 646 s | no |
 
+**The target is not shown.** A collapsed day took 603 s before these changes and 336 s after the first three, but over 14 minutes a little later, when the
+protocol had changed and retried more. Half a market day, which does not collapse, took 121 s to 15:00 on two threads (`572697a`). No run of one valley passed 0.7 GiB.
+
 The index was a wrong guess. Walks through the queue were a quarter of the profile, but the cost is in fetching the queue from memory,
 and most likely moved to the walks that were left. Threads gain little because only a crowd can be shared out: in ten and a half hours, 24 million
 hearings by handsets were a third of the time, and the rest was some 8 million turns of a few microseconds that follow one another.
