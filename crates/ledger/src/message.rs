@@ -13,7 +13,7 @@ use harrow_charter::{Address, Charter, MemberId, WardId};
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 pub use self::fields::{Nonce, is_device};
-pub use self::market::{Paid, RollCall, Spare, Ticket};
+pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::touring::{Step, Trip, Want};
 use crate::papers::{
     Certificate, Closing, Opening, Record, Reference, Reports, Seats, SignedOrder, Stamp, Statement,
@@ -68,9 +68,9 @@ messages! {
     /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.
     4 Offer Orders { order: SignedOrder, is_reluctant: bool }
     /// A clerk to those nearby: a batch has left.
-    6 Departed Orders { ticket: Ticket }
+    6 Departed Orders { ticket: Ticket, queue: Queue }
     /// A clerk to those nearby: its batch is not back yet, and is still in hand.
-    11 Delayed Acks {}
+    11 Delayed Orders { queue: Queue }
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// A witness to those of its peers that may not have heard the batch.

@@ -14,7 +14,7 @@ use harrow_charter::{
     Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
-    Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, RollCall, Spare, Step, Ticket, Trip, Want,
+    Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Ticket, Trip, Want,
 };
 use harrow_ledger::papers::{
     Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
@@ -133,10 +133,10 @@ fn messages(charter: &Charter) -> Vec<Message> {
     vec![
         Message::Roll { call },
         Message::Offer { order, is_reluctant: true },
-        Message::Departed { ticket: Ticket::of(&certificate.batch) },
+        Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
-        Message::Delayed {},
+        Message::Delayed { queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },

@@ -68,6 +68,34 @@ impl Wire for Ticket {
     }
 }
 
+/// How long a market's line of batches is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Queue(u8);
+
+impl Queue {
+    const STEPS_PER_GAP: f32 = 4.0;
+    pub const GAPS_MAX: f32 = u8::MAX as f32 / Self::STEPS_PER_GAP;
+
+    /// Rounded down, or the line would grow as it is passed from mouth to mouth.
+    pub fn of(gaps: f32) -> Self {
+        Self((gaps * Self::STEPS_PER_GAP) as u8)
+    }
+
+    pub fn gaps(self) -> f32 {
+        f32::from(self.0) / Self::STEPS_PER_GAP
+    }
+}
+
+impl Wire for Queue {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.bytes(&[self.0]);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.array().map(|[steps]| Self(steps))
+    }
+}
+
 /// A receipt, and whose it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Paid {

@@ -6,6 +6,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, WardId};
 
 use super::lane::Lane;
+use super::line::Line;
 use crate::message::{Spare, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;
@@ -36,12 +37,22 @@ pub struct Bustle {
     payments: f32,
     counted_at: Time,
     market_batch_at: Option<Time>,
+    pub line: Line,
+    /// When word of the line last came.
+    pub line_heard_at: Time,
 }
 
 impl Bustle {
     pub fn new(charter: &Charter) -> Self {
         let lanes = charter.wards.iter().map(|_| Lane::default()).collect();
-        Self { lanes, payments: 0.0, counted_at: Time::ZERO, market_batch_at: None }
+        Self {
+            lanes,
+            payments: 0.0,
+            counted_at: Time::ZERO,
+            market_batch_at: None,
+            line: Line::default(),
+            line_heard_at: Time::ZERO,
+        }
     }
 
     pub fn lane(&self, ward: WardId) -> &Lane {

@@ -28,7 +28,7 @@ pub struct Lane {
     spare: Option<(Time, Spare)>,
     /// When a batch was last heard to leave, and its stamp.
     pub last_left: Option<(Time, Stamp)>,
-    pub latest_stamp: Option<Stamp>,
+
     answered_at: Option<Time>,
     /// When the first batch left that has had no answer after it, and how many have since.
     unanswered: Option<(Time, u32)>,
@@ -52,7 +52,7 @@ impl Lane {
             None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
         }
         self.last_left = Some((now, ticket.stamp));
-        self.latest_stamp = self.latest_stamp.max(Some(ticket.stamp.min(Stamp::at(now))));
+
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         is_news
     }

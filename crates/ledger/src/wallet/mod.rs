@@ -10,6 +10,7 @@ mod deliveries;
 mod drawer;
 mod evidence;
 mod lane;
+mod line;
 mod pace;
 mod payments;
 mod purse;
@@ -146,7 +147,11 @@ impl Wallet {
                     mattered = true;
                 }
             }
-            Message::Departed { ticket } => self.bustle.hear_departure(turn.now, *ticket),
+            Message::Departed { ticket, queue } => {
+                self.bustle.hear_departure(turn.now, *ticket);
+                self.bustle.hear_queue(turn, *queue);
+            }
+            Message::Delayed { queue } => self.bustle.hear_queue(turn, *queue),
             _ => {}
         }
         if mattered {

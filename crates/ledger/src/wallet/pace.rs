@@ -9,7 +9,7 @@ use harrow_charter::WardId;
 
 use super::bustle::{Bustle, FULL_ORDERS};
 use super::lane::Lane;
-use crate::message::Ticket;
+use crate::message::{Queue, Ticket};
 use crate::papers::Stamp;
 use crate::turn::{Backoff, Turn};
 
@@ -35,14 +35,16 @@ const WARD_GAPS: [(f32, f32); 3] = [(1.5, 90.0), (3.0, 60.0), (4.5, 35.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 30.0), (1.35, 21.0), (1.25, 15.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_secs(7);
+const RUSH_GAP: Duration = Duration::from_secs(4);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and the least, so that their tours do not collide.
-const WARD_GAP_MIN: Duration = Duration::from_secs(14);
-/// A batch waits this much longer for each tick by which its stamp is later than any that has left, so the oldest goes first.
-pub const YOUTH_SLOT: Duration = Duration::from_millis(1200);
-const YOUTH_MAX: Duration = Duration::from_secs(8);
+const WARD_GAP_MIN: Duration = Duration::from_secs(6);
+/// Of the batches that wait for one ward the oldest goes first: each waits this share of the time by which it is
+/// younger than the last that left.
+const YOUTH_SHARE: f32 = 0.15;
+/// A clerk that is fresh from its room listens for a gap and this long, unless it hears of the line sooner.
+const LISTEN_MARGIN: Duration = Duration::from_secs(1);
 /// With so many payments in memory, frames collide enough to double a round trip.
 const SLOW_PAYMENTS: f32 = 600.0;
 
@@ -96,21 +98,32 @@ impl Bustle {
         self.is_rush(turn.now) || market_gap(turn) > RUSH_GAP || self.gap(turn, ward) > WARD_GAP_MIN
     }
 
-    /// When a batch may go, unless another does first.
-    pub fn turn_of(&self, turn: &Turn, ticket: Ticket) -> Time {
-        if !self.is_thronged(turn) {
-            return turn.now;
+    /// From when a clerk can be sure enough how long the line is.
+    pub fn knows_line_at(&self, turn: &Turn, ticket: Ticket) -> Time {
+        let listened = turn.carrier.listened_for();
+        let may_be_line = usize::from(ticket.orders) >= FULL_ORDERS || self.may_have_queue(turn, ticket.ward);
+        if may_be_line && turn.now.since(self.line_heard_at) >= listened {
+            turn.now + (market_gap(turn) + LISTEN_MARGIN).saturating_sub(listened)
+        } else {
+            turn.now
         }
-        let gap = market_gap(turn);
-        let latest = self.lanes().iter().filter_map(|lane| lane.latest_stamp).max().unwrap_or(ticket.stamp);
-        let youth = (YOUTH_SLOT * ticket.stamp.0.saturating_sub(latest.0)).min(YOUTH_MAX);
-        let after = |lane: &Lane, gap: Duration| lane.left_at().map_or(Time::ZERO, |at| at + gap);
-        let after_any = self.lanes().iter().map(|lane| after(lane, gap + youth)).max().unwrap_or(Time::ZERO);
-        // A clerk that is fresh from another channel has yet to hear who else is leaving.
-        let may_be_queue = usize::from(ticket.orders) >= FULL_ORDERS || gap > RUSH_GAP;
-        let to_listen = if may_be_queue { gap + YOUTH_SLOT * 2 } else { Duration::ZERO };
-        let has_listened_at = turn.now + to_listen.saturating_sub(turn.carrier.listened_for());
-        after(self.lane(ticket.ward), self.gap(turn, ticket.ward)).max(after_any).max(has_listened_at)
+    }
+
+    /// When the ward can take this batch, unless it is sent another first.
+    pub fn ward_opens_at(&self, turn: &Turn, ticket: Ticket) -> Time {
+        let gap = self.gap(turn, ticket.ward);
+        self.lane(ticket.ward).last_left.map_or(Time::ZERO, |(at, last)| {
+            at + gap + ticket.stamp.time().since(last.time()).mul_f32(YOUTH_SHARE).min(gap / 3)
+        })
+    }
+
+    pub fn hear_queue(&mut self, turn: &Turn, queue: Queue) {
+        self.line.hear(turn.now, market_gap(turn), queue);
+        self.line_heard_at = turn.now;
+    }
+
+    pub fn queue(&self, turn: &Turn) -> Queue {
+        self.line.tell(turn.now, market_gap(turn))
     }
 
     /// For a batch that has been waited for `since` then.
@@ -137,7 +150,7 @@ impl Bustle {
     }
 }
 
-fn market_gap(turn: &Turn) -> Duration {
+pub fn market_gap(turn: &Turn) -> Duration {
     let gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
     gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
 }

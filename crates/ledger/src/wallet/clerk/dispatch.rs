@@ -13,11 +13,16 @@ use crate::message::{Message, Spare, Ticket};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
-use crate::wallet::pace::YOUTH_SLOT;
+use crate::wallet::line::Line;
+use crate::wallet::pace::market_gap;
 
 /// How often a clerk that is held up looks whether it still is.
 const LOOK: Duration = Duration::from_secs(10);
 
+/// A look that is over sooner, since word of the line may come at any moment.
+const GLANCE: Duration = Duration::from_secs(1);
+/// Batches that wait for the same moment are spread over this long, to hear each other leave.
+const SPREAD: Duration = Duration::from_secs(2);
 /// However many payers ask after a batch, they are answered this seldom.
 const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
@@ -35,13 +40,15 @@ pub(super) struct Sent {
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
     sendings: u32,
+    /// The line ahead of it, once it has joined for its next sending.
+    ahead: Option<Line>,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
     assure_at: Option<Time>,
     assured_at: Time,
-    /// Whether a payer has asked after it since they were last told.
-    was_asked: bool,
+    /// Whether it has joined the line, or a payer has asked after it, since it was last spoken of.
+    is_word_owed: bool,
 }
 
 impl Sent {
@@ -61,18 +68,46 @@ impl Sent {
         }
     }
 
+    /// When to look again, if it is not yet this batch's turn.
+    fn wait_turn(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> Option<Time> {
+        let (now, gap, ticket) = (turn.now, market_gap(turn), Ticket::of(&self.submission.batch));
+        if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) {
+            let known_at = bustle.knows_line_at(turn, ticket);
+            if known_at > now {
+                return Some(known_at.min(now + GLANCE));
+            }
+            let Some(ahead) = bustle.line.join(now, gap) else {
+                return Some(turn.after_about(LOOK + gap * 4));
+            };
+            // Those who come next must hear of it.
+            (self.ahead, self.assure_at, self.is_word_owed) = (Some(ahead), Some(now), true);
+        }
+        if let Some(ahead) = &mut self.ahead {
+            ahead.run_down(now, gap);
+            if ahead.end(gap) > now {
+                return Some(ahead.end(gap).min(now + LOOK));
+            }
+        }
+        let opens_at = bustle.ward_opens_at(turn, ticket);
+        (opens_at > now).then(|| opens_at.min(now + LOOK) + SPREAD.mul_f32(turn.dice.random()))
+    }
+
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
         let ticket = Ticket::of(&self.submission.batch);
         // A handset that has just started needs all that it earns for the batch itself.
         let calls = if turn.is_dry() { 0 } else { 1 + usize::from(bustle.is_thronged(turn)) };
         for _ in 0..calls {
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Departed { ticket });
+            turn.send(
+                Address::Nearby,
+                Urgency::Payment,
+                &Message::Departed { ticket, queue: bustle.queue(turn) },
+            );
         }
         turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });
         bustle.hear_departure(turn.now, ticket);
         self.send_at =
             turn.now + bustle.patience(turn, ticket.ward) * (1 << self.sendings.min(DOUBLINGS_MAX));
-        self.sendings += 1;
+        (self.sendings, self.ahead) = (self.sendings + 1, None);
     }
 }
 
@@ -98,11 +133,12 @@ impl Clerk {
             submission,
             orders,
             sendings: 0,
+            ahead: None,
 
             send_at,
             assure_at,
             assured_at: turn.now,
-            was_asked: false,
+            is_word_owed: false,
         });
     }
 
@@ -115,10 +151,10 @@ impl Clerk {
                 (sent.send_at, sent.assure_at) = (now + SEAL_WAIT, None);
                 continue;
             }
-            let turn_at = bustle.turn_of(turn, Ticket::of(&sent.submission.batch));
-            if sent.send_at <= now && turn_at > now {
-                sent.send_at = turn_at.min(now + LOOK) + YOUTH_SLOT.mul_f32(turn.dice.random());
-            } else if sent.send_at <= now {
+            if sent.send_at <= now && bustle.is_thronged(turn) {
+                sent.send_at = sent.wait_turn(turn, bustle).unwrap_or(now);
+            }
+            if sent.send_at <= now {
                 let is_doubtful = if bustle.is_thronged(turn) {
                     sendings % 4 == 3
                 } else {
@@ -133,12 +169,16 @@ impl Clerk {
                     continue;
                 }
                 let goes_without_saying =
-                    sendings == 0 && !sent.was_asked && bustle.is_queue_ahead(now, stamp);
-                if sent.is_shared() && !goes_without_saying {
-                    turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed {});
+                    sendings == 0 && !sent.is_word_owed && bustle.is_queue_ahead(now, stamp);
+                if (sent.is_shared() || sent.is_word_owed) && !goes_without_saying {
+                    turn.send(
+                        Address::Nearby,
+                        Urgency::Payment,
+                        &Message::Delayed { queue: bustle.queue(turn) },
+                    );
                 }
             }
-            (sent.assured_at, sent.was_asked) = (now, false);
+            (sent.assured_at, sent.is_word_owed) = (now, false);
             sent.assure_at = Some(now + bustle.assurance_gap(now, stamp.time()));
             let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
             self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
@@ -148,9 +188,9 @@ impl Clerk {
     /// Says whether the payer's order is in hand here, in which case its payers are soon told so again.
     pub(super) fn reassure(&mut self, payer: MemberId) -> bool {
         let holds =
-            |sent: &&mut Sent| !sent.was_asked && sent.orders.iter().any(|held| held.order.payer == payer);
+            |sent: &&mut Sent| !sent.is_word_owed && sent.orders.iter().any(|held| held.order.payer == payer);
         let Some(sent) = self.sent.iter_mut().find(holds) else { return false };
-        (sent.assure_at, sent.was_asked) = (sent.assure_at.map(|_| sent.assured_at + ANSWER_GAP), true);
+        (sent.assure_at, sent.is_word_owed) = (sent.assure_at.map(|_| sent.assured_at + ANSWER_GAP), true);
         true
     }
 

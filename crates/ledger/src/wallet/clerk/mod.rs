@@ -117,8 +117,10 @@ impl Clerk {
                     self.entrusted.push(entrusted);
                 }
             }
-            Message::Departed { ticket } => return self.hear_of_queue(turn.now, from, Some(ticket.stamp)),
-            Message::Delayed {} => return self.hear_of_queue(turn.now, from, None),
+            Message::Departed { ticket, .. } => {
+                return self.hear_of_queue(turn.now, from, Some(ticket.stamp));
+            }
+            Message::Delayed { .. } => return self.hear_of_queue(turn.now, from, None),
             Message::Missed { payer, seq } => {
                 return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
             }
