@@ -30,6 +30,8 @@ pub struct Lane {
     pub last_left: Option<(Time, Stamp)>,
 
     answered_at: Option<Time>,
+    /// The latest stamp that has come back.
+    latest_back: Stamp,
     /// When the first batch left that has had no answer after it, and how many have since.
     unanswered: Option<(Time, u32)>,
 }
@@ -59,6 +61,7 @@ impl Lane {
 
     /// Says whether the batch is news.
     pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
+        self.latest_back = self.latest_back.max(ticket.stamp.min(Stamp::at(now)));
         let Some(away) = self.batches.iter_mut().find(|away| away.ticket == ticket) else {
             self.remember(Away { ticket, since: None, sent_at: now });
             (self.answered_at, self.unanswered) = (Some(now), None);
@@ -81,6 +84,11 @@ impl Lane {
             self.batches.pop_front();
         }
         self.batches.push_back(away);
+    }
+
+    /// Whether a batch has come back that left well after this time.
+    pub fn has_overtaken(&self, sent_at: Time) -> bool {
+        self.latest_back.time() > sent_at + SAID_AGAIN
     }
 
     pub fn left_at(&self) -> Option<Time> {

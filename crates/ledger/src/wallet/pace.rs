@@ -54,6 +54,9 @@ const ASSURANCE_GAP: Duration = Duration::from_secs(20);
 const ASSURANCE_GAP_MAX: Duration = Duration::from_secs(180);
 const ASSURANCES_PER_WAIT: u32 = 5;
 
+const MG: f32 = 1.0;
+const WG: f32 = 1.0;
+const ST: f32 = 1.0;
 impl Bustle {
     /// When a batch that is begun now is to leave. `None` if an order can leave at once.
     pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
@@ -79,7 +82,7 @@ impl Bustle {
 
     /// Wards share the ways to them, so none goes faster than the usual one can.
     fn strain(&self, now: Time, lane: &Lane) -> f32 {
-        let of = |lane: &Lane| below(&STRAINS, lane.spare(now)).unwrap_or(1.0);
+        let of = |lane: &Lane| libm::powf(below(&STRAINS, lane.spare(now)).unwrap_or(1.0), ST);
         let usual = self.lanes().iter().map(of).sum::<f32>() / self.lanes().len() as f32;
         of(lane).max(usual).max(if lane.silence(now) > Some(LONG_SILENCE) { SILENT_STRAIN } else { 1.0 })
     }
@@ -89,7 +92,7 @@ impl Bustle {
         let lane = self.lane(ward);
         let probe =
             lane.silence(turn.now).map(|silence| (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest));
-        Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0))
+        Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0) * WG)
             .max(probe.unwrap_or(WARD_GAP_MIN))
     }
 
@@ -152,7 +155,7 @@ impl Bustle {
 
 pub fn market_gap(turn: &Turn) -> Duration {
     let gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
-    gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
+    gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap * MG))
 }
 
 fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {

@@ -40,6 +40,8 @@ pub(super) struct Sent {
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
     sendings: u32,
+    /// When it was last sent, and from when it is taken to be lost whatever else is heard.
+    away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
     ahead: Option<Line>,
     /// When to send it, or once it is given up, to forget it.
@@ -71,7 +73,13 @@ impl Sent {
     /// When to look again, if it is not yet this batch's turn.
     fn wait_turn(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> Option<Time> {
         let (now, gap, ticket) = (turn.now, market_gap(turn), Ticket::of(&self.submission.batch));
-        if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) {
+        let is_awaited = |&(sent_at, lost_at): &(Time, Time)| {
+            now < lost_at && !bustle.lane(ticket.ward).has_overtaken(sent_at)
+        };
+        self.away = self.away.filter(is_awaited);
+        if self.away.is_some() {
+            return Some(now + GLANCE);
+        } else if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) {
             let known_at = bustle.knows_line_at(turn, ticket);
             if known_at > now {
                 return Some(known_at.min(now + GLANCE));
@@ -105,8 +113,13 @@ impl Sent {
         }
         turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });
         bustle.hear_departure(turn.now, ticket);
-        self.send_at =
-            turn.now + bustle.patience(turn, ticket.ward) * (1 << self.sendings.min(DOUBLINGS_MAX));
+        let doublings = self.sendings.saturating_sub(bustle.is_thronged(turn).into()).min(DOUBLINGS_MAX);
+        let lost_at = turn.now + bustle.patience(turn, ticket.ward) * (1 << doublings);
+        self.away = Some((turn.now, lost_at));
+        self.send_at = match bustle.is_thronged(turn) {
+            true => lost_at.min(turn.now + bustle.lane(ticket.ward).patience(turn.now)),
+            false => lost_at,
+        };
         (self.sendings, self.ahead) = (self.sendings + 1, None);
     }
 }
@@ -133,6 +146,7 @@ impl Clerk {
             submission,
             orders,
             sendings: 0,
+            away: None,
             ahead: None,
 
             send_at,
