@@ -28,6 +28,9 @@ const MARKET_RESERVE_SHARE: f32 = 0.8;
 /// pace of payments.
 const BYSTANDER_RESERVE_SHARE: f32 = 0.25;
 const PAYING_PACE_FULL: f32 = 0.35;
+/// The share of the hour that a rush takes. Texts may not lift the pace into it: what they take now, payments that go on
+/// at their own pace never give back.
+const RUSH_SHARE: f32 = 0.42;
 /// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
 const PRESSED_SHARE: f32 = 0.35;
 /// A market is gathering once so many handsets have been heard to arrive lately.
@@ -99,14 +102,13 @@ impl Shares {
         let is_pressed = self.is_market_on(now) && above(PRESSED_SHARE).is_zero();
         let credit = if is_pressed { Duration::ZERO } else { self.text_credit(now) };
         let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
-        let text = above(self.reserve_share(now)).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
+        let is_ahead =
+            self.is_market_on(now) && self.duty.pace(now, LATELY_SHARE) > 1.0 - RUSH_SHARE * self.need(now);
+        let spare = |share| if is_ahead { Duration::ZERO } else { above(self.reserve_share(now) + share) };
+        let text = spare(0.0).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {
             headroom,
-            by_urgency: [
-                headroom.saturating_sub(turn + ACK_RESERVE),
-                text,
-                above(self.reserve_share(now) + ERRAND_RESERVE_SHARE),
-            ],
+            by_urgency: [headroom.saturating_sub(turn + ACK_RESERVE), text, spare(ERRAND_RESERVE_SHARE)],
         }
     }
 
@@ -185,11 +187,16 @@ impl Shares {
         self.trade.1 * libm::expf(-now.since(self.trade.0).div_duration_f32(TRADE_MEMORY))
     }
 
+    /// How much a market needs this radio, from 0 to 1.
+    fn need(&self, now: Time) -> f32 {
+        let is_known = now.since(self.trading_since) > TRADE_MEMORY && now < self.trading_until;
+        if is_known { (self.paying(now) / PAYING_PACE_FULL).min(1.0) } else { 1.0 }
+    }
+
     fn reserve_share(&self, now: Time) -> f32 {
         if self.is_market_on(now) {
-            let is_known = now.since(self.trading_since) > TRADE_MEMORY && now < self.trading_until;
-            let need = if is_known { (self.paying(now) / PAYING_PACE_FULL).min(1.0) } else { 1.0 };
-            return BYSTANDER_RESERVE_SHARE + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * need;
+            return BYSTANDER_RESERVE_SHARE
+                + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
         let (least, most) = RESERVE_SHARES;
         least + (most - least) * (self.trade(now) / BRISK_FRAMES).min(1.0)
