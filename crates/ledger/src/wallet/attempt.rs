@@ -22,6 +22,8 @@ const ASSURANCES_MISSED: f32 = 2.3;
 const TRUST: Duration = Duration::from_secs(300);
 /// Before an order is tried again in a market, the payee and the clerk are asked so often what became of it,
 const QUESTIONS: u32 = 3;
+/// or so often if it is known to be settled, since the ward's answer costs the relays as much as three batches' seals,
+const SETTLED_QUESTIONS: u32 = 9;
 /// and have this long to answer.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// The same for the ward, which answers only if the number is settled.
@@ -102,14 +104,12 @@ impl Attempt {
         let is_thronged = bustle.is_thronged(turn);
         if self.is_unlocking || self.began.is_none() && self.told_settled == 0 {
             return false;
-        } else if is_thronged && self.questions < QUESTIONS {
+        } else if is_thronged
+            && self.questions < if self.told_settled > 0 { SETTLED_QUESTIONS } else { QUESTIONS }
+        {
             ask_nearby(turn, order);
             self.questions += 1;
-            // Thirty may be in the same case, and the ward's answer to the first is called out for them all.
-            let stagger =
-                if self.questions == QUESTIONS && self.told_settled > 0 { WARD_WAIT } else { Duration::ZERO };
-            self.due = turn.after_about(ANSWER_WAIT + bustle.receipt_spread(turn.now) / 5)
-                + stagger.mul_f32(turn.dice.random());
+            self.due = turn.after_about(ANSWER_WAIT * self.questions + bustle.receipt_spread(turn.now) / 5);
             return true;
         }
         let has_left_market = self.is_entrusted && !is_thronged;

@@ -7,10 +7,11 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, Urgency};
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+use rand::Rng;
 
 use super::bustle::{Bustle, MARKET_ORDERS};
-use super::receipts::receipt;
+use super::receipts::{READING, reading_room, receipt};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -18,8 +19,6 @@ use crate::turn::{Backoff, Turn};
 
 const DELIVERIES: Table<(MemberId, Seq), (Order, Certificate, Option<RequestId>)> = Table::new(0x22);
 
-/// Where a clerk calls the certificate out, the payer steps in only if no receipt follows within this.
-const CLERKS_CALLS: Duration = Duration::from_secs(7);
 /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
 const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(8, 90);
@@ -92,11 +91,13 @@ impl Delivery {
 pub struct Deliveries {
     payer: MemberId,
     open: BTreeMap<Seq, Delivery>,
+    /// Where receipts are being read out, until when, and the last number that they are for.
+    reading: Option<(WardId, Time, Seq)>,
 }
 
 impl Deliveries {
     pub fn load(turn: &Turn, payer: MemberId, secret: &Secret, disk: &Disk) -> Result<Self, Damaged> {
-        let mut deliveries = Self { payer, open: BTreeMap::new() };
+        let mut deliveries = Self { payer, open: BTreeMap::new(), reading: None };
         for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
             deliveries.open(turn, secret, row, turn.now);
         }
@@ -115,7 +116,9 @@ impl Deliveries {
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if bustle.is_called_out(turn, &certificate) {
-            turn.after_about(CLERKS_CALLS + bustle.receipt_spread(turn.now))
+            self.reading =
+                Some((reading_room(&certificate.batch, turn.charter), turn.now + READING, order.seq));
+            turn.now + READING + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random())
         } else {
             turn.now
         };
@@ -180,6 +183,7 @@ impl Deliveries {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
+        self.reading.take_if(|(_, until, _)| *until <= now);
         for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
             // The last try may not have left yet.
             if delivery.tries > 0 && turn.is_dry() && delivery.put_offs < PUT_OFFS_MAX {
@@ -192,7 +196,14 @@ impl Deliveries {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.open.values().map(|delivery| delivery.due).min()
+        self.open.values().map(|delivery| delivery.due).chain(self.reading.map(|(_, until, _)| until)).min()
+    }
+
+    /// The room in which a receipt is expected just now.
+    pub fn room(&self) -> Option<WardId> {
+        let (room, _, last) = self.reading?;
+        let is_awaited = |delivery: &Delivery| delivery.tries == 0;
+        self.open.range(..=last).any(|(_, delivery)| is_awaited(delivery)).then_some(room)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -44,6 +44,7 @@ pub struct Wallet {
     /// One for each ward that the household has a member in.
     clerks: Vec<Clerk>,
     bustle: Bustle,
+    is_stallholder: bool,
 }
 
 /// A certificate as it was heard. A handset cannot afford to verify all that it overhears, so this one
@@ -79,6 +80,7 @@ impl Wallet {
             purses,
             clerks: wards.into_iter().map(Clerk::new).collect(),
             bustle: Bustle::new(turn.charter),
+            is_stallholder: false,
         };
         wallet.handle_timeout(turn);
         Ok(wallet)
@@ -206,7 +208,11 @@ impl Wallet {
 
     /// The ward's room in which the handset should be listening, if any.
     pub fn room(&self) -> Option<WardId> {
-        self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward)
+        let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
+        // A stallholder would miss its own customers' certificates.
+        gathering.or_else(|| {
+            self.purses.iter().find_map(|purse| purse.deliveries.room()).filter(|_| !self.is_stallholder)
+        })
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

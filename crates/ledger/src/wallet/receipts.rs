@@ -1,25 +1,31 @@
 //! A payee's word to each payer that it holds their certificate.
 //!
-//! In a market receipts are read out a few at a time, and nobody acks them. A payer who misses theirs asks.
+//! At a market the common channel has no room for them. So when a certificate is called out, its payers step into
+//! a room, and its payees read out their receipts there in the order of the batch. A payer who misses theirs asks.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::mem;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Urgency};
+use harrow_charter::{Address, Charter, MemberId, Urgency, WardId};
 
 use crate::message::{Message, Nonce, Paid};
-use crate::papers::Order;
+use crate::papers::{Batch, Order};
 use crate::turn::{Turn, earliest};
 
 /// A certificate may be shown several times over, and one receipt answers them all.
 const REPEAT_GAP: Duration = Duration::from_secs(5);
-/// A receipt that was read out this lately is read out once more with the next, since it may have been missed.
-const ENCORE: Duration = Duration::from_secs(180);
-/// So many fit in a frame.
-const READ_OUT_MAX: usize = 28;
+/// From hearing a certificate to the first receipt, which is what a handset takes to verify it, and between receipts.
+const READING_DELAY: Duration = Duration::from_millis(2200);
+const READING_SLOT: Duration = Duration::from_millis(90);
+/// How long a payer waits in the room. Its payee may have heard only the third call.
+pub const READING: Duration = Duration::from_secs(13);
+
+/// Any will do. In a rush the large wards' own are full.
+pub fn reading_room(batch: &Batch, charter: &Charter) -> WardId {
+    WardId::at((batch.stamp.0 as usize + batch.ward.index()) % charter.wards.len())
+}
 
 /// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
 pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
@@ -31,9 +37,7 @@ pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charte
 pub struct Receipts {
     /// When each that goes to one address was owed, and whether it has been sent.
     addressed: BTreeMap<(Order, Address), (Time, bool)>,
-    to_read_out: Vec<Order>,
-    read_out_at: Option<Time>,
-    last_read_out: (Time, Vec<Paid>),
+    to_read_out: BTreeMap<WardId, (Time, Vec<Order>)>,
 }
 
 impl Receipts {
@@ -42,15 +46,17 @@ impl Receipts {
         self.addressed.entry((order, to)).or_insert((now, false));
     }
 
-    /// By then at the latest.
-    pub fn read_out(&mut self, order: Order, by: Time) {
-        self.to_read_out.push(order);
-        self.read_out_at.get_or_insert(by);
+    /// For the order at this place of a batch whose certificate has just been called out.
+    pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize) {
+        let slot = turn.now + READING_DELAY + READING_SLOT * place as u32;
+        let (_, orders) =
+            self.to_read_out.entry(reading_room(batch, turn.charter)).or_insert((slot, Vec::new()));
+        orders.push(batch.orders[place]);
     }
 
     pub fn due(&self) -> Option<Time> {
         let unsent = self.addressed.values().filter(|(_, is_sent)| !is_sent);
-        earliest([unsent.map(|(at, _)| *at).min(), self.read_out_at])
+        earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.values().map(|(at, _)| *at).min()])
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
@@ -60,22 +66,9 @@ impl Receipts {
             turn.send(*to, Urgency::Payment, &Message::Receipt { tag: tag(order) });
             *is_sent = true;
         }
-        if self.read_out_at.take_if(|at| *at <= now).is_none() {
-            return;
-        }
-        let fresh: Vec<_> =
-            self.to_read_out.drain(..).map(|order| Paid { payer: order.payer, tag: tag(&order) }).collect();
-
-        let (at, mut all) = mem::replace(&mut self.last_read_out, (now, fresh.clone()));
-        all.truncate(if now.since(at) < ENCORE { READ_OUT_MAX.saturating_sub(fresh.len()) } else { 0 });
-        all.extend(fresh);
-        for paid in all.chunks(READ_OUT_MAX) {
-            // The rest of the crowd can drop a frame unopened that is for one.
-            let to = match paid {
-                [one] => Address::InEarshot(charter.member(one.payer).handset),
-                _ => Address::Nearby,
-            };
-            turn.send(to, Urgency::Payment, &Message::Receipts { paid: paid.into() });
+        for (room, (_, orders)) in self.to_read_out.extract_if(.., |_, (at, _)| *at <= now) {
+            let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
+            turn.send(Address::Room(room), Urgency::Payment, &Message::Receipts { paid });
         }
     }
 }

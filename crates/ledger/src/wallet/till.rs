@@ -19,7 +19,7 @@ use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::receipts::Receipts;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Statement, Wire};
+use crate::papers::{Certificate, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -148,7 +148,7 @@ impl Till {
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
                 self.store(turn, certificate.batch.ward, Held { taking, stamp: certificate.batch.stamp });
             }
-            self.owe_receipt(turn, *order, heard, is_new, bustle);
+            self.owe_receipt(turn, place, heard, is_new, bustle);
             is_paid = true;
         }
         is_paid
@@ -171,8 +171,8 @@ impl Till {
 
     /// Shows a payer nearby the certificate of a payment that they made to this member.
     pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
-        // The clerk answers too, and in a rush once is enough.
-        if bustle.is_rush(turn.now) {
+        // The clerk answers too, unless it is in a room.
+        if bustle.is_rush(turn.now) && turn.dice.random() {
             return;
         }
         let member = turn.charter.member(payer);
@@ -207,7 +207,8 @@ impl Till {
         self.paid_at = Some(turn.now);
     }
 
-    fn owe_receipt(&mut self, turn: &mut Turn, order: Order, heard: &Heard, is_new: bool, bustle: &Bustle) {
+    fn owe_receipt(&mut self, turn: &mut Turn, place: usize, heard: &Heard, is_new: bool, bustle: &Bustle) {
+        let order = heard.certificate.batch.orders[place];
         let home = Address::Handset(turn.charter.member(order.payer).handset);
         match heard.from {
             Address::Guest { .. } if order.is_from_guest() => self.receipts.send(turn.now, order, heard.from),
@@ -216,8 +217,7 @@ impl Till {
             // its receipt must not set all the payees of its batch sending theirs again.
             _ if order.is_from_guest() || !is_new => {}
             from if from == Address::Nearby || bustle.is_called_out(turn, heard.certificate) => {
-                let wait = bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.3..1.0));
-                self.receipts.read_out(order, turn.now + wait);
+                self.receipts.read_out(turn, &heard.certificate.batch, place)
             }
             _ => self.receipts.send(turn.now, order, home),
         }

@@ -94,7 +94,9 @@ impl Relay {
         } else if frame.body.hail {
             self.beacons.hailed(now, heard.tuning.sf, heard.snr_db);
             self.core.wake_at(now);
-        } else if let (End::Pocket(pocket, place), Some(_)) = (frame.body.speakers_end(frame.speaker), link) {
+        } else if let End::Pocket(pocket, place) = frame.body.speakers_end(frame.speaker)
+            && (link.is_some() || is_copy)
+        {
             self.learn(now, pocket, place, now);
         }
     }
