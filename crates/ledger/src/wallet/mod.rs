@@ -209,9 +209,12 @@ impl Wallet {
     /// The ward's room in which the handset should be listening, if any.
     pub fn room(&self) -> Option<WardId> {
         let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
-        // A stallholder would miss its own customers' certificates.
+        // A stallholder would miss its own customers' certificates, and a clerk its seal.
         gathering.or_else(|| {
-            self.purses.iter().find_map(|purse| purse.deliveries.room()).filter(|_| !self.is_stallholder)
+            self.purses
+                .iter()
+                .find_map(|purse| purse.deliveries.room())
+                .filter(|_| !self.is_stallholder && !self.clerks.iter().any(Clerk::awaits_seal))
         })
     }
 

@@ -15,7 +15,7 @@ use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
 /// what the ward's round trip leaves of it,
-const WAIT: Duration = Duration::from_secs(80);
+const WAIT: Duration = Duration::from_secs(95);
 /// but never less than this share.
 const HEADWAY_SHARE_MIN: f32 = 0.65;
 /// Below so many seconds of spare airtime, the wait is so many times longer.

@@ -18,9 +18,11 @@ use crate::turn::{Turn, earliest};
 const REPEAT_GAP: Duration = Duration::from_secs(5);
 /// From hearing a certificate to the first receipt, which is what a handset takes to verify it, and between receipts.
 const READING_DELAY: Duration = Duration::from_millis(2200);
-const READING_SLOT: Duration = Duration::from_millis(90);
+const READING_SLOT: Duration = Duration::from_millis(100);
+/// One is missed three times in ten.
+const READINGS: usize = 2;
 /// How long a payer waits in the room. Its payee may have heard only the third call.
-pub const READING: Duration = Duration::from_secs(13);
+pub const READING: Duration = Duration::from_secs(15);
 
 /// Any will do. In a rush the large wards' own are full.
 pub fn reading_room(batch: &Batch, charter: &Charter) -> WardId {
@@ -37,7 +39,8 @@ pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charte
 pub struct Receipts {
     /// When each that goes to one address was owed, and whether it has been sent.
     addressed: BTreeMap<(Order, Address), (Time, bool)>,
-    to_read_out: BTreeMap<WardId, (Time, Vec<Order>)>,
+    /// By when, and in which room.
+    to_read_out: BTreeMap<(Time, WardId), Vec<Order>>,
 }
 
 impl Receipts {
@@ -48,15 +51,22 @@ impl Receipts {
 
     /// For the order at this place of a batch whose certificate has just been called out.
     pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize) {
-        let slot = turn.now + READING_DELAY + READING_SLOT * place as u32;
-        let (_, orders) =
-            self.to_read_out.entry(reading_room(batch, turn.charter)).or_insert((slot, Vec::new()));
-        orders.push(batch.orders[place]);
+        let is_same_payee = |order: &Order| {
+            order.payment().map(|(to, _)| to) == batch.orders[place].payment().map(|(to, _)| to)
+        };
+        let slot = batch.orders.iter().position(is_same_payee).unwrap_or(place);
+        for reading in 0..READINGS {
+            let at = turn.now + READING_DELAY + READING_SLOT * (slot + reading * batch.orders.len()) as u32;
+            self.to_read_out
+                .entry((at, reading_room(batch, turn.charter)))
+                .or_default()
+                .push(batch.orders[place]);
+        }
     }
 
     pub fn due(&self) -> Option<Time> {
         let unsent = self.addressed.values().filter(|(_, is_sent)| !is_sent);
-        earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.values().map(|(at, _)| *at).min()])
+        earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, _)| at)])
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
@@ -66,7 +76,7 @@ impl Receipts {
             turn.send(*to, Urgency::Payment, &Message::Receipt { tag: tag(order) });
             *is_sent = true;
         }
-        for (room, (_, orders)) in self.to_read_out.extract_if(.., |_, (at, _)| *at <= now) {
+        for ((_, room), orders) in self.to_read_out.extract_if(.., |(at, _), _| *at <= now) {
             let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
             turn.send(Address::Room(room), Urgency::Payment, &Message::Receipts { paid });
         }

@@ -18,7 +18,9 @@ use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::turn::Turn;
 
 /// The least time between two roll calls, each of which answers all the offers since the last.
-const CALL_GAP: Duration = Duration::from_millis(600);
+const CALL_GAP: Duration = Duration::from_millis(500);
+/// Two clerks who answered the same offers at the same moment would never hear each other, or be heard.
+const CALL_SPREAD: Duration = Duration::from_millis(200);
 const NAMINGS: u8 = 3;
 /// From an offer's leaving to giving up on an answer.
 const ANSWER_WAIT: Duration = Duration::from_millis(1000);
@@ -207,7 +209,7 @@ impl Room {
             None => self.tray.push(offer),
         }
         desk.taken.insert(payer, NAMINGS);
-        desk.call_soon();
+        desk.call_soon(turn);
     }
 
     /// Returns those of this handset's orders that the caller has taken.
@@ -220,7 +222,7 @@ impl Room {
             && (call.is_last || (usize::from(call.orders), call.clerk) <= (self.tray.len(), desk.name))
         {
             if !call.is_last {
-                desk.call_at = Some(turn.now);
+                desk.call_at = Some(turn.now + CALL_SPREAD.mul_f32(turn.dice.random()));
             }
             return Vec::new();
         }
@@ -315,7 +317,8 @@ impl Desk {
         turn.verifier.verify(&[offer.claim(turn.charter)], &offer.signature)
     }
 
-    fn call_soon(&mut self) {
-        self.call_at = Some(self.called_at + CALL_GAP);
+    fn call_soon(&mut self, turn: &mut Turn) {
+        let at = turn.now.max(self.called_at + CALL_GAP) + CALL_SPREAD.mul_f32(turn.dice.random());
+        self.call_at.get_or_insert(at);
     }
 }

@@ -34,10 +34,6 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
-/// Nearly every ward answers within this.
-const ANSWER_WAIT: Duration = Duration::from_secs(60);
-/// A batch is worth staying for while it waits in a relay's queue.
-const JAM_ANSWER_WAIT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 enum Name {
@@ -129,13 +125,7 @@ impl Handset {
             && parcel.purpose != Purpose::Certificates
             && matches!(to, End::Ward(_) | End::Relay(_));
         if is_asking && self.core.atlas.is_in_square(self.locator.place().spot) {
-            let is_jammed = self.core.neighbours.usual_scarcity(now).level() > Scarcity::BACKLOG_LONG;
-            self.answer_due = now
-                + if is_jammed && parcel.bytes.len() > patience::BATCH_BYTES {
-                    JAM_ANSWER_WAIT
-                } else {
-                    ANSWER_WAIT
-                };
+            self.answer_due = now + patience::ANSWER_WAIT;
         }
         let is_for_earshot = matches!(parcel.to, Address::InEarshot(_));
         let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };

@@ -110,7 +110,7 @@ impl Handset {
         let rank = match (to, route.hop) {
             (_, Hop::Pocket) if is_text => Rank::Text,
             (_, Hop::All) if is_text && piece.as_of.is_some() => Rank::Text,
-            (End::Room(_), _) if *purpose == Purpose::Acks => Rank::Rest,
+
             _ if piece.is_offer() => Rank::Offer,
             (End::Room(_), _) => Rank::Answer,
             (_, Hop::All) if *purpose == Purpose::Retries => Rank::Question,

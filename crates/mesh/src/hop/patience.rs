@@ -24,6 +24,8 @@ pub const PATIENT_SLOT: Duration = Duration::from_millis(1400);
 const PATIENT_SCARCITY: u8 = 2;
 /// How often a payment's piece is sent one way before another is tried.
 pub const SAME_WAY_SENDINGS: u8 = 3;
+/// How long a handset in a market waits on a trunk for its ward's answer. Nearly all come within this.
+pub const ANSWER_WAIT: Duration = Duration::from_secs(60);
 /// How long a handset stays where its ward's answer found it, in case that is repeated.
 pub const ANSWER_LINGER: Duration = Duration::from_secs(2);
 /// How long an ack that is not prompt goes on riding after its delay.

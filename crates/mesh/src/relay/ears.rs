@@ -11,7 +11,7 @@ use crate::channels::COMMON;
 use crate::hop::patience;
 use crate::wire::{End, Opened, Pocket, Who};
 
-const EARS_MAX: usize = 256;
+const EARS_MAX: usize = 1024;
 /// How long a handset is taken to stay on the common channel, and in a room, after it was last heard there.
 const COMMON_MEMORY: Duration = Duration::from_secs(600);
 const ROOM_MEMORY: Duration = Duration::from_secs(4);
@@ -22,24 +22,24 @@ struct Ear {
     span: core::ops::Range<Time>,
 }
 
-/// Those that are not waiting for an answer, the latest first.
+/// When each is not waiting for an answer, the latest first.
 #[derive(Default)]
 pub struct Ears(VecDeque<Ear>);
 
 impl Ears {
     pub fn hear(&mut self, now: Time, heard: Heard, frame: &Opened) {
         let Who::Pocket(pocket) = frame.speaker.who() else { return };
-        let ear = match frame.body.pieces.first().map(|(_, piece)| (piece.to, piece.urgency)) {
-            Some((End::Ward(_) | End::Relay(_), Urgency::Payment)) => None,
-            Some((End::Room(_), _)) => Some((heard.tuning.channel, now..now + ROOM_MEMORY)),
+        let (channel, span) = match frame.body.pieces.first().map(|(_, piece)| (piece.to, piece.urgency)) {
+            Some((End::Ward(_) | End::Relay(_), Urgency::Payment)) => {
+                (COMMON, now + patience::ANSWER_WAIT..now + COMMON_MEMORY)
+            }
+            Some((End::Room(_), _)) => (heard.tuning.channel, now..now + ROOM_MEMORY),
             _ if frame.body.acks.is_empty() => return,
-            _ => Some((COMMON, now + patience::ANSWER_LINGER..now + COMMON_MEMORY)),
+            _ => (COMMON, now + patience::ANSWER_LINGER..now + COMMON_MEMORY),
         };
         self.0.retain(|ear| ear.pocket != pocket);
-        if let Some((channel, span)) = ear {
-            self.0.truncate(EARS_MAX - 1);
-            self.0.push_front(Ear { pocket, channel, span });
-        }
+        self.0.truncate(EARS_MAX - 1);
+        self.0.push_front(Ear { pocket, channel, span });
     }
 
     pub fn channel_of(&self, now: Time, pocket: Pocket) -> Option<u8> {

@@ -24,8 +24,9 @@ const PAYMENT_PAUSES_MS: [u64; 6] = [500, 1500, 4000, 6000, 10_000, 20_000];
 const MISSES_TO_STAND_ASIDE: u8 = 4;
 /// After this many misses a piece is tried somewhere else.
 const MISSES_TO_MOVE_ON: u8 = 4;
-/// An answer that a busy market misses so often is most likely the twin of one that it has. If not, it asks again.
-const MARKET_ANSWER_TRIES: u8 = 4;
+/// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
+/// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
+const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -97,22 +98,29 @@ impl Relay {
         }
     }
 
+    pub(super) fn is_market_answer(&self, now: Time, piece: &Piece) -> bool {
+        let is_for_market =
+            matches!(piece.to, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
+        is_for_market
+            && piece.urgency == Urgency::Payment
+            && matches!(piece.from, End::Relay(_))
+            && self.core.shares.is_market_on(now)
+    }
+
     /// The handset did not answer. Whether the piece is still worth keeping.
     pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
         let End::Pocket(pocket, place) = held.piece.to else { return false };
         let misses = usize::from(held.pocket_misses);
         held.pocket_misses += 1;
         let pause = match held.piece.urgency {
+            _ if self.is_market_answer(now, &held.piece) => {
+                MARKET_ANSWER_PAUSES_MS.get(misses).copied().map(Duration::from_millis)
+            }
             Urgency::Payment => PAYMENT_PAUSES_MS.get(misses).copied().map(Duration::from_millis),
             _ if self.travel.is_on(now) => MARKET_DAY_PAUSES_S.get(misses).copied().map(Duration::from_secs),
             _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
         };
-        let is_answer = held.piece.urgency == Urgency::Payment && matches!(held.piece.from, End::Relay(_));
-        let is_given_up = is_answer
-            && held.pocket_misses >= MARKET_ANSWER_TRIES
-            && self.core.atlas.markets.contains(&place.spot)
-            && self.core.shares.is_market_on(now);
-        let Some(pause) = pause.filter(|_| !is_given_up) else { return false };
+        let Some(pause) = pause else { return false };
         held.ready += pause;
         held.due += pause;
         let atlas = &self.core.atlas;

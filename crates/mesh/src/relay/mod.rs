@@ -61,6 +61,10 @@ const HANDICAP_KM_MAX: f64 = 15.0;
 /// and if it may yet be brought by hand.
 const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
 
+/// A market's batches queue on their clerks' handsets, which send them again. One that came out of a relay's queue any
+/// later than this would be a twin, and so would its seal.
+const MARKET_QUEUE_LIFE: Duration = Duration::from_secs(60);
+
 pub struct Relay {
     pub core: Core,
     id: RelayId,
@@ -187,6 +191,15 @@ impl Relay {
             return self.core.arrive(now, held.piece);
         } else if self.spent.contains(now, &held.piece) {
             return;
+        }
+        let is_from_market =
+            matches!(held.piece.from, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
+        if is_from_market
+            && held.urgency == Urgency::Payment
+            && matches!(held.piece.to, End::Ward(_) | End::Relay(_))
+            && self.core.shares.is_market_on(now)
+        {
+            held.stale = now + MARKET_QUEUE_LIFE;
         }
         held.due = now + self.company_wait(held.urgency);
         if held.piece.port == Port::Post {

@@ -224,6 +224,14 @@ impl Relay {
                 Some(ward) => self.sender(now).call(&held.piece, ward),
                 None => Route::direct(Hop::All, SpreadingFactor::Sf7),
             }),
+            // Handed to the next relay, it would only be missed as often again.
+            End::Pocket(..)
+                if held.pocket_misses > 0
+                    && self.is_market_answer(now, &held.piece)
+                    && self.core.atlas.is_in_square(self.id.into()) =>
+            {
+                self.sender(now).last_try(&held.piece, held.pocket_misses)
+            }
             _ => (self.route_of_cry(&held.piece)).or_else(|| {
                 self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
             }),

@@ -9,9 +9,9 @@ use super::Relay;
 use crate::Port;
 use crate::wire::{End, Piece};
 
-/// Short, since anyone can say that an answer is spent.
-const MEMORY: Duration = Duration::from_secs(60);
-const SPENT_MAX: usize = 64;
+/// A batch that lay in some queue can bring another answer many minutes later.
+const MEMORY: Duration = Duration::from_secs(900);
+const SPENT_MAX: usize = 128;
 
 /// What such an answer begins with.
 pub type Opening = [u8; 4];
@@ -32,6 +32,7 @@ fn opens_with(piece: &Piece, opening: &Opening) -> bool {
 
 impl Relay {
     pub fn drop_answers(&mut self, now: Time, opening: Opening) {
+        self.spent.0.retain(|(_, known)| *known != opening);
         if self.spent.0.len() >= SPENT_MAX {
             self.spent.0.pop_front();
         }

@@ -183,6 +183,11 @@ impl Sender<'_> {
         best.into_iter().chain(by_any).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
+    /// The last hop of a ward's answer, whatever it costs.
+    pub fn last_try(&self, piece: &Piece, pocket_misses: u8) -> Option<Route> {
+        Some(Route { channel: self.answer_channel(piece, pocket_misses), ..self.last_hop(piece, 1.0, 0)? })
+    }
+
     /// A ward's answer to a handset in a market is tried where it waits for one, and the third time in four not.
     fn answer_channel(&self, piece: &Piece, pocket_misses: u8) -> Option<u8> {
         let (End::Relay(_), End::Pocket(pocket, place)) = (piece.from, piece.to) else { return None };

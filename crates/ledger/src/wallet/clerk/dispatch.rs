@@ -58,6 +58,10 @@ impl Sent {
         self.assure_at.map_or(self.send_at, |at| at.min(self.send_at))
     }
 
+    pub fn is_in_hand(&self) -> bool {
+        self.assure_at.is_some()
+    }
+
     pub fn is_shared(&self) -> bool {
         self.submission.batch.chains().nth(1).is_some()
     }

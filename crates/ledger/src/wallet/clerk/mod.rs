@@ -66,6 +66,10 @@ impl Clerk {
         self.room.holds(payer) || self.entrusted.iter().any(is_in_time)
     }
 
+    pub fn awaits_seal(&self) -> bool {
+        self.sent.iter().any(Sent::is_in_hand)
+    }
+
     pub fn is_in_room(&self) -> bool {
         self.room.is_inside()
     }
