@@ -19,7 +19,7 @@ const WAIT: Duration = Duration::from_secs(95);
 /// but never less than this share.
 const HEADWAY_SHARE_MIN: f32 = 0.65;
 /// Below so many seconds of spare airtime, the wait is so many times longer.
-const STRAINS: [(f32, f32); 6] = [(1.5, 4.0), (3.0, 2.4), (4.5, 1.6), (7.5, 1.45), (9.0, 1.3), (10.5, 1.15)];
+const STRAINS: [(f32, f32); 6] = [(1.5, 2.6), (3.0, 1.85), (4.5, 1.4), (7.5, 1.3), (9.0, 1.2), (10.5, 1.1)];
 /// Where trade is lighter the headway is a half or a quarter: below so many payments in memory, and with relays
 /// less scarce than this.
 const TRADE_STEPS: [f32; 2] = [12.0, 40.0];
@@ -31,9 +31,9 @@ const LONG_SILENCE: Duration = Duration::from_secs(180);
 const SILENT_STRAIN: f32 = 2.5;
 
 /// Below so many seconds of spare airtime, a ward's batches are so many seconds apart.
-const WARD_GAPS: [(f32, f32); 3] = [(1.5, 90.0), (3.0, 60.0), (4.5, 35.0)];
+const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
-const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 30.0), (1.35, 21.0), (1.25, 15.0)];
+const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
 const RUSH_GAP: Duration = Duration::from_secs(4);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
@@ -54,9 +54,6 @@ const ASSURANCE_GAP: Duration = Duration::from_secs(20);
 const ASSURANCE_GAP_MAX: Duration = Duration::from_secs(180);
 const ASSURANCES_PER_WAIT: u32 = 5;
 
-const MG: f32 = 1.0;
-const WG: f32 = 1.0;
-const ST: f32 = 1.0;
 impl Bustle {
     /// When a batch that is begun now is to leave. `None` if an order can leave at once.
     pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
@@ -82,7 +79,7 @@ impl Bustle {
 
     /// Wards share the ways to them, so none goes faster than the usual one can.
     fn strain(&self, now: Time, lane: &Lane) -> f32 {
-        let of = |lane: &Lane| libm::powf(below(&STRAINS, lane.spare(now)).unwrap_or(1.0), ST);
+        let of = |lane: &Lane| below(&STRAINS, lane.spare(now)).unwrap_or(1.0);
         let usual = self.lanes().iter().map(of).sum::<f32>() / self.lanes().len() as f32;
         of(lane).max(usual).max(if lane.silence(now) > Some(LONG_SILENCE) { SILENT_STRAIN } else { 1.0 })
     }
@@ -92,7 +89,7 @@ impl Bustle {
         let lane = self.lane(ward);
         let probe =
             lane.silence(turn.now).map(|silence| (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest));
-        Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0) * WG)
+        Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0))
             .max(probe.unwrap_or(WARD_GAP_MIN))
     }
 
@@ -155,7 +152,7 @@ impl Bustle {
 
 pub fn market_gap(turn: &Turn) -> Duration {
     let gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
-    gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap * MG))
+    gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
 }
 
 fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {
