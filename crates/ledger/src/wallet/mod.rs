@@ -44,7 +44,8 @@ pub struct Wallet {
     /// One for each ward that the household has a member in.
     clerks: Vec<Clerk>,
     bustle: Bustle,
-    is_stallholder: bool,
+    /// In a room a stallholder is deaf to its customers' certificates, and a clerk to its seal.
+    must_listen: bool,
 }
 
 /// A certificate as it was heard. A handset cannot afford to verify all that it overhears, so this one
@@ -80,7 +81,7 @@ impl Wallet {
             purses,
             clerks: wards.into_iter().map(Clerk::new).collect(),
             bustle: Bustle::new(turn.charter),
-            is_stallholder: false,
+            must_listen: false,
         };
         wallet.handle_timeout(turn);
         Ok(wallet)
@@ -171,9 +172,10 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        // A stallholder has customers to hear, and a handset that has just started cannot afford to be clerk.
-        let is_reluctant = turn.carrier.reserve() < CLERKS_RESERVE
-            || self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
+        let is_stallholder = self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
+        self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);
+        // A handset that has just started cannot afford to be clerk.
+        let is_reluctant = self.must_listen || turn.carrier.reserve() < CLERKS_RESERVE;
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
@@ -209,12 +211,8 @@ impl Wallet {
     /// The ward's room in which the handset should be listening, if any.
     pub fn room(&self) -> Option<WardId> {
         let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
-        // A stallholder would miss its own customers' certificates, and a clerk its seal.
         gathering.or_else(|| {
-            self.purses
-                .iter()
-                .find_map(|purse| purse.deliveries.room())
-                .filter(|_| !self.is_stallholder && !self.clerks.iter().any(Clerk::awaits_seal))
+            self.purses.iter().find_map(|purse| purse.deliveries.room()).filter(|_| !self.must_listen)
         })
     }
 

@@ -15,7 +15,9 @@ use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
 /// what the ward's round trip leaves of it,
-const WAIT: Duration = Duration::from_secs(95);
+const WAIT_PER_WARD: Duration = Duration::from_secs(19);
+const WARDS_MIN: u32 = 4;
+const WARD_MEMORY: Duration = Duration::from_secs(300);
 /// but never less than this share.
 const HEADWAY_SHARE_MIN: f32 = 0.65;
 /// Below so many seconds of spare airtime, the wait is so many times longer.
@@ -73,8 +75,16 @@ impl Bustle {
         let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
         let steps =
             if lane.spare(now) < VILLAGE_SPARE { TRADE_STEPS.len() } else { by_trade.max(by_scarcity) };
-        let wait = WAIT.mul_f32(self.strain(now, lane));
+        let wait = (WAIT_PER_WARD * self.wards_in_trade(now).max(WARDS_MIN)).mul_f32(self.strain(now, lane));
         wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps)
+    }
+
+    /// Every batch's seal comes in by the same few relays, whatever its ward.
+    fn wards_in_trade(&self, now: Time) -> u32 {
+        self.lanes()
+            .iter()
+            .filter(|lane| lane.left_at().is_some_and(|at| now.since(at) < WARD_MEMORY))
+            .count() as u32
     }
 
     /// Wards share the ways to them, so none goes faster than the usual one can.

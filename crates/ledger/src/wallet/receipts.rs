@@ -5,6 +5,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
@@ -19,14 +20,17 @@ const REPEAT_GAP: Duration = Duration::from_secs(5);
 /// From hearing a certificate to the first receipt, which is what a handset takes to verify it, and between receipts.
 const READING_DELAY: Duration = Duration::from_millis(2200);
 const READING_SLOT: Duration = Duration::from_millis(100);
-/// One is missed three times in ten.
+/// One is missed three times in ten. In a rush there is room for no more.
 const READINGS: usize = 2;
 /// How long a payer waits in the room. Its payee may have heard only the third call.
 pub const READING: Duration = Duration::from_secs(15);
 
-/// Any will do. In a rush the large wards' own are full.
+/// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn reading_room(batch: &Batch, charter: &Charter) -> WardId {
-    WardId::at((batch.stamp.0 as usize + batch.ward.index()) % charter.wards.len())
+    let mut wards: Vec<_> = (0..charter.wards.len()).map(WardId::at).collect();
+    wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
+    let middling = (wards.len() - 1) / 2;
+    wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
 }
 
 /// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
@@ -50,12 +54,12 @@ impl Receipts {
     }
 
     /// For the order at this place of a batch whose certificate has just been called out.
-    pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize) {
+    pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) {
         let is_same_payee = |order: &Order| {
             order.payment().map(|(to, _)| to) == batch.orders[place].payment().map(|(to, _)| to)
         };
         let slot = batch.orders.iter().position(is_same_payee).unwrap_or(place);
-        for reading in 0..READINGS {
+        for reading in 0..if is_rush { 1 } else { READINGS } {
             let at = turn.now + READING_DELAY + READING_SLOT * (slot + reading * batch.orders.len()) as u32;
             self.to_read_out
                 .entry((at, reading_room(batch, turn.charter)))

@@ -32,6 +32,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(20);
 const SILENT_OFFERS: u32 = 2;
 /// A clerk that has not taken an order after so many offers is given up on.
 const OFFERS_MAX: u32 = 10;
+/// In a crush, after up to so many more: an order that goes alone costs the relays as much as thirty.
+const CRUSH_OFFERS_MAX: u32 = 30;
 /// How long a stallholder who found no clerk goes back to its customers for.
 const LOOK_AGAIN: Duration = Duration::from_secs(4);
 /// A new clerk stays at least this long, in case the room has one already.
@@ -180,7 +182,7 @@ impl Room {
                 }
                 false => Duty::Offering(offers.paused(turn)),
             };
-        } else if offers.made >= OFFERS_MAX {
+        } else if offers.made >= OFFERS_MAX + offers.rivals.min(CRUSH_OFFERS_MAX) {
             self.leave_with_tray();
         } else if offers.in_silence < SILENT_OFFERS {
             self.offer(turn, offers);

@@ -3,6 +3,8 @@
 use harrow_base::radio::{Answer, Command, Heard, Tuning};
 use harrow_base::{Duration, Time};
 
+use rand::Rng;
+
 use crate::channels::COMMON;
 use crate::hop::Core;
 
@@ -21,6 +23,8 @@ pub enum Rank {
     /// Its sender will ask again. In a rush hundreds have one, and if they all stayed in line for the channel
     /// they would drown the very answers that they are waiting for.
     Question,
+    /// A question that no payment waits for.
+    Reminder,
     /// A text in a market.
     Text,
 }
@@ -36,6 +40,19 @@ const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
 const TEXT_BACKOFF: Duration = Duration::from_secs(1);
 const TEXT_DOUBLINGS_MAX: u8 = 5;
 
+const REMINDER_CLEARS: u8 = 2;
+const SLOTS_PER_LOAD: f32 = 30.0;
+
+impl Rank {
+    fn clears(self) -> u8 {
+        match self {
+            Self::Text => TEXT_CLEARS,
+            Self::Reminder => REMINDER_CLEARS,
+            _ => 1,
+        }
+    }
+}
+
 /// Carrier sense with backoff.
 #[derive(Default)]
 pub struct Access {
@@ -43,6 +60,8 @@ pub struct Access {
     heard_on: Option<Tuning>,
     /// The share of the last seconds that the channel was busy, as of `last_end`.
     load: f32,
+    /// The same for long frames, which in a market are batches and certificates.
+    long_load: f32,
     /// Texts keep off a market's channel until then.
     pub texts_from: Time,
     /// Clear answers in a row for a text, and how often in a row one has been turned away.
@@ -63,6 +82,8 @@ impl Access {
     const CROWD_LOAD: f32 = 0.04;
     /// A frame is sensed this long after its sender decided on it: the turnaround, three symbols, and a little.
     const SLOT: Duration = Duration::from_millis(15);
+    const PAYMENT_SLOTS_MIN: u32 = 3;
+    const LONG_FRAME: Duration = Duration::from_millis(200);
     const CAREFUL_LOAD: f32 = 0.2;
     /// How long a careful handset waits for a frame to follow.
     const FRAME_WAIT: Duration = Duration::from_millis(700);
@@ -70,15 +91,18 @@ impl Access {
     const BACKOFF: Duration = Duration::from_millis(120);
     const OFFER_BACKOFF: Duration = Duration::from_millis(250);
     const OFFER_DOUBLINGS_MAX: u8 = 6;
-    const QUESTION_TRIES: u8 = 2;
+    const QUESTION_TRIES: u8 = 3;
     const DOUBLINGS_MAX: u8 = 6;
     /// A clear channel is no longer known to be clear after this.
     const CLEAR_LIFE: Duration = Duration::from_millis(100);
 
     /// Says whether the handset was waiting for this frame to end.
     pub fn heard(&mut self, now: Time, heard: Heard) -> bool {
-        self.load =
-            self.load(now) + heard.tuning.sf.time_on_air(heard.bytes.len()).as_secs_f32() / Self::MEMORY_S;
+        let airtime = heard.tuning.sf.time_on_air(heard.bytes.len());
+        let share = airtime.as_secs_f32() / Self::MEMORY_S;
+        self.long_load =
+            self.long_load * self.kept(now) + if airtime > Self::LONG_FRAME { share } else { 0.0 };
+        self.load = self.load(now) + share;
         (self.last_end, self.heard_on) = (now, Some(heard.tuning));
         if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
             self.texts_from = self.texts_from.max(now + RUSH_MEMORY);
@@ -97,7 +121,16 @@ impl Access {
     }
 
     pub fn load(&self, now: Time) -> f32 {
-        self.load / (1.0 + now.since(self.last_end).as_secs_f32() / Self::MEMORY_S)
+        self.load * self.kept(now)
+    }
+
+    fn kept(&self, now: Time) -> f32 {
+        1.0 / (1.0 + now.since(self.last_end).as_secs_f32() / Self::MEMORY_S)
+    }
+
+    /// How many slots after a frame are kept for payments. With one, half of a rush's certificates met another.
+    fn payment_slots(&self, now: Time) -> u32 {
+        Self::PAYMENT_SLOTS_MIN + (self.long_load * self.kept(now) * SLOTS_PER_LOAD) as u32
     }
 
     /// The tuning that has just been found clear, if any.
@@ -107,23 +140,25 @@ impl Access {
 
     /// Asks the radio, or wakes the handset when its backoff is over.
     pub fn sense(&mut self, core: &mut Core, now: Time, tuning: Tuning, rank: Rank) -> Option<Command> {
-        let (gap, spread) = match rank {
-            Rank::Answer => (Duration::ZERO, Duration::ZERO),
-            Rank::Call => (Self::SLOT, Self::SLOT / 8),
-            Rank::First => (Self::SLOT * 2, Self::SLOT / 8),
-            Rank::Offer => (Self::SLOT, Self::SLOT * 2),
-            Rank::Rest | Rank::Question | Rank::Text => (Self::SLOT * 3, Self::SLOT * 6),
+        let slots = self.payment_slots(now);
+        let (first, count) = match rank {
+            Rank::Answer => (0, 1),
+            Rank::Call | Rank::First => (1, slots),
+            Rank::Offer => (1, 3),
+            Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => (1 + slots, 6),
         };
-        // On a crowded channel, the only safe time to start is in one's own slot after a frame.
+        let (gap, end) = (Self::SLOT * first, Self::SLOT * (first + count));
+        // On a crowded channel, the only safe time to start is in a slot after a frame.
         let is_careful = matches!(rank, Rank::Call | Rank::First)
             && self.heard_on == Some(tuning)
             && self.load(now) > Self::CAREFUL_LOAD;
         if now < self.last_end + gap {
             // All who were put off by the gap must not come back at its end together.
-            let after = self.last_end + gap + core.jitter(spread);
-            self.not_before = self.not_before.max(after);
-        } else if is_careful && (gap + Self::SLOT / 2..Self::FRAME_WAIT).contains(&now.since(self.last_end)) {
-            (self.not_before, self.awaits_gap) = (self.last_end + Self::FRAME_WAIT, true);
+            let slot = gap + Self::SLOT * core.dice.random_range(0..count);
+            self.not_before = self.not_before.max(self.last_end + slot);
+        } else if is_careful && (end..Self::FRAME_WAIT).contains(&now.since(self.last_end)) {
+            (self.not_before, self.awaits_gap) =
+                (self.last_end + Self::FRAME_WAIT + core.jitter(Self::FRAME_WAIT / 2), true);
         }
         if now < self.not_before {
             core.wake_at(self.not_before);
@@ -136,7 +171,7 @@ impl Access {
 
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
         match (answer, self.sensing.take()) {
-            (Answer::Clear, Some((_, Rank::Text))) if self.clears + 1 < TEXT_CLEARS => {
+            (Answer::Clear, Some((_, rank))) if self.clears + 1 < rank.clears() => {
                 self.clears += 1;
                 self.not_before = now + TEXT_SENSE_GAP + core.jitter(TEXT_SENSE_GAP);
             }
@@ -144,26 +179,27 @@ impl Access {
                 (self.clear, self.clears, self.text_refusals) = (Some((tuning, now)), 0, 0);
             }
             (Answer::Busy, Some((_, Rank::Text))) => {
-                self.not_before = now + Self::SLOT;
                 let span = TEXT_BACKOFF * (1 << self.text_refusals.min(TEXT_DOUBLINGS_MAX));
                 self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
                 (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));
                 // A text that is too old to be held back would otherwise sense again without a pause.
                 self.not_before = now + Self::SLOT + core.jitter(Self::BACKOFF);
             }
-            (Answer::Clear, Some((tuning, _))) => (self.clear, self.busy) = (Some((tuning, now)), 0),
+            (Answer::Clear, Some((tuning, _))) => {
+                (self.clear, self.busy, self.clears) = (Some((tuning, now)), 0, 0)
+            }
             (Answer::Busy, Some((tuning, rank))) => {
                 let span = match rank {
                     Rank::Offer => Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX)),
                     Rank::Answer | Rank::Call | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }
-                    Rank::Rest | Rank::Question | Rank::Text => {
+                    Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => {
                         Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX))
                     }
                 };
                 self.not_before = now + Self::SLOT + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
-                self.busy = self.busy.saturating_add(1);
+                (self.busy, self.clears) = (self.busy.saturating_add(1), 0);
                 self.awaits_gap = matches!(rank, Rank::Answer | Rank::Call | Rank::First);
             }
             _ => self.last_end = now,

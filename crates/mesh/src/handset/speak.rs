@@ -113,6 +113,7 @@ impl Handset {
 
             _ if piece.is_offer() => Rank::Offer,
             (End::Room(_), _) => Rank::Answer,
+            (End::Pocket(..), Hop::All) if *purpose == Purpose::Retries => Rank::Reminder,
             (_, Hop::All) if *purpose == Purpose::Retries => Rank::Question,
             (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
 
@@ -120,7 +121,7 @@ impl Handset {
             _ if *urgency == Urgency::Payment => Rank::First,
             _ => Rank::Rest,
         };
-        if rank == Rank::Question && self.access.is_crowded_out() {
+        if matches!(rank, Rank::Question | Rank::Reminder) && self.access.is_crowded_out() {
             self.core.custody.waiting.remove(index);
             self.access.hurry();
             self.core.wake_at(now);

@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::hop::Held;
+use crate::hop::{Held, patience};
 use crate::route::KEEPER_SILENCE_MAX;
 use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 
@@ -27,6 +27,8 @@ const MISSES_TO_MOVE_ON: u8 = 4;
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
+
+const LONG_ANSWER_RESERVE: Duration = Duration::from_secs(5);
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -107,6 +109,15 @@ impl Relay {
             && self.core.shares.is_market_on(now)
     }
 
+    /// A whole certificate costs the way into a market what three batches' seals do, and is nearly always to be had
+    /// there already.
+    pub(super) fn is_too_dear(&self, now: Time, held: &Held) -> bool {
+        held.piece.bytes.len() > patience::BATCH_BYTES
+            && self.is_market_answer(now, &held.piece)
+            && self.core.atlas.is_in_square(self.id.into())
+            && self.core.shares.allowance(now, false).headroom < LONG_ANSWER_RESERVE
+    }
+
     /// The handset did not answer. Whether the piece is still worth keeping.
     pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
         let End::Pocket(pocket, place) = held.piece.to else { return false };
@@ -121,6 +132,8 @@ impl Relay {
             _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
         };
         let Some(pause) = pause else { return false };
+        // Two relays that have the same answer would go on spoiling each other's tries.
+        let pause = pause + self.core.jitter(Duration::from_millis(600));
         held.ready += pause;
         held.due += pause;
         let atlas = &self.core.atlas;

@@ -189,7 +189,7 @@ impl Relay {
     fn take(&mut self, now: Time, mut held: Held) {
         if self.is_end_of(held.piece.to) {
             return self.core.arrive(now, held.piece);
-        } else if self.spent.contains(now, &held.piece) {
+        } else if self.spent.contains(now, &held.piece) || self.is_too_dear(now, &held) {
             return;
         }
         let is_from_market =
