@@ -19,9 +19,6 @@ const TYPICAL_BYTES: usize = 100;
 const HANDSET_PRICE: f32 = 0.25;
 /// The extra price of the relay that carries the most through traffic. See `journal/wards.md`.
 const BOTTLENECK_PRICE: f32 = 1.5;
-/// And of one that a market hears this often.
-const GATE_PRICE: f32 = 3.0;
-const GATE_CHANCE: f32 = 0.6;
 /// How often through traffic is routed again at the prices so far, to spread it as the mesh would.
 const SPREADING_ROUNDS: usize = 16;
 /// A way by other relays against a direct hop of the same airtime: nobody overhears it, and the
@@ -63,7 +60,6 @@ impl<'a> Ways<'a> {
         };
         ways.hops = (0..survey.sites.len()).map(|site| ways.hops_from(SiteId::at(site))).collect();
         ways.raise_bottlenecks(&markets.concat(), homes);
-        ways.raise_gates(&markets.concat());
         ways.between = (0..relays).map(|relay| ways.costs_between(relay)).collect();
         ways.overhearing =
             (0..relays).map(|from| (0..relays).map(|to| ways.chance_at_sf7(from, to)).collect()).collect();
@@ -146,15 +142,6 @@ impl<'a> Ways<'a> {
             }
         }
         tree
-    }
-
-    /// However the rest is spread, every seal must come in by a relay that the market's handsets can hear.
-    fn raise_gates(&mut self, markets: &[SiteId]) {
-        for relay in 0..self.relays() {
-            if markets.iter().any(|market| self.chance_at_sf7(relay, market.index()) > GATE_CHANCE) {
-                self.prices[relay] += GATE_PRICE;
-            }
-        }
     }
 
     /// Prices each relay by its share of the traffic between the markets and the members' homes.

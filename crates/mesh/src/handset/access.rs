@@ -34,14 +34,16 @@ const RUSH_LOAD: f32 = 0.48;
 const RUSH_MEMORY: Duration = Duration::from_secs(60);
 /// A jammed channel delivers few frames, and so looks idle to one who counts them. A text must instead find it clear so
 /// many times, at least this far apart.
-const TEXT_CLEARS: u8 = 3;
+const TEXT_CLEARS: u8 = 4;
 const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
 /// If it does not, it waits this long, doubling so many times.
 const TEXT_BACKOFF: Duration = Duration::from_secs(1);
 const TEXT_DOUBLINGS_MAX: u8 = 5;
 
+/// The same for a reminder.
 const REMINDER_CLEARS: u8 = 2;
-const SLOTS_PER_LOAD: f32 = 30.0;
+/// Slots for payments, for a channel full of long frames. 15 to 50 did as well as each other.
+const SLOTS_PER_LOAD: f32 = 20.0;
 
 impl Rank {
     fn clears(self) -> u8 {

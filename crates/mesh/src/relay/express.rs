@@ -16,9 +16,6 @@ use crate::route::height_of;
 use crate::wire::{Hop, Opened, Piece, Receipt, Speaker, Takers};
 
 const STANDBYS_MAX: usize = 64;
-/// The relays at a market are the only way back into it. With less airtime than this, one of them no longer stands
-/// behind other takers of what is going out: half the time they have the piece, and otherwise its sender tries again.
-const BACKSTOP_RESERVE: Duration = Duration::from_millis(4000);
 /// How long each taker has to answer for a piece that has gone on already.
 const ANSWER_SLOT: Duration = Duration::from_millis(90);
 
@@ -113,11 +110,6 @@ impl Relay {
         let is_dry = fresh.urgency == Urgency::Payment
             && allowed < SpreadingFactor::Sf7.time_on_air(rivals.bytes)
             && !self.is_end_of(fresh.piece.to);
-        let is_backstop =
-            place > 0 && self.is_at_market() && fresh.is_fresh_payment() && !self.is_end_of(fresh.piece.to);
-        if is_backstop && allowed < BACKSTOP_RESERVE {
-            return;
-        }
         let slot = patience::taker_slot(rivals.are_patient);
         let turn = match (is_new, is_dry) {
             (false, _) => ANSWER_SLOT * place,
@@ -131,10 +123,6 @@ impl Relay {
             self.express.standbys.push(Standby { name, held, rivals, takers, turn, due });
             self.core.wake_at(due);
         }
-    }
-
-    fn is_at_market(&self) -> bool {
-        self.core.atlas.is_in_square(self.id.into())
     }
 
     /// A copy that is heard from a fellow taker, or from further downhill, makes this relay's own needless.
