@@ -127,9 +127,10 @@ impl Mesh {
 
     /// Handsets only: listen in a ward's room, or with `None` go back to the common channel. Relays
     /// cannot reach a handset while it is in a room.
-    pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {
+    /// A visitor listens there only once it has had its say, which in a rush can take many seconds.
+    pub fn enter_room(&mut self, now: Time, room: Option<WardId>, is_visit: bool) {
         if let Kind::Handset(handset) = &mut self.0 {
-            handset.enter_room(now, room);
+            handset.enter_room(now, room, is_visit);
         }
     }
 

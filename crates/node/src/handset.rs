@@ -8,7 +8,7 @@ use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Dice, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, WardId};
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{Payment, Taking, Wallet};
@@ -34,7 +34,7 @@ pub struct Handset {
     wallet: Wallet,
     /// A guest has none.
     post: Option<Post>,
-    room: Option<WardId>,
+
     /// Where the charter names a steward.
     reader: Option<Reader>,
     desk: Option<Desk>,
@@ -63,7 +63,7 @@ impl Handset {
         let reader =
             chassis.with_turn(boot.now, |turn| Reader::new(turn, members[0].0, boot.disk, boot.start))?;
         chassis.met = reader.as_ref().is_some_and(Reader::is_newcomer).then(Vec::new);
-        let mut handset = Self { chassis, wallet, post: post.transpose()?, room: None, reader, desk: None };
+        let mut handset = Self { chassis, wallet, post: post.transpose()?, reader, desk: None };
         handset.with_post(boot.now, |_| ());
         Ok(handset)
     }
@@ -161,10 +161,7 @@ impl Handset {
             }
         }
         self.brief_reader(now);
-        if self.room != self.wallet.room() {
-            self.room = self.wallet.room();
-            self.chassis.mesh.enter_room(now, self.room);
-        }
+        self.chassis.mesh.enter_room(now, self.wallet.room(), self.wallet.is_visiting());
     }
 }
 

@@ -38,6 +38,8 @@ use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
 const CLERKS_RESERVE: Duration = Duration::from_secs(2);
+/// The same at a market, where there are thirty to answer and the batch is sent slowly, to carry further.
+const MARKET_CLERKS_RESERVE: Duration = Duration::from_secs(9);
 
 pub struct Wallet {
     purses: Vec<Purse>,
@@ -175,7 +177,8 @@ impl Wallet {
         let is_stallholder = self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);
         // A handset that has just started cannot afford to be clerk.
-        let is_reluctant = self.must_listen || turn.carrier.reserve() < CLERKS_RESERVE;
+        let needed = if self.bustle.is_thronged(turn) { MARKET_CLERKS_RESERVE } else { CLERKS_RESERVE };
+        let is_reluctant = self.must_listen || turn.carrier.reserve() < needed;
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
@@ -214,6 +217,11 @@ impl Wallet {
         gathering.or_else(|| {
             self.purses.iter().find_map(|purse| purse.deliveries.room()).filter(|_| !self.must_listen)
         })
+    }
+
+    /// Whether it goes into a room only to hand an order over, and had better be on the common channel.
+    pub fn is_visiting(&self) -> bool {
+        self.must_listen && !self.clerks.iter().any(Clerk::is_at_desk)
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

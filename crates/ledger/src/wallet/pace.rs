@@ -15,7 +15,7 @@ use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
 /// what the ward's round trip leaves of it,
-const WAIT_PER_WARD: Duration = Duration::from_secs(19);
+const WAIT_PER_WARD: Duration = Duration::from_secs(17);
 const WARDS_MIN: u32 = 4;
 const WARD_MEMORY: Duration = Duration::from_secs(300);
 /// but never less than this share.
@@ -37,7 +37,7 @@ const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_secs(4);
+pub const RUSH_GAP: Duration = Duration::from_secs(4);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and the least, so that their tours do not collide.
@@ -49,6 +49,7 @@ const YOUTH_SHARE: f32 = 0.15;
 const LISTEN_MARGIN: Duration = Duration::from_secs(1);
 /// With so many payments in memory, frames collide enough to double a round trip.
 const SLOW_PAYMENTS: f32 = 600.0;
+const RUSH_DELAY: f32 = 0.6;
 
 /// How often a clerk tells its payers that their batch is still in hand. It is twice this in a rush, and grows with the
 /// wait: otherwise a long queue of clerks would fill the channel.
@@ -153,7 +154,7 @@ impl Bustle {
         let patience = self.lane(ward).patience(turn.now);
         if self.is_thronged(turn) {
             let rush = (self.payments(turn.now) / SLOW_PAYMENTS).min(1.0);
-            patience.mul_f32(1.0 + rush * rush)
+            patience.mul_f32(1.0 + RUSH_DELAY * rush * rush)
         } else {
             turn.allow_for_queues(patience)
         }

@@ -110,6 +110,10 @@ impl Room {
         matches!(self.duty, Duty::Offering(_) | Duty::Clerk(_))
     }
 
+    pub fn is_clerk(&self) -> bool {
+        matches!(self.duty, Duty::Clerk(_))
+    }
+
     pub fn holds(&self, payer: MemberId) -> bool {
         self.tray.iter().any(|held| held.order.payer == payer)
     }

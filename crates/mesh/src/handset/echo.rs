@@ -30,6 +30,8 @@ const OWN_RESTS_MAX: u8 = 12;
 const OWN_REST: Duration = Duration::from_millis(800);
 /// On a faint link residents share slots, so long as a slot has a hearer at most this often.
 const SLOT_TAKEN_CHANCE: f32 = 0.2;
+/// What a clerk's own copies must leave it. One with no airtime to call out its certificate keeps thirty people waiting.
+const CALLS_RESERVE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -196,7 +198,8 @@ impl Echoes {
         let (tuning, copies_left) = (task.tuning(), task.copies_left - 1);
         let bytes = [&task.bytes[..], &[copies_left]].concat();
         let airtime = tuning.sf.time_on_air(bytes.len());
-        if core.shares.allowance(now, false).headroom < airtime {
+        let kept = if task.is_own { CALLS_RESERVE } else { Duration::ZERO };
+        if core.shares.allowance(now, false).headroom < airtime + kept {
             return None;
         }
         core.shares.spend(now, airtime, Duration::ZERO);

@@ -53,6 +53,7 @@ pub struct Handset {
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
+    is_visiting: bool,
     spoke_in_room_at: Time,
     left_room_at: Time,
     /// What the radio was last told to listen to.
@@ -101,6 +102,7 @@ impl Handset {
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
+            is_visiting: false,
             spoke_in_room_at: Time::ZERO,
             left_room_at: Time::ZERO,
             listening: None,
@@ -134,7 +136,8 @@ impl Handset {
         }
     }
 
-    pub fn enter_room(&mut self, now: Time, room: Option<WardId>) {
+    pub fn enter_room(&mut self, now: Time, room: Option<WardId>, is_visit: bool) {
+        self.is_visiting = is_visit;
         if self.room != room {
             (self.room, self.left_room_at) = (room, now);
             self.core
@@ -150,8 +153,11 @@ impl Handset {
     }
 
     pub fn spoke_in_room_at(&self, now: Time) -> Time {
-        let is_waiting = self.core.custody.waiting.iter().any(|held| matches!(held.piece.to, End::Room(_)));
-        if is_waiting { now } else { self.spoke_in_room_at }
+        if self.waits_to_speak_in_room() { now } else { self.spoke_in_room_at }
+    }
+
+    fn waits_to_speak_in_room(&self) -> bool {
+        self.core.custody.waiting.iter().any(|held| matches!(held.piece.to, End::Room(_)))
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {

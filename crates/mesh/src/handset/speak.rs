@@ -54,7 +54,10 @@ impl Handset {
     fn wanted_tuning(&self, now: Time) -> Tuning {
         match (self.ack_tuning, self.room) {
             (Some(tuning), _) if self.core.custody.awaits_prompt_ack() => tuning,
-            (_, Some(ward)) if !self.locator.awaits_answer(now) => {
+            (_, Some(ward))
+                if !self.locator.awaits_answer(now)
+                    && !(self.is_visiting && self.waits_to_speak_in_room()) =>
+            {
                 Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
             }
             _ if now < self.answer_due => {

@@ -133,7 +133,7 @@ fn the_longest_parcel_is_cut_and_put_together_and_one_frame_holds_what_is_promis
 fn only_those_in_a_room_hear_it_and_they_miss_what_is_said_outside() {
     let mut valley = Valley::new(1);
     valley.carry(ANN, MARKET);
-    valley.with(MEG, |mesh, now| mesh.enter_room(now, Some(WardId(0))));
+    valley.with(MEG, |mesh, now| mesh.enter_room(now, Some(WardId(0)), false));
     for _ in 0..5 {
         valley.send(MAX, Address::Room(WardId(0)), Payment, b"inside");
         valley.send(MAX, Address::Nearby, Payment, b"outside");

@@ -70,6 +70,10 @@ impl Clerk {
         self.sent.iter().any(Sent::is_in_hand)
     }
 
+    pub fn is_at_desk(&self) -> bool {
+        self.room.is_clerk()
+    }
+
     pub fn is_in_room(&self) -> bool {
         self.room.is_inside()
     }
