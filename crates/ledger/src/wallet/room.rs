@@ -27,7 +27,7 @@ const ANSWER_WAIT: Duration = Duration::from_millis(1000);
 /// The next offer is put off by up to this much for each that others were heard to make, so that a crowded
 /// room slows down rather than fills with repeats.
 const WAIT_PER_RIVAL: Duration = Duration::from_millis(400);
-const PAUSE_MAX: Duration = Duration::from_secs(20);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// A room in which so many offers draw no roll call has no clerk. One does that in eight by chance.
 const SILENT_OFFERS: u32 = 2;
 /// A clerk that has not taken an order after so many offers is given up on.

@@ -14,7 +14,7 @@ use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tall
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
-use crate::wallet::pace::{RUSH_GAP, market_gap};
+use crate::wallet::pace::market_gap;
 
 /// How often a clerk that is held up looks whether it still is.
 const LOOK: Duration = Duration::from_secs(10);
@@ -81,11 +81,14 @@ impl Sent {
             now < lost_at && !bustle.lane(ticket.ward).has_overtaken(sent_at)
         };
         self.away = self.away.filter(is_awaited);
-        // While the relays have airtime, a batch that was lost once need not stand in line again.
-        let has_had_its_wait = self.sendings == 1 && gap <= RUSH_GAP;
+
         if self.away.is_some() {
             return Some(now + GLANCE);
-        } else if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) && !has_had_its_wait {
+        } else if self.sendings == 1 && !bustle.lane(ticket.ward).is_silent(now) {
+            // A batch that was lost once has had its wait, but those who come after must allow for it.
+            bustle.line.join(now, gap);
+            return None;
+        } else if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) {
             let known_at = bustle.knows_line_at(turn, ticket);
             if known_at > now {
                 return Some(known_at.min(now + GLANCE));
