@@ -15,7 +15,7 @@ use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
 /// what the ward's round trip leaves of it,
-const WAIT_PER_WARD: Duration = Duration::from_secs(17);
+const WAIT_PER_WARD: Duration = Duration::from_secs(19);
 const WARDS_MIN: u32 = 4;
 const WARD_MEMORY: Duration = Duration::from_secs(300);
 /// but never less than this share.
@@ -50,6 +50,8 @@ const LISTEN_MARGIN: Duration = Duration::from_secs(1);
 /// With so many payments in memory, frames collide enough to double a round trip.
 const SLOW_PAYMENTS: f32 = 600.0;
 const RUSH_DELAY: f32 = 0.6;
+/// Where relays are so short that batches are kept apart, one may lie in a queue for so many gaps.
+const PATIENCE_GAPS: u32 = 5;
 
 /// How often a clerk tells its payers that their batch is still in hand. It is twice this in a rush, and grows with the
 /// wait: otherwise a long queue of clerks would fill the channel.
@@ -154,7 +156,7 @@ impl Bustle {
         let patience = self.lane(ward).patience(turn.now);
         if self.is_thronged(turn) {
             let rush = (self.payments(turn.now) / SLOW_PAYMENTS).min(1.0);
-            patience.mul_f32(1.0 + RUSH_DELAY * rush * rush)
+            patience.mul_f32(1.0 + RUSH_DELAY * rush * rush).max(market_gap(turn) * PATIENCE_GAPS)
         } else {
             turn.allow_for_queues(patience)
         }

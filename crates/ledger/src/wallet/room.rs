@@ -38,6 +38,8 @@ const CRUSH_OFFERS_MAX: u32 = 30;
 const LOOK_AGAIN: Duration = Duration::from_secs(4);
 /// A new clerk stays at least this long, in case the room has one already.
 const STAY_MIN: Duration = Duration::from_millis(1500);
+/// One who spent the headway in a crush still stays for this share of it, or a rush would end in scraps.
+const STAY_SHARE: f32 = 0.35;
 /// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
 const CHECKS_MAX: u32 = 4;
 /// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
@@ -88,6 +90,8 @@ pub struct Room {
     tray: Vec<SignedOrder>,
     /// When the batch leaves, if this handset has to be its clerk.
     leaves_at: Time,
+    /// And the least that it then stays.
+    stay: Duration,
     /// In the room a stallholder is deaf to its customers, so it leaves being the clerk to others.
     is_reluctant: bool,
     /// A tray that is ready to go to the ward.
@@ -101,6 +105,7 @@ impl Room {
             duty: Duty::Away,
             tray: Vec::new(),
             leaves_at: Time::ZERO,
+            stay: Duration::ZERO,
             is_reluctant: false,
             closed: None,
         }
@@ -134,6 +139,8 @@ impl Room {
             Duty::Clerk(_) => {}
             _ => {
                 (self.leaves_at, self.is_reluctant) = (leaves_at, is_reluctant);
+                self.stay =
+                    if is_reluctant { Duration::ZERO } else { leaves_at.since(turn.now).mul_f32(STAY_SHARE) };
                 self.offer(turn, Offers::default());
             }
         }
@@ -255,7 +262,7 @@ impl Room {
     }
 
     fn take_over(&mut self, turn: &mut Turn) {
-        self.leaves_at = self.leaves_at.max(turn.now + STAY_MIN);
+        self.leaves_at = self.leaves_at.max(turn.now + self.stay.max(STAY_MIN));
         let (name, called_at) = (turn.dice.random(), turn.now);
         self.duty =
             Duty::Clerk(Desk { name, called_at, call_at: None, checks: 0, taken: Default::default() });

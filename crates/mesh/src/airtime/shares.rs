@@ -30,7 +30,7 @@ const BYSTANDER_RESERVE_SHARE: f32 = 0.25;
 const PAYING_PACE_FULL: f32 = 0.35;
 /// The share of the hour that a rush takes. Texts may not lift the pace into it: what they take now, payments that go on
 /// at their own pace never give back.
-const RUSH_SHARE: f32 = 0.42;
+const RUSH_SHARE: f32 = 0.55;
 /// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
 const PRESSED_SHARE: f32 = 0.35;
 /// A market is gathering once so many handsets have been heard to arrive lately.
