@@ -59,6 +59,8 @@ pub struct Ward {
     pub seats: [RelayId; SEATS],
     /// In the order of their numbers.
     pub members: Vec<MemberId>,
+    /// The first spot of the market that is nearest their homes, if the exchange has any.
+    pub market: Option<SiteId>,
 }
 
 /// What a steward gathers to found an exchange.
@@ -133,6 +135,12 @@ impl Charter {
 
     pub fn ward(&self, ward: WardId) -> &Ward {
         &self.wards[ward.index()]
+    }
+
+    /// The wards that use the same market as this one, itself among them.
+    pub fn fellow_wards(&self, ward: WardId) -> impl Iterator<Item = WardId> + Clone {
+        let market = self.ward(ward).market;
+        (0..self.wards.len()).map(WardId::at).filter(move |&other| self.ward(other).market == market)
     }
 
     pub fn witnesses(&self, member: MemberId) -> &[RelayId; SEATS] {

@@ -16,7 +16,7 @@ pub const COMMON: u8 = 0;
 /// share a channel unless the band leaves no choice.
 pub struct Channels {
     rooms: Range<u8>,
-    /// Each ward's place in order of size, the largest first.
+    /// Each ward's place in order of size among those of its market, the largest first.
     ward_ranks: Vec<u16>,
     uplinks: Range<u8>,
     trunks: Range<u8>,
@@ -33,9 +33,9 @@ impl Channels {
                 (1..trunks, uplinks..trunks, trunks..count)
             }
         };
-        let sizes: Vec<_> = charter.wards.iter().map(|ward| ward.members.len()).zip(0u16..).collect();
-        let ward_ranks =
-            sizes.iter().map(|size| sizes.iter().filter(|&other| other > size).count() as u16).collect();
+        let size = |ward| (charter.ward(ward).members.len(), ward);
+        let rank = |ward| charter.fellow_wards(ward).filter(|&other| size(other) > size(ward)).count() as u16;
+        let ward_ranks = (0..charter.wards.len()).map(WardId::at).map(rank).collect();
         Self { rooms, ward_ranks, uplinks, trunks }
     }
 

@@ -73,6 +73,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         key: key.clone(),
     };
     let ward = |index: usize| Ward {
+        market: None,
         seats: std::array::from_fn(|seat| RelayId::at(7 * index + seat)),
         members: (0..MEMBERS).filter(|&member| ward_of(member) == index).map(MemberId::at).collect(),
     };

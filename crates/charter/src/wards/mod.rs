@@ -49,7 +49,7 @@ pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: 
     for (market, homes) in catchments {
         let seating = Seating::new(&ways, market.map(|market| &markets[market][..]));
         let chosen = cover::choose(survey, &seating, &homes, &seated);
-        wards.extend(fill(&seating, &chosen, &homes));
+        wards.extend(fill(&seating, &chosen, &homes, market.map(|market| markets[market][0])));
         seated.extend(chosen);
     }
     wards
@@ -83,10 +83,10 @@ fn nearest_market(survey: &Survey, markets: &[Vec<SiteId>], home: SiteId) -> Opt
 }
 
 /// Gives each home to the ward that serves it most cheaply, among those that may.
-fn fill(seating: &Seating, chosen: &[Seats], homes: &[Home]) -> Vec<Ward> {
+fn fill(seating: &Seating, chosen: &[Seats], homes: &[Home], market: Option<SiteId>) -> Vec<Ward> {
     let mut wards: Vec<_> = chosen
         .iter()
-        .map(|seats| Ward { seats: seating.nearest_first(seats), members: Vec::new() })
+        .map(|seats| Ward { seats: seating.nearest_first(seats), members: Vec::new(), market })
         .collect();
     for home in homes {
         let cost = |ward: &usize| seating.home_cost(&chosen[*ward], home);

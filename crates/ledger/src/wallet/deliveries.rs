@@ -33,6 +33,10 @@ const TRIES_PER_SEARCH: u32 = 2;
 const THRONG_TRIES_PER_SEARCH: u32 = 8;
 /// Between two questions that go back to a market by way of the relays.
 const SEARCH_AGAIN: Backoff = Backoff::secs(60, 900);
+/// A payee who lives nearer another market is asked this often in earshot, in case they have come to this one.
+const FAR_PAYEE_CALLS: u32 = 2;
+/// Between two tries at such a payee. Each crosses two valleys, behind the payments of both.
+const FAR_AGAIN: Backoff = Backoff::secs(2400, 4800);
 
 struct Delivery {
     certificate: Certificate,
@@ -57,8 +61,32 @@ impl Delivery {
         Message::Show { record: Record::Certificate(self.certificate.clone()) }
     }
 
+    /// Whether it was paid at a market, to a payee who is most likely at another.
+    fn is_far(&self, turn: &Turn, payer: MemberId, bustle: &Bustle) -> bool {
+        let market = |member| turn.charter.ward(turn.charter.member(member).ward).market;
+        market(payer) != market(self.payee) && self.was_called(turn, bustle) && !self.is_from_guest
+    }
+
+    fn was_called(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        bustle.is_thronged(turn) || self.certificate.batch.orders.len() >= MARKET_ORDERS
+    }
+
+    /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
+    fn try_afar(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq) -> Duration {
+        let (payee, searches) = (self.payee, self.searches);
+        self.has_asked = searches > 0;
+        let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
+        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Errand, &message);
+        (self.tries, self.searches) = (self.tries + 1, searches + 1);
+        FAR_AGAIN.after(searches)
+    }
+
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
     fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+        let is_far = self.is_far(turn, payer, bustle);
+        if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
+            return self.try_afar(turn, payer, seq);
+        }
         let (payee, handset) = (self.payee, turn.charter.member(self.payee).handset);
         let is_thronged = bustle.is_thronged(turn);
         let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
@@ -66,7 +94,7 @@ impl Delivery {
             (is_thronged || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
 
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
-        let was_called = is_thronged || self.certificate.batch.orders.len() >= MARKET_ORDERS;
+        let was_called = self.was_called(turn, bustle);
         let is_overdue = self.tries >= PROMPT_TRIES;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };

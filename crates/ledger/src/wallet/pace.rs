@@ -78,7 +78,7 @@ impl Bustle {
         let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
         let steps =
             if lane.spare(now) < VILLAGE_SPARE { TRADE_STEPS.len() } else { by_trade.max(by_scarcity) };
-        let wait = (WAIT_PER_WARD * self.wards_in_trade(now).max(WARDS_MIN)).mul_f32(self.strain(now, lane));
+        let wait = (WAIT_PER_WARD * self.wards_in_trade(now).max(WARDS_MIN)).mul_f32(self.strain(turn, ward));
         wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps)
     }
 
@@ -90,10 +90,11 @@ impl Bustle {
             .count() as u32
     }
 
-    /// Wards share the ways to them, so none goes faster than the usual one can.
-    fn strain(&self, now: Time, lane: &Lane) -> f32 {
+    /// A market's wards share the ways to them, so none goes faster than the usual one can.
+    fn strain(&self, turn: &Turn, ward: WardId) -> f32 {
+        let (now, lane, fellows) = (turn.now, self.lane(ward), turn.charter.fellow_wards(ward));
         let of = |lane: &Lane| below(&STRAINS, lane.spare(now)).unwrap_or(1.0);
-        let usual = self.lanes().iter().map(of).sum::<f32>() / self.lanes().len() as f32;
+        let usual = fellows.clone().map(|ward| of(self.lane(ward))).sum::<f32>() / fellows.count() as f32;
         of(lane).max(usual).max(if lane.silence(now) > Some(LONG_SILENCE) { SILENT_STRAIN } else { 1.0 })
     }
 

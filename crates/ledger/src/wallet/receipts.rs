@@ -27,7 +27,7 @@ pub const READING: Duration = Duration::from_secs(15);
 
 /// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn reading_room(batch: &Batch, charter: &Charter) -> WardId {
-    let mut wards: Vec<_> = (0..charter.wards.len()).map(WardId::at).collect();
+    let mut wards: Vec<_> = charter.fellow_wards(batch.ward).collect();
     wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
     let middling = (wards.len() - 1) / 2;
     wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
