@@ -143,6 +143,10 @@ impl Charter {
         (0..self.wards.len()).map(WardId::at).filter(move |&other| self.ward(other).market == market)
     }
 
+    pub fn share_market(&self, one: MemberId, other: MemberId) -> bool {
+        self.ward(self.member(one).ward).market == self.ward(self.member(other).ward).market
+    }
+
     pub fn witnesses(&self, member: MemberId) -> &[RelayId; SEATS] {
         &self.ward(self.member(member).ward).seats
     }

@@ -118,6 +118,7 @@ fn no_ward_serves_two_markets() {
     for ward in wards {
         let sides: BTreeSet<_> = ward.members.iter().map(|member| member.0 as f64 * 0.7 < 20.0).collect();
         assert_eq!(sides.len(), 1);
+        assert_eq!(ward.market, Some(SiteId(if sides.contains(&true) { 139 } else { 140 })));
     }
 }
 

@@ -11,7 +11,7 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
 use super::bustle::{Bustle, MARKET_ORDERS};
-use super::receipts::{READING, reading_room, receipt};
+use super::receipts::{READING, reading_room, receipt, urgency_of_answer};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -35,8 +35,9 @@ const THRONG_TRIES_PER_SEARCH: u32 = 8;
 const SEARCH_AGAIN: Backoff = Backoff::secs(60, 900);
 /// A payee who lives nearer another market is asked this often in earshot, in case they have come to this one.
 const FAR_PAYEE_CALLS: u32 = 2;
-/// Between two tries at such a payee. Each crosses two valleys, behind the payments of both.
-const FAR_AGAIN: Backoff = Backoff::secs(2400, 4800);
+/// Between two tries at such a payee. Each queues behind the trade of both markets, and a question that overtakes the
+/// certificate has it sent twice. See `journal/growth.md`.
+const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
 
 struct Delivery {
     certificate: Certificate,
@@ -63,8 +64,7 @@ impl Delivery {
 
     /// Whether it was paid at a market, to a payee who is most likely at another.
     fn is_far(&self, turn: &Turn, payer: MemberId, bustle: &Bustle) -> bool {
-        let market = |member| turn.charter.ward(turn.charter.member(member).ward).market;
-        market(payer) != market(self.payee) && self.was_called(turn, bustle) && !self.is_from_guest
+        !turn.charter.share_market(payer, self.payee) && self.was_called(turn, bustle) && !self.is_from_guest
     }
 
     fn was_called(&self, turn: &Turn, bustle: &Bustle) -> bool {
@@ -76,7 +76,7 @@ impl Delivery {
         let (payee, searches) = (self.payee, self.searches);
         self.has_asked = searches > 0;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
-        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Errand, &message);
+        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Text, &message);
         (self.tries, self.searches) = (self.tries + 1, searches + 1);
         FAR_AGAIN.after(searches)
     }
@@ -205,7 +205,7 @@ impl Deliveries {
         {
             delivery.has_asked = false;
             let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
-            turn.send(payee, Urgency::Payment, &delivery.show());
+            turn.send(payee, urgency_of_answer(turn, payer, delivery.payee, from), &delivery.show());
         }
     }
 

@@ -39,6 +39,13 @@ pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charte
     Nonce::tag(&key, &[&charter.id[..], &order.canonical()].concat())
 }
 
+/// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
+/// a frame of its own at each of twenty hops would cost as much as the certificate.
+pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: Address) -> Urgency {
+    let is_near = matches!(asker, Address::InEarshot(_)) || turn.charter.share_market(payer, payee);
+    if is_near { Urgency::Payment } else { Urgency::Text }
+}
+
 #[derive(Default)]
 pub struct Receipts {
     /// When each that goes to one address was owed, and whether it has been sent.
@@ -77,7 +84,9 @@ impl Receipts {
         let (now, charter) = (turn.now, turn.charter);
         let tag = |order: &Order| receipt(order, secret, order.payer, charter);
         for ((order, to), (_, is_sent)) in self.addressed.iter_mut().filter(|(_, (_, is_sent))| !is_sent) {
-            turn.send(*to, Urgency::Payment, &Message::Receipt { tag: tag(order) });
+            let payee = order.payment().map_or(order.payer, |(payee, _)| payee);
+            let urgency = urgency_of_answer(turn, order.payer, payee, *to);
+            turn.send(*to, urgency, &Message::Receipt { tag: tag(order) });
             *is_sent = true;
         }
         for ((_, room), orders) in self.to_read_out.extract_if(.., |(at, _), _| *at <= now) {

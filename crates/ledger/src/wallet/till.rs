@@ -17,7 +17,7 @@ use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
-use super::receipts::Receipts;
+use super::receipts::{Receipts, urgency_of_answer};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Statement, Wire};
 use crate::rules::Seq;
@@ -165,7 +165,7 @@ impl Till {
             .and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
         match certificate.as_ref().and_then(|certificate| certificate.order_of(payer, seq)) {
             Some((_, order)) => self.receipts.send(turn.now, *order, home),
-            None => turn.send(home, Urgency::Payment, &Message::Missed { payer, seq }),
+            None => turn.send(home, urgency_of_answer(turn, payer, self.member, home), &Message::Missed { payer, seq }),
         }
     }
 

@@ -1,4 +1,4 @@
-use harrow_charter::Address;
+use harrow_charter::{Address, SiteId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
@@ -166,4 +166,23 @@ fn a_payee_who_is_asked_for_a_receipt_and_never_had_the_certificate_is_shown_it(
     exchange.wait_s(1000);
     assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Missed { .. })));
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_at_another_market_is_shown_the_certificate_once_without_being_asked_for_a_receipt_first() {
+    let mut exchange = Exchange::new();
+    for (ward, market) in exchange.charter.wards.iter_mut().zip(0..) {
+        ward.market = Some(SiteId(market));
+    }
+    exchange.make_trade_brisk();
+    let said_before = exchange.said.len();
+    exchange.lose(|_, to, message| to == handset(VENDOR) && !matches!(message, Message::Show { .. }));
+    let requests = [BEN, BEN, CAT, CAT, DAN, DAN].map(|payer| exchange.pay(payer, ANN, 200));
+    let far = exchange.pay(ANN, VENDOR, 200);
+    exchange.wait_s(300);
+    assert!(requests.iter().chain([&far]).all(|&request| exchange.outcome(request) == Some(Completed)));
+    let by_relay: Vec<_> =
+        exchange.said[said_before..].iter().filter(|(_, to, _)| *to == handset(VENDOR)).collect();
+    assert!(matches!(by_relay[..], [(_, _, Message::Show { .. })]), "{by_relay:?}");
+    exchange.settle();
 }
