@@ -14,6 +14,8 @@ use crate::valley::{REGULARS, STALLHOLDER};
 /// airtime to whoever is watching.
 const GAP: Duration = Duration::from_secs(20);
 const GAPS_PER_SALE: usize = 6;
+/// From a sale's being rung up to its customer's paying.
+const FUMBLING: Duration = Duration::from_secs(5);
 
 const WARES: [(&str, u64); 4] = [("cheddar", 450), ("goat's cheese", 380), ("butter", 260), ("curds", 190)];
 const CHAT: [&str; 5] = [
@@ -37,7 +39,7 @@ async fn buy(live: &Live) -> Result<(), ClientError> {
     let (id, customer) = (Client::fresh_id(), Some(buyer.into()));
     let sale = NewSale { id, seller: None, amount, customer, note: ware.into() };
     handset(live, STALLHOLDER).post::<Sale>("/v1/sales", &sale).await?;
-    tokio::time::sleep(GAP.div_f64(4.0 * live.speed())).await;
+    tokio::time::sleep(FUMBLING.div_f64(live.speed())).await;
     let payment = NewPayment { id, payer: None, payee: STALLHOLDER.into(), amount, note: ware.into() };
     handset(live, buyer).pay(&payment).await.map(drop)
 }

@@ -1,3 +1,5 @@
+//! The channel plan, which turns the mesh's channel numbers into frequencies.
+
 use serde::{Deserialize, Serialize};
 
 /// Forwarders print frequencies as decimal megahertz, which can be a few hertz out.

@@ -12,6 +12,8 @@ use crate::chart::{Axis, BLUE, Chart, GREY, ORANGE, Series};
 
 /// About how many points a line through the day has.
 const POINTS: f64 = 72.0;
+/// Each stands for a multiple of this.
+const ROUND_MINUTES: f64 = 5.0;
 
 /// One payment or text.
 struct Wait {
@@ -63,7 +65,8 @@ pub fn through_the_day(scenario: &Scenario, fates: &Fates) -> Markup {
 
 fn charts(what: &str, waits: &[Wait]) -> Markup {
     let (Some(first), Some(last)) = (waits.first(), waits.last()) else { return html! {} };
-    let step_minutes = 5.0 * (12.0 * (last.hour - first.hour) / POINTS).ceil().max(1.0);
+    let step_minutes =
+        ROUND_MINUTES * (60.0 * (last.hour - first.hour) / POINTS / ROUND_MINUTES).ceil().max(1.0);
     let steps = grouped(waits, |wait| (wait.hour * 60.0 / step_minutes) as u32);
     let line = |name, colour, figure: fn(&Waits) -> f64| {
         let point = |(&step, waits)| ((f64::from(step) + 0.5) * step_minutes / 60.0, figure(waits));

@@ -1,5 +1,5 @@
-//! A relay's part: it keeps and passes on amendments and notices, says each once to the handsets in
-//! earshot, and answers the desk's questions.
+//! A relay's part: it keeps and passes on amendments and notices, and says each once to the handsets in
+//! earshot.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -9,15 +9,15 @@ use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
 use harrow_ledger::message::is_device;
-use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::Notice;
+use crate::answers::{Answerer, Load};
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
-use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short, tag};
-use crate::pace::{if_idle, is_idle};
+use crate::message::Message;
+use crate::pace::is_idle;
 use crate::tree::Tree;
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
@@ -33,19 +33,10 @@ const WAKING_PATIENCE: Duration = Duration::from_secs(300);
 const CRIED_MAX: usize = 3;
 const NOTICE_LIFE_S: u64 = 6 * 3600;
 const NOTICES_MAX: usize = 64;
-/// An answer to the auditor stops at the certificate that takes it past this: about three frames.
-const PAGE_BYTES: usize = 320;
-
-/// How hard the relay's radio is working.
-#[derive(Clone, Copy, Debug)]
-pub struct Load {
-    pub airtime_left_percent: u8,
-    pub queued: u16,
-}
 
 pub struct Crier {
     id: RelayId,
-    secret: Secret,
+    answerer: Answerer,
     tree: Tree,
     gossip: Gossip,
     doubts: BTreeMap<RelayId, Doubts>,
@@ -55,7 +46,6 @@ pub struct Crier {
     noted: BTreeSet<u32>,
     /// When to wonder why a witness is still waking.
     woken_by: Option<Time>,
-    last_serial: u64,
     cries: Vec<(Time, Message)>,
 }
 
@@ -65,14 +55,13 @@ impl Crier {
         turn.charter.steward()?;
         let mut crier = Self {
             id,
-            secret,
+            answerer: Answerer::new(secret),
             tree: Tree::new(turn.charter),
             gossip: Gossip::default(),
             doubts: BTreeMap::new(),
             news: None,
             noted: BTreeSet::new(),
             woken_by: None,
-            last_serial: 0,
             cries: Vec::new(),
         };
         if start == Start::Restart {
@@ -97,7 +86,8 @@ impl Crier {
         turn: &mut Turn,
         from: Address,
         message: Message,
-        (witnesses, load): (&[Witness], Load),
+        witnesses: &[Witness],
+        load: Load,
     ) -> Option<Charter> {
         match message {
             Message::Edition { edition, is_question } => {
@@ -119,7 +109,9 @@ impl Crier {
             }
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
             Message::Question { serial, question, tag } => {
-                self.answer(turn, (serial, tag), &question, witnesses, load)
+                if self.answerer.admits(turn.charter, serial, &question, tag) {
+                    self.answerer.answer(turn, &question, witnesses, load)
+                }
             }
             Message::Cried(_) | Message::Noted { .. } | Message::Answer { .. } => {}
         }
@@ -187,53 +179,6 @@ impl Crier {
         self.cries.push((turn.now + CRY_DELAY.mul_f32(turn.dice.random()), Message::Cried(notice)));
     }
 
-    fn answer(
-        &mut self,
-        turn: &mut Turn,
-        (serial, given): (u64, u32),
-        question: &Question,
-        witnesses: &[Witness],
-        load: Load,
-    ) {
-        let Some(steward) = turn.charter.steward() else { return };
-        if serial <= self.last_serial
-            || given != tag(&self.secret, &steward.key, serial, ("question", question))
-        {
-            return;
-        }
-        self.last_serial = serial;
-        let (answer, urgency) = match *question {
-            Question::Report => (Answer::Report(report(turn.charter, witnesses, load)), Urgency::Text),
-            Question::Books { ward, from, until, ref held } => {
-                let Some(witness) = witnesses.iter().find(|witness| witness.ward() == ward) else { return };
-                let stretch = || witness.certificates(from, until);
-                let is_wanted = |key| held.as_ref().is_some_and(|held| !held.contains(&short(key)));
-                let wanted =
-                    stretch().filter(|(key, _)| is_wanted(key)).map(|(_, it)| it.to_bytes(turn.charter));
-                let (mut certificates, mut bytes) = (Vec::new(), 0);
-                for certificate in wanted {
-                    bytes += certificate.len();
-                    certificates.push(certificate);
-                    if bytes >= PAGE_BYTES {
-                        break;
-                    }
-                }
-                let summary = Summary::of(stretch().map(|(key, _)| key));
-                let settled = (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it)));
-                let closing = witness.closed_books().filter(|_| from == 0).map(|it| it.closing.clone());
-                (Answer::Books(Page { ward, summary, settled, certificates, closing }), if_idle(turn))
-            }
-            Question::Totals { ward, page } => {
-                let witness = witnesses.iter().find(|witness| witness.ward() == ward);
-                let Some(closed) = witness.and_then(Witness::closed_books) else { return };
-                let (until, bytes) = (closed.closing.until, closed.page(page));
-                (Answer::Totals { ward, until, page, bytes }, if_idle(turn))
-            }
-        };
-        let tag = tag(&self.secret, &steward.key, serial, ("answer", &answer));
-        Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), urgency);
-    }
-
     /// Returns what is now to be said to the handsets in earshot.
     pub fn handle_timeout(&mut self, turn: &mut Turn, witnesses: &[Witness]) -> Vec<Parcel> {
         if self.woken_by.take_if(|by| *by <= turn.now).is_some() && !witnesses.iter().all(Witness::is_awake) {
@@ -273,10 +218,4 @@ impl Crier {
             .chain(self.woken_by)
             .min()
     }
-}
-
-fn report(charter: &Charter, witnesses: &[Witness], Load { airtime_left_percent, queued }: Load) -> Report {
-    let (edition, is_awake) = (charter.edition(), witnesses.iter().all(Witness::is_awake));
-    let log_check = log_check(charter, edition).unwrap_or_default();
-    Report { edition, log_check, is_awake, airtime_left_percent, queued }
 }

@@ -27,6 +27,8 @@ const DEVICES_MAX: usize = 64;
 /// In a jam an amendment often loses a piece, and backing off at each loss left it hours on one hop.
 const WANTS_IN_A_ROW: u32 = 6;
 const SOURCES_MAX: usize = 4;
+/// An amendment takes two or three frames, so it counts as this many of a device's requests.
+const REQUESTS_PER_AMENDMENT: u32 = 2;
 
 /// The charter with the amendments on the disk, or `None` if they add nothing to it.
 pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Result<Option<Charter>, Damaged> {
@@ -133,9 +135,8 @@ impl Gossip {
 
     pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
         let wanted = turn.charter.amendments().get((number as usize).wrapping_sub(1));
-        // An amendment takes two or three frames, so it counts as two of a device's requests.
         if let Some(amendment) =
-            wanted.filter(|_| self.may_answer(turn.now, from) && self.may_answer(turn.now, from))
+            wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
         {
             let urgency = if is_device(from) {
                 urgency_for_handsets(turn.charter, number - 1)

@@ -10,6 +10,7 @@
 
 extern crate alloc;
 
+mod answers;
 mod crier;
 pub mod desk;
 mod gossip;
@@ -19,7 +20,8 @@ mod pace;
 mod reader;
 mod tree;
 
-pub use crier::{Crier, Load};
+pub use answers::Load;
+pub use crier::Crier;
 pub use desk::Desk;
 pub use gossip::restore;
 pub use notice::{NOTICE_BYTES_MAX, Notice};

@@ -66,11 +66,23 @@ pub enum Question {
     },
 }
 
+impl Question {
+    pub(crate) fn tag(&self, secret: &Secret, other: &PublicKey, serial: u64) -> u32 {
+        tag(secret, other, "question", serial, self)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Report(Report),
     Books(Page),
     Totals { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> },
+}
+
+impl Answer {
+    pub(crate) fn tag(&self, secret: &Secret, other: &PublicKey, serial: u64) -> u32 {
+        tag(secret, other, "answer", serial, self)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,12 +158,7 @@ pub(crate) fn log_check(charter: &Charter, edition: u32) -> Option<[u8; 2]> {
 }
 
 /// Authenticates what the desk and one relay say to each other. `secret` is either's, and `other` the other.
-pub(crate) fn tag(
-    secret: &Secret,
-    other: &PublicKey,
-    serial: u64,
-    (role, body): (&str, &impl Serialize),
-) -> u32 {
+fn tag(secret: &Secret, other: &PublicKey, role: &str, serial: u64, body: &impl Serialize) -> u32 {
     let message = postcard::to_allocvec(&(role, serial, body)).expect("a message is plain data");
     Nonce::tag(&secret.shared_with(other, "harrow 2027 steward"), &message).0
 }

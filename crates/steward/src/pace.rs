@@ -1,3 +1,5 @@
+//! The steward's business gives way to trade and texts.
+
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 use harrow_ledger::Turn;

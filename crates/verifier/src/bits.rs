@@ -1,4 +1,4 @@
-//! "Bit codes".
+//! Reading fields of any width: the document's "Bit codes".
 
 use anyhow::{Context, Result, ensure};
 

@@ -1,4 +1,4 @@
-//! "Layout".
+//! A certificate from its bytes: the document's "Layout".
 
 use std::collections::BTreeMap;
 

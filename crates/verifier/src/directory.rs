@@ -1,4 +1,4 @@
-//! "The directory": what `harrow public-keys` prints.
+//! What `harrow public-keys` prints: the document's "The directory".
 
 use bls12_381::{G2Affine, G2Prepared};
 use serde::de::{Error, IgnoredAny};

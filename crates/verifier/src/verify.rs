@@ -1,4 +1,4 @@
-//! "What is signed" and "Verifying".
+//! Whether the votes are genuine, and what they certify: the document's "What is signed" and "Verifying".
 
 use anyhow::{Context, Result, ensure};
 use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};

@@ -37,7 +37,7 @@ impl Relay {
         };
         let amended = self
             .chassis
-            .with_turn(now, |turn| crier.handle_message(turn, *from, message, (&self.witnesses, load)));
+            .with_turn(now, |turn| crier.handle_message(turn, *from, message, &self.witnesses, load));
         if let Some(charter) = amended {
             self.chassis.adopt(charter);
             self.retire_if_replaced();

@@ -5,6 +5,9 @@ use harrow_base::radio::{SpreadingFactor, Tuning};
 use super::framing::frame;
 use crate::Plan;
 
+const BANDWIDTH_HZ: u32 = 125_000;
+const CODING_RATE: u8 = 5;
+
 const DATA: u8 = 0x00;
 const TX_DELAY: u8 = 0x01;
 const FULL_DUPLEX: u8 = 0x05;
@@ -33,13 +36,14 @@ pub struct Modulation {
 impl Modulation {
     pub fn of(tuning: Tuning, plan: &Plan) -> Option<Self> {
         let frequency_hz = plan.hz(tuning.channel)?;
-        Some(Self { frequency_hz, bandwidth_hz: 125_000, sf: tuning.sf as u8, coding_rate: 5 })
+        Some(Self { frequency_hz, bandwidth_hz: BANDWIDTH_HZ, sf: tuning.sf as u8, coding_rate: CODING_RATE })
     }
 
     /// `None` if the exchange does not use it.
     pub fn tuning(self, plan: &Plan) -> Option<Tuning> {
         let (channel, sf) = (plan.channel(self.frequency_hz)?, SpreadingFactor::from_number(self.sf)?);
-        (self.bandwidth_hz == 125_000 && self.coding_rate == 5).then_some(Tuning { channel, sf })
+        (self.bandwidth_hz == BANDWIDTH_HZ && self.coding_rate == CODING_RATE)
+            .then_some(Tuning { channel, sf })
     }
 
     fn parse(bytes: &[u8]) -> Option<Self> {

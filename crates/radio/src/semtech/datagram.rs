@@ -1,3 +1,5 @@
+//! What a forwarder and its server send each other, under the specification's names.
+
 use serde_json::{Value, json};
 
 use super::{Rxpk, Txpk};

@@ -58,6 +58,14 @@ impl Visit {
         let stretches = [(moment, LOG_END), (0, moment)].into();
         Self { seat, stretches, asked: None, due, tries: 0, later_questions: 0, fruitless: 0, copying: None }
     }
+
+    fn ask(&mut self, turn: &mut Turn, asker: &mut Asker, ward: WardId, question: Question) {
+        let is_listed =
+            if let Question::Books { held, .. } = &question { Some(held.is_some()) } else { None };
+        let serial = asker.ask(turn, turn.charter.ward(ward).seats[self.seat], question, if_idle(turn));
+        self.asked = self.asked.or(is_listed.map(|is_listed| (serial, is_listed)));
+        (self.due, self.tries) = (after_patience(turn, AGAIN.after(self.tries)), self.tries + 1);
+    }
 }
 
 pub struct Auditor {
@@ -113,29 +121,22 @@ impl Auditor {
             let is_over = visit.tries >= if has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
                 || visit.later_questions >= LATER_QUESTIONS_MAX
                 || visit.fruitless >= FRUITLESS_MAX;
-            if let Some(copying) = visit.copying.as_ref().filter(|_| !is_over) {
-                let relay = turn.charter.ward(ward).seats[visit.seat];
-                asker.ask(turn, relay, Question::Totals { ward, page: copying.next_page() }, if_idle(turn));
-                (visit.due, visit.tries) = (after_patience(turn, AGAIN.after(visit.tries)), visit.tries + 1);
-                self.visits.insert(ward, visit);
-                continue;
-            }
-            match visit.stretches.last().filter(|_| !is_over) {
-                Some(&(from, until)) => {
-                    let held: Vec<_> = self.held(ward, (from, until)).take(LIST_MAX + 1).map(short).collect();
-                    let held = (held.len() <= LIST_MAX).then_some(held);
-                    let (relay, is_listed) = (turn.charter.ward(ward).seats[visit.seat], held.is_some());
-                    let serial =
-                        asker.ask(turn, relay, Question::Books { ward, from, until, held }, if_idle(turn));
-                    visit.asked.get_or_insert((serial, is_listed));
-                    (visit.due, visit.tries) =
-                        (after_patience(turn, AGAIN.after(visit.tries)), visit.tries + 1);
-                }
+            match self.next_question(ward, &visit).filter(|_| !is_over) {
+                Some(question) => visit.ask(turn, asker, ward, question),
                 None if visit.seat + 1 < SEATS => visit = Visit::new(visit.seat + 1, self.moment(), turn.now),
                 None => continue,
             }
             self.visits.insert(ward, visit);
         }
+    }
+
+    fn next_question(&self, ward: WardId, visit: &Visit) -> Option<Question> {
+        if let Some(copying) = &visit.copying {
+            return Some(Question::Totals { ward, page: copying.next_page() });
+        }
+        let &(from, until) = visit.stretches.last()?;
+        let held: Vec<_> = self.held(ward, (from, until)).take(LIST_MAX + 1).map(short).collect();
+        Some(Question::Books { ward, from, until, held: (held.len() <= LIST_MAX).then_some(held) })
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
@@ -185,7 +186,8 @@ impl Auditor {
         turn: &mut Turn,
         relay: RelayId,
         ward: WardId,
-        (until, page): (Stamp, u32),
+        until: Stamp,
+        page: u32,
         bytes: &[u8],
     ) {
         let is_visited = |visit: &&mut Visit| turn.charter.ward(ward).seats[visit.seat] == relay;

@@ -20,7 +20,7 @@ use self::notices::Notices;
 pub use self::reckoning::{Audit, Entry, Verdict};
 use self::reports::Reports;
 use crate::gossip::accept;
-use crate::message::{Answer, Message, Question, Report, tag};
+use crate::message::{Answer, Message, Question, Report};
 use crate::tree::keeper;
 use crate::{NOTICE_BYTES_MAX, Notice, Reader};
 
@@ -76,7 +76,7 @@ impl Asker {
     /// Returns the question's serial. Whatever answers a later one is no older.
     fn ask(&mut self, turn: &mut Turn, relay: RelayId, question: Question, urgency: Urgency) -> u64 {
         self.serial = (self.serial + 1).max(turn.now.as_micros() / SERIAL_MICROS);
-        let tag = tag(&self.secret, &turn.charter.relay(relay).key, self.serial, ("question", &question));
+        let tag = question.tag(&self.secret, &turn.charter.relay(relay).key, self.serial);
         Message::Question { serial: self.serial, question, tag }.send(turn, Address::Relay(relay), urgency);
         self.serial
     }
@@ -156,28 +156,33 @@ impl Desk {
         let Address::Relay(relay) = from else { return };
         match *message {
             Message::Noted { issued_s } => self.notices.hear_noted(relay, issued_s),
-            Message::Answer { serial, ref answer, tag: given }
-                if given
-                    == tag(
-                        &self.asker.secret,
-                        &turn.charter.relay(relay).key,
-                        serial,
-                        ("answer", answer),
-                    ) =>
+            Message::Answer { serial, ref answer, tag }
+                if tag == answer.tag(&self.asker.secret, &turn.charter.relay(relay).key, serial) =>
             {
-                match *answer {
-                    Answer::Report(report) => {
-                        if self.reports.hear(turn, relay, serial, report) {
-                            self.level_with(turn, reader, relay, report.edition);
-                        }
-                    }
-                    Answer::Books(ref page) => self.auditor.hear(turn, relay, serial, page),
-                    Answer::Totals { ward, until, page, ref bytes } => {
-                        self.auditor.hear_totals(turn, relay, ward, (until, page), bytes)
-                    }
-                }
+                self.hear_answer(turn, reader, relay, serial, answer)
             }
             _ => {}
+        }
+    }
+
+    fn hear_answer(
+        &mut self,
+        turn: &mut Turn,
+        reader: &mut Reader,
+        relay: RelayId,
+        serial: u64,
+        answer: &Answer,
+    ) {
+        match *answer {
+            Answer::Report(report) => {
+                if self.reports.hear(turn, relay, serial, report) {
+                    self.level_with(turn, reader, relay, report.edition);
+                }
+            }
+            Answer::Books(ref page) => self.auditor.hear(turn, relay, serial, page),
+            Answer::Totals { ward, until, page, ref bytes } => {
+                self.auditor.hear_totals(turn, relay, ward, until, page, bytes)
+            }
         }
     }
 
