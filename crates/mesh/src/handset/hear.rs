@@ -38,8 +38,7 @@ impl Handset {
             && !self.locator.is_surprising(atlas, spot, heard.snr_db)
         {
             self.locator.reassure();
-            let village = self.end().home(atlas).map(|home| Hint::of_village(atlas.village(home.spot)));
-            if hint != Hint::ALL && hint != Hint::of(self.pocket()) && Some(hint) != village {
+            if hint != Hint::ALL && hint != Hint::of(self.pocket()) && Some(hint) != self.village_hint {
                 return false;
             }
         }

@@ -44,6 +44,8 @@ enum Name {
 pub struct Handset {
     pub core: Core,
     name: Name,
+    /// Marks the frames that are for its home village. A guest has none.
+    village_hint: Option<Hint>,
     locator: Locator,
     echoes: Echoes,
     bag: Bag,
@@ -91,9 +93,14 @@ impl Handset {
     }
 
     fn new(core: Core, name: Name, secret: Secret, locator: Locator, echoes: Echoes) -> Self {
+        let village_hint = match name {
+            Name::Household(id) => Some(Hint::of_village(core.atlas.village(core.atlas.home(id).spot))),
+            Name::Guest(..) => None,
+        };
         Self {
             core,
             name,
+            village_hint,
             locator,
             echoes,
             bag: Bag::default(),

@@ -10,21 +10,26 @@ const NAMES_MAX: usize = 4096;
 #[derive(Default)]
 pub struct Seen {
     until: BTreeMap<u64, Time>,
-    order: VecDeque<u64>,
+    /// Oldest first, each with its first `until`, before which it need not be looked up.
+    order: VecDeque<(u64, Time)>,
 }
 
 impl Seen {
     /// Whether the name is new.
     pub fn insert(&mut self, now: Time, name: u64, memory: Duration) -> bool {
-        while let Some(&oldest) = self.order.front()
-            && (self.order.len() >= NAMES_MAX || !self.contains(now, oldest))
+        while let Some(&(oldest, until)) = self.order.front()
+            && (self.order.len() >= NAMES_MAX || until <= now && !self.contains(now, oldest))
         {
             self.until.remove(&oldest);
             self.order.pop_front();
         }
-        let is_new = !self.contains(now, name);
-        if is_new && self.until.insert(name, now + memory).is_none() {
-            self.order.push_back(name);
+        let until = self.until.entry(name).or_insert_with(|| {
+            self.order.push_back((name, now + memory));
+            Time::ZERO
+        });
+        let is_new = *until <= now;
+        if is_new {
+            *until = now + memory;
         }
         is_new
     }
