@@ -13,9 +13,9 @@ const ACK_BYTES: f64 = 15.0;
 const EMPTY_BATCH_BYTES: f64 = 70.0;
 const ORDER_BYTES: f64 = 6.0;
 const VOTE_BYTES: f64 = 75.0;
-/// A batch leaves when it is this old or this full.
-const BATCH_WAIT: Duration = Duration::from_secs(30);
-const BATCH_ORDERS_MAX: usize = 24;
+/// A batch leaves when it is this old or this full, as it does at a busy market.
+const BATCH_WAIT: Duration = Duration::from_secs(80);
+const BATCH_ORDERS_MAX: usize = 28;
 
 /// Any one of these sites.
 pub type Among = Vec<usize>;
