@@ -109,9 +109,10 @@ fn a_second_relay_on_the_pass_halves_its_load_and_leaves_no_weak_point() {
 fn a_few_payments_can_make_a_busier_hour_than_more_texts() {
     let mut draft = two_towns();
     chat(&mut draft, 0, 60);
+    // Too far apart to share a batch.
     draft.events.extend((0..40).map(|n| {
         let (id, payer, payee) = (format!("p{n}"), "eve".into(), "ann".into());
-        Line { t: (7200 + 60 * n).into(), verb: Verb::Pay { id, payer, payee, amount: 1, handset: None } }
+        Line { t: (7200 + 85 * n).into(), verb: Verb::Pay { id, payer, payee, amount: 1, handset: None } }
     }));
     draft
         .events
