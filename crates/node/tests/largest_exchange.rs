@@ -133,7 +133,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
         Message::Roll { call },
-        Message::Offer { order, is_reluctant: true },
+        Message::Offer { order, is_reluctant: true, can_wait_s: 60 },
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },

@@ -191,7 +191,9 @@ impl Purse {
 
     fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool, is_first_try: bool) {
         let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
-        self.handover = Some(Handover::Order { order, is_alone, is_first_try });
+        let waited =
+            self.payments.first_in_line().map_or(Duration::ZERO, |(_, keyed)| turn.now.since(keyed.keyed_at));
+        self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited });
     }
 
     /// The order is not tried again for as long as its clerk is seeing to it.

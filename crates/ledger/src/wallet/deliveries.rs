@@ -7,11 +7,12 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_charter::{Address, MemberId, Urgency};
 use rand::Rng;
 
 use super::bustle::{Bustle, MARKET_ORDERS};
-use super::receipts::{READING, reading_room, receipt, urgency_of_answer};
+use super::reading::Attendance;
+use super::receipts::{receipt, urgency_of_answer};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
@@ -119,13 +120,12 @@ impl Delivery {
 pub struct Deliveries {
     payer: MemberId,
     open: BTreeMap<Seq, Delivery>,
-    /// Where receipts are being read out, until when, and the last number that they are for.
-    reading: Option<(WardId, Time, Seq)>,
+    pub attendance: Attendance,
 }
 
 impl Deliveries {
     pub fn load(turn: &Turn, payer: MemberId, secret: &Secret, disk: &Disk) -> Result<Self, Damaged> {
-        let mut deliveries = Self { payer, open: BTreeMap::new(), reading: None };
+        let mut deliveries = Self { payer, open: BTreeMap::new(), attendance: Attendance::default() };
         for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
             deliveries.open(turn, secret, row, turn.now);
         }
@@ -144,9 +144,9 @@ impl Deliveries {
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if bustle.is_called_out(turn, &certificate) {
-            self.reading =
-                Some((reading_room(&certificate.batch, turn.charter), turn.now + READING, order.seq));
-            turn.now + READING + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random())
+            let read_by =
+                self.attendance.plan(turn.now, &certificate.batch, bustle.is_rush(turn.now), turn.charter);
+            read_by + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.0..0.5))
         } else {
             turn.now
         };
@@ -196,6 +196,9 @@ impl Deliveries {
     pub fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) -> Option<Option<RequestId>> {
         let (seq, delivery) = self.open.extract_if(.., |_, delivery| delivery.receipt == tag).next()?;
         DELIVERIES.remove(turn.writes(), &(self.payer, seq));
+        if self.open.is_empty() {
+            self.attendance.call_off();
+        }
         Some(delivery.request)
     }
 
@@ -211,7 +214,7 @@ impl Deliveries {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
-        self.reading.take_if(|(_, until, _)| *until <= now);
+        self.attendance.handle_timeout(now);
         for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
             // The last try may not have left yet.
             if delivery.tries > 0 && turn.is_dry() && delivery.put_offs < PUT_OFFS_MAX {
@@ -224,14 +227,7 @@ impl Deliveries {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.open.values().map(|delivery| delivery.due).chain(self.reading.map(|(_, until, _)| until)).min()
-    }
-
-    /// The room in which a receipt is expected just now.
-    pub fn room(&self) -> Option<WardId> {
-        let (room, _, last) = self.reading?;
-        let is_awaited = |delivery: &Delivery| delivery.tries == 0;
-        self.open.range(..=last).any(|(_, delivery)| is_awaited(delivery)).then_some(room)
+        self.open.values().map(|delivery| delivery.due).chain(self.attendance.due()).min()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -14,6 +14,7 @@ mod line;
 mod pace;
 mod payments;
 mod purse;
+mod reading;
 mod receipts;
 mod room;
 mod terms;
@@ -215,7 +216,10 @@ impl Wallet {
     pub fn room(&self) -> Option<WardId> {
         let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
         gathering.or_else(|| {
-            self.purses.iter().find_map(|purse| purse.deliveries.room()).filter(|_| !self.must_listen)
+            self.purses
+                .iter()
+                .find_map(|purse| purse.deliveries.attendance.room())
+                .filter(|_| !self.must_listen)
         })
     }
 

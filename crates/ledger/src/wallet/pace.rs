@@ -21,7 +21,8 @@ const WARD_MEMORY: Duration = Duration::from_secs(300);
 /// but never less than this share.
 const HEADWAY_SHARE_MIN: f32 = 0.65;
 /// Below so many seconds of spare airtime, the wait is so many times longer.
-const STRAINS: [(f32, f32); 6] = [(1.5, 2.6), (3.0, 1.85), (4.5, 1.4), (7.5, 1.3), (9.0, 1.2), (10.5, 1.1)];
+const STRAINS: [(f32, f32); 3] = [(1.5, 2.6), (3.0, 1.85), (4.5, 1.4)];
+
 /// Where trade is lighter the headway is a half or a quarter: below so many payments in memory, and with relays
 /// less scarce than this.
 const TRADE_STEPS: [f32; 2] = [12.0, 40.0];
@@ -38,6 +39,8 @@ const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
 const RUSH_GAP: Duration = Duration::from_secs(4);
+/// Headways are long enough that the line moves this many times faster than batches join it.
+const LINE_MARGIN: f32 = 1.6;
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and the least, so that their tours do not collide.
@@ -79,7 +82,21 @@ impl Bustle {
         let steps =
             if lane.spare(now) < VILLAGE_SPARE { TRADE_STEPS.len() } else { by_trade.max(by_scarcity) };
         let wait = (WAIT_PER_WARD * self.wards_in_trade(now).max(WARDS_MIN)).mul_f32(self.strain(turn, ward));
-        wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps)
+        let headway =
+            wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps);
+        // A batch had better fill in its room than wait in the line.
+        headway.max(
+            (market_gap(turn) * self.wards_in_trade(now))
+                .mul_f32(LINE_MARGIN * f32::from(self.is_thronged(turn))),
+        )
+    }
+
+    /// Whether the relays can afford a batch that leaves early for a payer who has waited long.
+    pub fn may_hurry(&self, turn: &Turn, ward: WardId) -> bool {
+        self.is_thronged(turn)
+            && market_gap(turn) <= RUSH_GAP
+            && !self.is_rush(turn.now)
+            && self.strain(turn, ward) <= 1.0
     }
 
     /// Every batch's seal comes in by the same few relays, whatever its ward.

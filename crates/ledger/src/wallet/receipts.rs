@@ -1,37 +1,21 @@
 //! A payee's word to each payer that it holds their certificate.
-//!
-//! At a market the common channel has no room for them. So when a certificate is called out, its payers step into
-//! a room, and its payees read out their receipts there in the order of the batch. A payer who misses theirs asks.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::cmp::Reverse;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Urgency, WardId};
 
+use super::reading;
 use crate::message::{Message, Nonce, Paid};
 use crate::papers::{Batch, Order};
 use crate::turn::{Turn, earliest};
 
 /// A certificate may be shown several times over, and one receipt answers them all.
 const REPEAT_GAP: Duration = Duration::from_secs(5);
-/// From hearing a certificate to the first receipt, which is what a handset takes to verify it, and between receipts.
-const READING_DELAY: Duration = Duration::from_millis(2200);
-const READING_SLOT: Duration = Duration::from_millis(100);
-/// One is missed three times in ten. In a rush there is room for no more.
-const READINGS: usize = 2;
-/// How long a payer waits in the room. Its payee may have heard only the third call.
-pub const READING: Duration = Duration::from_secs(15);
-
-/// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
-pub fn reading_room(batch: &Batch, charter: &Charter) -> WardId {
-    let mut wards: Vec<_> = charter.fellow_wards(batch.ward).collect();
-    wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
-    let middling = (wards.len() - 1) / 2;
-    wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
-}
+/// A busy stallholder with less airtime than this reads out only once.
+const SECOND_READING_RESERVE: Duration = Duration::from_secs(6);
 
 /// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
 pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
@@ -62,16 +46,10 @@ impl Receipts {
 
     /// For the order at this place of a batch whose certificate has just been called out.
     pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) {
-        let is_same_payee = |order: &Order| {
-            order.payment().map(|(to, _)| to) == batch.orders[place].payment().map(|(to, _)| to)
-        };
-        let slot = batch.orders.iter().position(is_same_payee).unwrap_or(place);
-        for reading in 0..if is_rush { 1 } else { READINGS } {
-            let at = turn.now + READING_DELAY + READING_SLOT * (slot + reading * batch.orders.len()) as u32;
-            self.to_read_out
-                .entry((at, reading_room(batch, turn.charter)))
-                .or_default()
-                .push(batch.orders[place]);
+        let room = reading::room_for(batch, turn.charter);
+        let readings = 1 + usize::from(turn.carrier.reserve() >= SECOND_READING_RESERVE);
+        for at in reading::turns(turn.now, batch, place, is_rush).into_iter().take(readings) {
+            self.to_read_out.entry((at, room)).or_default().push(batch.orders[place]);
         }
     }
 

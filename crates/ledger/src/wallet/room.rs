@@ -40,6 +40,8 @@ const LOOK_AGAIN: Duration = Duration::from_secs(4);
 const STAY_MIN: Duration = Duration::from_millis(1500);
 /// One who spent the headway in a crush still stays for this share of it, or a rush would end in scraps.
 const STAY_SHARE: f32 = 0.35;
+/// A payer who has waited long already can hurry a batch, down to so many times that.
+const HURRIED_STAYS: f32 = 1.8;
 /// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
 const CHECKS_MAX: u32 = 4;
 /// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
@@ -67,6 +69,7 @@ struct Offers {
 
 struct Desk {
     name: u8,
+    opened_at: Time,
     called_at: Time,
     call_at: Option<Time>,
     checks: u32,
@@ -92,6 +95,7 @@ pub struct Room {
     leaves_at: Time,
     /// And the least that it then stays.
     stay: Duration,
+    may_hurry: bool,
     /// In the room a stallholder is deaf to its customers, so it leaves being the clerk to others.
     is_reluctant: bool,
     /// A tray that is ready to go to the ward.
@@ -106,6 +110,7 @@ impl Room {
             tray: Vec::new(),
             leaves_at: Time::ZERO,
             stay: Duration::ZERO,
+            may_hurry: false,
             is_reluctant: false,
             closed: None,
         }
@@ -131,16 +136,26 @@ impl Room {
         }
     }
 
-    pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, leaves_at: Time, is_reluctant: bool) {
+    /// `waited` is how long the payer has already, where that may bring the batch forward.
+    pub fn enter(
+        &mut self,
+        turn: &mut Turn,
+        order: SignedOrder,
+        leaves_at: Time,
+        waited: Option<Duration>,
+        is_reluctant: bool,
+    ) {
         self.tray.retain(|held| held.order.payer != order.order.payer);
         self.tray.push(order);
         match self.duty {
             Duty::Clerk(_) if Self::is_full(&self.tray, turn) => self.close(turn, None),
             Duty::Clerk(_) => {}
             _ => {
-                (self.leaves_at, self.is_reluctant) = (leaves_at, is_reluctant);
-                self.stay =
-                    if is_reluctant { Duration::ZERO } else { leaves_at.since(turn.now).mul_f32(STAY_SHARE) };
+                let stay = leaves_at.since(turn.now).mul_f32(STAY_SHARE);
+                (self.leaves_at, self.is_reluctant) =
+                    ((leaves_at - waited.unwrap_or_default()).max(turn.now + stay), is_reluctant);
+                self.may_hurry = waited.is_some();
+                self.stay = if is_reluctant { Duration::ZERO } else { stay };
                 self.offer(turn, Offers::default());
             }
         }
@@ -172,7 +187,11 @@ impl Room {
             turn.send(
                 Address::Room(self.ward),
                 Urgency::Payment,
-                &Message::Offer { order, is_reluctant: self.is_reluctant },
+                &Message::Offer {
+                    order,
+                    is_reluctant: self.is_reluctant,
+                    can_wait_s: self.leaves_in_s(turn.now),
+                },
             );
         }
         let (made, in_silence) = (before.made + 1, before.in_silence + 1);
@@ -202,7 +221,13 @@ impl Room {
         }
     }
 
-    pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder, is_reluctant: bool) {
+    pub fn hear_offer(
+        &mut self,
+        turn: &mut Turn,
+        offer: SignedOrder,
+        is_reluctant: bool,
+        can_wait: Duration,
+    ) {
         let payer = offer.order.payer;
         if let Duty::Offering(offers) = &mut self.duty {
             offers.rivals += 1;
@@ -220,6 +245,10 @@ impl Room {
             None if is_full && is_reluctant => return,
             None if is_full => return self.close(turn, Some(payer)),
             None => self.tray.push(offer),
+        }
+        if self.may_hurry {
+            let soonest = (desk.opened_at + self.stay.mul_f32(HURRIED_STAYS)).max(turn.now + STAY_MIN);
+            self.leaves_at = self.leaves_at.min(soonest.max(turn.now + can_wait));
         }
         desk.taken.insert(payer, NAMINGS);
         desk.call_soon(turn);
@@ -261,22 +290,33 @@ impl Room {
         entrusted
     }
 
+    fn leaves_in_s(&self, now: Time) -> u8 {
+        self.leaves_at.since(now).as_secs().try_into().unwrap_or(u8::MAX)
+    }
+
     fn take_over(&mut self, turn: &mut Turn) {
         self.leaves_at = self.leaves_at.max(turn.now + self.stay.max(STAY_MIN));
         let (name, called_at) = (turn.dice.random(), turn.now);
-        self.duty =
-            Duty::Clerk(Desk { name, called_at, call_at: None, checks: 0, taken: Default::default() });
+        self.duty = Duty::Clerk(Desk {
+            name,
+            opened_at: called_at,
+            called_at,
+            call_at: None,
+            checks: 0,
+            taken: Default::default(),
+        });
         self.call_roll(turn, None, false);
     }
 
     fn call_roll(&mut self, turn: &mut Turn, successor: Option<MemberId>, is_last: bool) {
+        let leaves_in_s = self.leaves_in_s(turn.now);
         let Duty::Clerk(desk) = &mut self.duty else { return };
 
         let call = RollCall {
             ward: self.ward,
             clerk: desk.name,
             orders: self.tray.len() as u8,
-            leaves_in_s: self.leaves_at.since(turn.now).as_secs().try_into().unwrap_or(u8::MAX),
+            leaves_in_s,
             is_last,
             taken: desk.taken.keys().copied().collect(),
             successor,

@@ -119,7 +119,11 @@ fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
         exchange.say(
             handset(CAT),
             room,
-            Message::Offer { order: order.sign(&secret(CAT), &exchange.charter), is_reluctant: false },
+            Message::Offer {
+                order: order.sign(&secret(CAT), &exchange.charter),
+                is_reluctant: false,
+                can_wait_s: 60,
+            },
         );
     }
     exchange.wait_s(50u64.saturating_sub(exchange.now.since(keyed_at).as_secs()));

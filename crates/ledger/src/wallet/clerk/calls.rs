@@ -11,9 +11,11 @@ use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, FULL_ORDERS};
 
-/// The pauses between the calls. One call misses about one hearer in ten. The last is made only in a rush, when a
-/// stallholder who is paying may be in a room for all the others.
-const GAPS: [Duration; 3] = [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(12)];
+/// The pauses between the calls. One call misses about one hearer in ten, and in a rush one in three. So a full batch has
+/// a fourth, and only a rush a fifth.
+const GAPS: [Duration; 4] =
+    [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(15)];
+
 /// For so long it is called again if a payer asks, in case its payees missed it too,
 const MEMORY: Duration = Duration::from_secs(600);
 /// but only so often, and with this much time between.
@@ -62,10 +64,14 @@ impl Calls {
         let now = turn.now;
         for call in self.0.iter_mut().filter(|call| call.due.is_some_and(|due| due <= now)) {
             let certificate = call.certificate.clone();
-            let is_rush = bustle.is_rush(now) || certificate.batch.orders.len() >= FULL_ORDERS;
+            let spared = if bustle.is_rush(now) {
+                0
+            } else {
+                1 + usize::from(certificate.batch.orders.len() < FULL_ORDERS)
+            };
             let spare = call.spare.filter(|_| call.times <= GAPS.len());
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare });
-            let gaps = &GAPS[..GAPS.len() - usize::from(!is_rush)];
+            let gaps = &GAPS[..GAPS.len() - spared];
             call.due = gaps.get(call.times).map(|&gap| turn.after_about(gap));
             (call.called_at, call.times) = (now, call.times + 1);
         }

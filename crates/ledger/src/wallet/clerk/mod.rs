@@ -25,7 +25,7 @@ const LAST_OFFER: Duration = Duration::from_secs(3);
 /// What a purse wants sent to its ward.
 pub enum Handover {
     /// It goes with whoever is gathering, or else at once and alone.
-    Order { order: SignedOrder, is_alone: bool, is_first_try: bool },
+    Order { order: SignedOrder, is_alone: bool, is_first_try: bool, waited: Duration },
     /// A round after the first goes alone.
     Ballot(Submission),
 }
@@ -79,9 +79,11 @@ impl Clerk {
     }
 
     pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_reluctant: bool, bustle: &mut Bustle) {
-        let (order, is_alone, is_first_try) = match handover {
+        let (order, is_alone, is_first_try, waited) = match handover {
             Handover::Ballot(submission) => return self.dispatch(turn, submission, Vec::new()),
-            Handover::Order { order, is_alone, is_first_try } => (order, is_alone, is_first_try),
+            Handover::Order { order, is_alone, is_first_try, waited } => {
+                (order, is_alone, is_first_try, waited)
+            }
         };
         self.is_first_try = is_first_try;
         self.entrusted.retain(|entrusted| entrusted.payer != order.order.payer);
@@ -89,7 +91,8 @@ impl Clerk {
         match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| !is_alone) {
             Some(leaves_at) => {
                 bustle.stop_listening(turn.now);
-                self.room.enter(turn, order, leaves_at, is_reluctant);
+                let waited = bustle.may_hurry(turn, self.ward).then_some(waited);
+                self.room.enter(turn, order, leaves_at, waited, is_reluctant);
             }
             None => {
                 self.room.withdraw(order.order.payer);
@@ -113,7 +116,9 @@ impl Clerk {
         bustle: &Bustle,
     ) -> bool {
         match message {
-            Message::Offer { order, is_reluctant } => self.room.hear_offer(turn, *order, *is_reluctant),
+            Message::Offer { order, is_reluctant, can_wait_s } => {
+                self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()))
+            }
             Message::Roll { call } => {
                 for entrusted in self.room.hear_roll_call(turn, from, call) {
                     self.assurances.push(Assurance {

@@ -1,0 +1,80 @@
+//! Where and when a market's receipts are read out. The common channel has no room for them.
+//!
+//! When a certificate is called out its payers step into a room, and its payees read out their receipts there in the
+//! order of the batch. Both count from the call, so nothing has to be agreed. A payer who misses theirs asks.
+
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+use core::ops::Range;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Charter, WardId};
+
+use super::bustle::FULL_ORDERS;
+use crate::papers::{Batch, Order};
+
+/// From the call to the first receipt, which is what a handset takes to verify the certificate, and between receipts.
+const DELAY: Duration = Duration::from_millis(2200);
+const SLOT: Duration = Duration::from_millis(100);
+/// In a rush the rooms are needed for offers, so the two readings are put off for this long.
+const RUSH_DELAYS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(120)];
+/// How long a payer stays in the room. Its payee may have heard only the third call.
+const STAY: Duration = Duration::from_secs(15);
+const ATTENDANCES_MAX: usize = 6;
+
+/// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
+pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
+    let mut wards: Vec<_> = charter.fellow_wards(batch.ward).collect();
+    wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
+    let middling = (wards.len() - 1) / 2;
+    wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
+}
+
+/// When the payee of the order at this place reads out. It is twice, since one in four is missed.
+pub fn turns(called_at: Time, batch: &Batch, place: usize, is_rush: bool) -> [Time; 2] {
+    let payee = |order: &Order| order.payment().map(|(to, _)| to);
+    let first = batch.orders.iter().position(|order| payee(order) == payee(&batch.orders[place]));
+    let turn = called_at + DELAY + SLOT * first.unwrap_or(place) as u32;
+    if is_rush {
+        RUSH_DELAYS.map(|delay| turn + delay)
+    } else {
+        [turn, turn + SLOT * batch.orders.len() as u32]
+    }
+}
+
+/// The readings that a payer means to attend.
+#[derive(Default)]
+pub struct Attendance {
+    readings: Vec<(WardId, Range<Time>)>,
+    as_of: Time,
+}
+
+impl Attendance {
+    /// Returns when the payee should have been heard. The payee may take it for a rush when the payer does not.
+    pub fn plan(&mut self, called_at: Time, batch: &Batch, is_rush: bool, charter: &Charter) -> Time {
+        let may_be_rush = is_rush || batch.orders.len() >= FULL_ORDERS;
+        let delays = [Duration::ZERO].into_iter().chain(RUSH_DELAYS.into_iter().filter(|_| may_be_rush));
+        let room = room_for(batch, charter);
+        self.readings.extend(delays.map(|delay| (room, called_at + delay..called_at + delay + STAY)));
+        self.readings.drain(..self.readings.len().saturating_sub(ATTENDANCES_MAX));
+        self.as_of = called_at;
+        called_at + STAY + if is_rush { RUSH_DELAYS[1] } else { Duration::ZERO }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.readings.retain(|(_, span)| span.end > now);
+        self.as_of = now;
+    }
+
+    pub fn call_off(&mut self) {
+        self.readings.clear();
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.readings.iter().flat_map(|(_, span)| [span.start, span.end]).filter(|&at| at > self.as_of).min()
+    }
+
+    pub fn room(&self) -> Option<WardId> {
+        self.readings.iter().rfind(|(_, span)| span.contains(&self.as_of)).map(|&(room, _)| room)
+    }
+}
