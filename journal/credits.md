@@ -8,7 +8,7 @@ all by 80 stallholders, and if each shows only the largest taking that they have
 So a handset shows evidence when a payment needs it, just ahead of the order.
 
 That is still dear: 21% of relay airtime in the first hour, when those stallholders have taken little, and 4 to 9% later.
-Untried: a certificate that one stallholder shows also proves takings of others in the same ward, who could overhear that and not show theirs.
+A certificate that one stallholder shows also proves takings of others in the same ward, who could overhear that and not show theirs. By a count of one day's 257 showings that would save 14%, and it was not built.
 
 **A credit must outlive the payee's handset.** The payer's ward has the certificate, so a blank handset could fetch them all: for the cheese
 stall, hundreds of frames. Instead five witnesses sign one *statement* of all that their ward has paid a member. Witnesses differ by what is

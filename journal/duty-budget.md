@@ -13,8 +13,8 @@ of what it sent can be trusted.
 The first three were only reasoned about. `tests/mesh/duty.rs` holds the last against a plain count, through restarts and a clock that
 jumps by 4 s, and every story of the mesh fails if the medium refuses a frame.
 
-**The price** is that `B` cuts both ways. We took 40%, 14.4 s, so that a rush has something to draw on, and did not try other values
-against payments. A restarted radio then earns only 6 ms a second for an hour: 7 s for an ack, a minute for a full frame. A relay's
+**The price** is that `B` cuts both ways. We took 40%, 14.4 s, so that a rush has something to draw on, and 55% was no better for payments
+([overload.md](overload.md)). A restarted radio then earns only 6 ms a second for an hour: 7 s for an ack, a minute for a full frame. A relay's
 reserves once applied to handsets too, and a new guest could not afford to ask where it was for over two minutes (mended in a330478).
 
 **A reserve is never spent.** Keeping half the burst for payments held every busy relay to 28 s an hour. Keeping it only where payments

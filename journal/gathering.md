@@ -24,5 +24,22 @@ four orders. Now a payer who has heard many rivals leaves, and comes back up to 
 is unlikely to take silence at its word; and the mesh drops a room's frame that is 3 s old. The same room then had 11 clerks at worst,
 and closed batches of 29 to 32 throughout.
 
+## A clerk for each batch
+
+The timetable made a payer wait for a departure even when they were first, and each rule for a jam had needed another. It was replaced (`4100407`): whoever finds the
+room empty stays as clerk, and the batch leaves a headway later or when full. That clocks itself, and bounds every payer's wait by one headway.
+
+With three times the duty cycle and a headway of 40 s this gave 27, 44 and 57 s at p50, p90 and p99 before the rush. At the true duty cycle it had collapsed by 08:20. So the design
+could meet the targets, and the airtime cannot. The headway is now 19 s for each ward in trade, less the round trip, since each ward's seals come in by the same relays.
+
+A room takes about 3.3 offers a second, and the largest ward makes 4 at the peak. What keeps it from choking:
+
+- The roll call has the first slot after any frame, and an offer's backoff doubles. Without both, clerks multiplied.
+- A clerk answers after a random fifth of a second. Two who answered together were never heard (`2902a0b`).
+- Nobody leaves alone because of a crush, and a late clerk still stays a third of the headway. Single orders cost a tour each, just when there was least to spare (`0cdd887`).
+- A stallholder waits outside, and listens in the room only once its offer has gone. It had been missing its own customers' certificates (`e5c38b8`).
+
+Tried and taken out: a stallholder who was refused for want of funds went again alone. As its own clerk it was deaf for longer than it saved.
+
 **Not built.** Wards sharing one signature: at a headway of 60 s it would have saved about 19% by count of bytes, and their routes part at
 the first hop. Batches of two frames: they halve the tours, but a certificate is also the evidence of a credit, which would double.

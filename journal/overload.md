@@ -1,5 +1,7 @@
 # Past the limit
 
+The first half of this page is the day that could not be carried, and the three queues that were tried for it. [The second](#carrying-the-day) is how it came to be.
+
 **The problem.** `market-day` asks for 1.3 to 1.45 payments a second for three hours, and 1,700 more in the rush. With full batches and no
 texts at all, the five relays that hear the market carry about 1.35. So the day is spent at the limit, and what matters is what happens there.
 
@@ -32,7 +34,7 @@ had heard nobody. It now keeps a virtual clock, and a clerk listens before it go
 Two smaller loops had to go as well. One payer that lacked its receipt showed the certificate, and all thirty payees sent theirs again: 14,000 receipts
 for 3,000 payments, and the common channel at 100%. And witnesses nudged the payers of every number that stood in the queue.
 
-## The whole day
+## The whole day, at that time
 
 | | commit | payments not made, of about 24,400 | texts not delivered |
 |---|---|---|---|
@@ -43,7 +45,7 @@ for 3,000 payments, and the common channel at 100%. And witnesses nudged the pay
 | Thin batches are kept only in heavy trade | `d9ef784` | 3,523 | 13,637 |
 
 `0b7d056` is **worse**, on one run each, and its parts have not been run apart: they are the first thing to try taking out. Two other valleys
-left 3,971 and 4,855 payments at that commit. At `6aa29ad`, `market-day-storm` left 10,010 and one channel 20,201. So **the day is not carried**. At `6aa29ad` 98% of its orders are certified by 18:00. What
+left 3,971 and 4,855 payments at that commit. At `6aa29ad`, `market-day-storm` left 10,010 and one channel 20,201. So **the day was not carried**. At `6aa29ad` 98% of its orders are certified by 18:00. What
 is left is telling payees who have gone home, and that waits behind six hours of texts on relays that never catch up.
 
 **What the gains cost at lighter loads.** Keeping thin batches back whenever relays were busy made a quarter of the day slow for nothing:
@@ -56,13 +58,59 @@ is left is telling payees who have gone home, and that waits behind six hours of
 
 All six runs delivered everything. Payments come first, so the second was kept. Why the slowest 1% take minutes even at 10% has not been traced.
 
+## Carrying the day
+
+No way of queueing could help while the relays had less airtime than the day needs. A flow model of the texts alone, on three valleys, showed where
+more was to be had. The busiest relay is at 79 to 84% with no help, at 45 to 57% if handsets forward, and at 39 to 48% if a whole village listens
+and so hears what one handset could not. That became the [echo](echo.md), which halved what a batch costs to carry, and [texts by hand](by-hand.md).
+The [tour](tours.md) lost a fifth, and the timetable and turnstile gave way to [a clerk for each batch](gathering.md) and [a line](line.md).
+
+**What binds now** is the five or so relays that a market hears at SF7. Every seal comes in by them, and a batch costs them 0.5 to 0.7 s together.
+The hour that holds the rush must fit in 36 s each. Steady trade takes about 55% of that and the rush about 30%. A relay that has spent its
+burst has only 6 ms a second for an hour, which is about what trade needs. So a backlog that outlasts the burst hardly drains.
+
+Below, the figure is the wait of the 200th slowest payment up to about an hour after the rush, which is close to the day's p99. Runs that should not differ
+vary by a third, and a collapse comes or not by chance. Most of the early conclusions from one run were wrong.
+
+| | commit | runs | collapsed | 200th slowest in the others |
+|---|---|---|---|---|
+| Echoes; the headway follows the voters' spare airtime; batches 7 s apart | `f97586e` | 3 without texts | 0 | p99 275 to 345 s |
+| The same with texts | `39e4e37` | 3 | 3 | |
+| Texts must find [the square's channel](square.md) clear four times; a queue of clerks is quiet | `73e90b6` | 3 | 0 | p99 653 to 1,397 s |
+| A line; a lost batch is sent again once a later one is back. Texts need three clears | `d5c0301` | 12, four settings | 6 | 232 to 1,091 s |
+| Texts may not lift a relay's pace into what a rush needs | `a28ab62` | 12 | 4 | 218 to 315 s |
+| Receipts in a room; no stale batches in queues; fewer tries at a seal | `2902a0b` | 15 | 2 | 248 to 1,057 s |
+| **Several slots for payments after each frame** | `ec9aa80` | 27 | 0 | 208 to 923 s, half under 275 |
+| A clerk keeps airtime for its calls; a lost batch goes to the head of the line | `fe7a807` | 6 | 0 | 172 to 349 s |
+| Texts leave a rush 55% of the hour, not 42%; a longer headway; no scraps after a rush | `0cdd887` | 8 | 0 | 146 to 234 s |
+| A long wait brings a batch forward; headways grow with the line | `0427695` | 8 | 0 | 154 to 219 s |
+
+Four rounds went on sparing the relays, because they were what ran dry. But they ran dry of *repeats*, and the repeats came from certificates that
+collided in the square. Listing the fate of every batch in a trace found that, and four more plain bugs. Tuning found none of them:
+
+- Two clerks in one room answered each offer at the same instant, so neither was ever heard, and every payer became a clerk too.
+- A seat that had heard a batch only as an echo did not learn where its clerk was, and sent the seal to the clerk's home.
+- A clerk spent its whole burst on roll calls and slow copies of its batch, and then could not call out the certificate.
+- A dry relay kept its copy of a batch for many minutes. When it came out, it fetched a second seal, which was offered four times to a clerk who had gone.
+
+**Tried and taken out**
+
+| | commit | 200th slowest, three valleys |
+|---|---|---|
+| Seats kept off the relays at the market, by pricing them up | `ec9aa80` | 480, 366, 309 s with it; 431, 923, 246 without. A steeper price collapsed two valleys: the seats moved to the corridor, which is as full |
+| A low relay at the market does not stand behind other takers | `2902a0b` | 323, 208, 208 s without it. The batches that it would have saved were lost |
+| A lost piece weighed as 50 frames, not 20 | | No better in nine runs |
+| A burst of 55% of the budget, not 40% | | Geometric mean of eight runs 184 s, against 182. It would also slow every restart |
+| Headways of 110 and 140 s, before the line | | The rush collapsed as before |
+| Batches 3 s apart in a rush, or 6 | | 242 to 325 s and 342 to 517 s, against 199 to 246 s and 246 to 923 s at 4 s on the same builds |
+
+**What it costs.** Texts. Leaving the rush 55% of the hour took the 200th slowest payment from 227 to 182 s (geometric means of eight runs, with a headway longer by a ninth),
+and the texts' median wait in the first hours of trade from 635 to 909 s. And the usual payment: the headway is set for the slowest, so half take over a minute.
+
 ## What to try next
 
-The ring needs about a third more capacity, and then none of the home traffic arises. Its airtime goes on:
-
-- **The seal's last hop, 25%,** half of it repeats to a clerk that has the seal or has stopped listening. If payees kept the batch, one unacked call would do.
-- **Batches going out, 22%,** of which 40% are repeats because the ring does not hear the next relay go on.
-- **The central ward's tours, about 15%.** Three of its seats are on the ring, which the planner could avoid.
-- **Evidence of credits,** 18% in the first hour: [credits.md](credits.md).
-
-And a payer cannot sign its next order while one is queued, so a long queue sends shoppers home with payments that never entered it.
+- **Payers as lookouts.** Thirty people wait for each seal. If they listened where the clerk does, one of them would nearly always hear a relay of the next ring,
+  and the five would be spared a third of their work.
+- **Evidence of credits** is 13 to 20% of the busiest relays' airtime in the first hour: [credits.md](credits.md).
+- **An order takes 31 bits,** and by count could take 26. Every batch of a rush is full, so that is a sixth fewer of them.
+- One batch in twenty-five is lost on the way, and one in ten in a rush. Those are the largest part of the slowest 1%.

@@ -20,5 +20,8 @@ carries on (`Hop::Any`). Retries are still about a quarter of those frames.
 - That a seal could be addressed to the clerk by name. It went by way of the clerk's home village, until the witness put the place in it.
 - That the clerk could hear its seal on the common channel. Half were lost there, so it waits on a trunk channel.
 
-**What is left.** A full batch costs about 6.4 s in all: the batch going out 18%, the seal coming back 17%, calls 10%, steps 10%,
-evidence of credits 21%, witnesses comparing notes 8%. With no loss and no evidence it would be near 3 s.
+**One call, echoed** (`d3b3a6b`). The batch is now called once, with a village echoing it, and whoever has what a seat lacks answers in turn. A tour takes about 1.3 s.
+Calling only when a seat asks cost the same airtime, with 948 questions against 594, and was slower. A branch that went on after the seal found every order settled, and could bring
+the clerk that instead, which set thirty payers ordering again. It now stops (`5d10db5`).
+
+**What is left.** Without texts a batch costs about 3.7 s in all, where it was 6.4: going out 18%, the seal 20%, calls 9%, steps 14%, evidence of credits and other records 18%, word of who has moved 7%.
