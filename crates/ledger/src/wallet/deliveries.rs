@@ -39,6 +39,8 @@ const FAR_PAYEE_CALLS: u32 = 2;
 /// Between two tries at such a payee. Each queues behind the trade of both markets, and a question that overtakes the
 /// certificate has it sent twice. See `journal/growth.md`.
 const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
+/// While the relays round a market are queueing, such a try waits on the handset, and looks again after this.
+const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
 
 struct Delivery {
     certificate: Certificate,
@@ -73,7 +75,10 @@ impl Delivery {
     }
 
     /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
-    fn try_afar(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq) -> Duration {
+    fn try_afar(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+        if bustle.is_thronged(turn) && turn.is_queueing() {
+            return FAR_HOLD_BACK;
+        }
         let (payee, searches) = (self.payee, self.searches);
         self.has_asked = searches > 0;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
@@ -86,7 +91,7 @@ impl Delivery {
     fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
         let is_far = self.is_far(turn, payer, bustle);
         if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
-            return self.try_afar(turn, payer, seq);
+            return self.try_afar(turn, payer, seq, bustle);
         }
         let (payee, handset) = (self.payee, turn.charter.member(self.payee).handset);
         let is_thronged = bustle.is_thronged(turn);
