@@ -17,7 +17,7 @@ use harrow_ledger::message::{
     Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Ticket, Trip, Want,
 };
 use harrow_ledger::papers::{
-    Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
+    Batch, Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
     Submission, Tally, Wire,
 };
 use harrow_ledger::rules::Lock;
@@ -212,4 +212,22 @@ fn every_kind_of_speaker_can_send_a_frame_between_the_last_of_every_kind_of_end(
             assert!(bytes.len() <= CHARTER.band.max_frame_bytes);
         }
     }
+}
+
+#[test]
+fn a_batch_is_hardly_longer_for_the_last_market_than_for_the_first() {
+    let length_with_stalls_from = |first_stall: u32| {
+        let order = |(place, &payer): (u32, &MemberId)| {
+            // One of the thirty pays somebody at another market.
+            let payee = MemberId(if place == 0 { 30_000 } else { first_stall + 4 * place });
+            let deed = Deed::Pay { payee, amount: 1250.try_into().unwrap() };
+            Order { payer, seq: 3, deed, mark: None, all_receipted: true }
+        };
+        let orders = (0..30).zip(&CHARTER.ward(WARD).members).map(order).collect();
+        let batch = Batch { ward: WARD, stamp: Stamp::at(NOW), round: 0, orders };
+        let bytes = batch.to_bytes(&CHARTER);
+        assert_eq!(Batch::from_bytes(&bytes, &CHARTER), Ok(batch));
+        bytes.len()
+    };
+    assert!(length_with_stalls_from(65_000) <= length_with_stalls_from(0) + 3);
 }

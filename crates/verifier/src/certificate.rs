@@ -49,7 +49,8 @@ impl Certificate {
         let ward = bits.number(2, directory.wards.len() as u64)? as u16;
         let stamp = bits.number(20, 1 << 32)? as u32;
         let round = bits.number(0, 1 << 16)? as u16;
-        let orders = orders(&mut bits, &directory.wards[usize::from(ward)].members, directory.members.len())?;
+        let orders =
+            orders(&mut bits, &directory.wards[usize::from(ward)].members, directory.members.len() as u64)?;
         let votes = votes(&mut bits)?;
         let mut signature = [0; 48];
         for byte in &mut signature {
@@ -60,9 +61,12 @@ impl Certificate {
     }
 }
 
-fn orders(bits: &mut Bits, payers: &[u32], members: usize) -> Result<Vec<Order>> {
+fn orders(bits: &mut Bits, payers: &[u32], members: u64) -> Result<Vec<Order>> {
     let count = bits.number(2, ORDERS_MAX)? + 1;
-    let (gaps, seqs, payees) = (bits.fixed(4)?, bits.fixed(4)?, bits.fixed(4)?);
+    let (gaps, seqs, mut payees, mut base) = (bits.fixed(4)?, bits.fixed(4)?, bits.fixed(4)?, 0);
+    if payees == 15 {
+        (base, payees) = (bits.number(12, members)?, bits.fixed(4)?);
+    }
     let (mut orders, mut along) = (Vec::new(), 0);
     for _ in 0..count {
         along += bits.number(gaps, payers.len() as u64)? as usize;
@@ -77,7 +81,7 @@ fn orders(bits: &mut Bits, payers: &[u32], members: usize) -> Result<Vec<Order>>
             }
         }
         if is_plain || bits.flag()? {
-            order.target = bits.number(payees, members as u64)? as u32;
+            order.target = ((base + bits.number(payees, members)?) % members) as u32;
             let scale = bits.fixed(2)? as usize;
             order.sum = bits.number(DIGITS_ORDERS[scale], SUM_BOUND)? * 10u64.pow(scale as u32);
             ensure!(order.sum < SUM_BOUND, "an amount is too large");

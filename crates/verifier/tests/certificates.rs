@@ -6,6 +6,7 @@ use harrow_base::Time;
 use harrow_charter::keys::{Card, Secret};
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, HandsetId, MemberId};
+use harrow_ledger::papers::{self, Wire};
 use harrow_node::{Notice, Taking};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::{Scenario, Seen};
@@ -148,4 +149,24 @@ fn after_a_relay_is_replaced_a_later_directory_proves_both_old_and_new_takings()
     };
     assert_eq!(proved_by(exported(stall.charter())), stall.takings().len());
     assert!((1..stall.takings().len()).contains(&proved_by(exported(&scenario.charter))));
+}
+
+#[test]
+fn payees_that_are_counted_from_a_base_are_read_as_the_ledger_wrote_them() {
+    let charter = Scenario::found(&Recipe::HAMLET.draw(1)).unwrap().charter;
+    let (ward, last) = (charter.member(MemberId(0)).ward, charter.members.len() as u32 - 1);
+    let length_if_paid_to = |stalls: [u32; 2]| {
+        let order = |(&payer, &payee)| {
+            let deed = papers::Deed::Pay { payee: MemberId(payee), amount: 100.try_into().unwrap() };
+            papers::Order { payer, seq: 0, deed, mark: None, all_receipted: true }
+        };
+        let orders =
+            charter.ward(ward).members.iter().zip(stalls.iter().cycle()).take(20).map(order).collect();
+        let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
+        let bytes = papers::Certificate { batch, tally: papers::Tally::default() }.to_bytes(&charter);
+        let read = Certificate::parse(&bytes, &exported(&charter)).unwrap();
+        assert!(read.orders.iter().zip(stalls.iter().cycle()).all(|(order, &stall)| order.target == stall));
+        bytes.len()
+    };
+    assert!(length_if_paid_to([last, 0]) <= length_if_paid_to([0, 1]) + 3);
 }

@@ -8,7 +8,7 @@ use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::{Charter, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::order::Columns;
+use super::columns::Columns;
 use super::{Grounds, Order, SignedOrder, Wire};
 use crate::rules::Round;
 
@@ -109,15 +109,6 @@ impl Batch {
     }
 }
 
-/// Writes, and returns, the Golomb order in which this column is shortest.
-fn emit_column_order(to: &mut Writer, column: impl Iterator<Item = u64> + Clone) -> u32 {
-    let bits =
-        |order: &u32| column.clone().map(|value| 2 * (value + (1 << order)).ilog2() - order).sum::<u32>();
-    let order = (0..16).min_by_key(bits).unwrap_or(0);
-    to.fixed(order.into(), 4);
-    order
-}
-
 impl Wire for Batch {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.ward.emit(to, charter);
@@ -125,13 +116,11 @@ impl Wire for Batch {
         to.number(self.round.into(), 0);
         to.number(self.orders.len() as u64 - 1, 2);
         let gaps = self.gaps(charter);
-        let gap_order = emit_column_order(to, gaps.iter().copied());
-        let seq = emit_column_order(to, self.orders.iter().map(|order| order.seq.into()));
-        let payee =
-            emit_column_order(to, self.orders.iter().filter_map(Order::payment).map(|(to, _)| to.0.into()));
+        let columns = Columns::fit(&self.orders, &gaps, charter);
+        columns.emit(to, charter);
         for (order, gap) in self.orders.iter().zip(gaps) {
-            to.number(gap, gap_order);
-            order.emit_after_payer(to, Columns { seq, payee });
+            to.number(gap, columns.gap);
+            order.emit_after_payer(to, columns, charter);
         }
     }
 
@@ -139,12 +128,11 @@ impl Wire for Batch {
         let (ward, stamp, round) =
             (WardId::parse(from, charter)?, Stamp::parse(from, charter)?, from.small(0)?);
         let count = super::listed(from.small(2)?, Self::ORDERS_MAX)? + 1;
-        let gap_order = from.fixed(4)? as u32;
-        let columns = Columns { seq: from.fixed(4)? as u32, payee: from.fixed(4)? as u32 };
+        let columns = Columns::parse(from, charter)?;
         let mut members = &charter.ward(ward).members[..];
         let mut orders = Vec::with_capacity(count);
         for _ in 0..count {
-            members = members.get(from.small(gap_order)?..).ok_or(Malformed)?;
+            members = members.get(from.small(columns.gap)?..).ok_or(Malformed)?;
             let payer = *members.first().ok_or(Malformed)?;
             orders.push(Order::parse_after_payer(from, payer, columns, charter)?);
         }

@@ -3,6 +3,7 @@
 mod batch;
 mod certificate;
 mod closing;
+mod columns;
 mod endorsement;
 mod order;
 mod record;

@@ -8,7 +8,8 @@ use harrow_charter::signature::{Claim, Signature};
 use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{Wire, heading, listed};
+use super::columns::Columns;
+use super::{Wire, heading};
 use crate::rules::{Round, Seq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,14 +54,6 @@ pub struct Mark {
     pub is_guest: bool,
 }
 
-/// The Golomb orders in which a sequence number and a payee are written.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Columns {
-    pub seq: u32,
-    pub payee: u32,
-}
-
-const ALONE: Columns = Columns { seq: 5, payee: 11 };
 /// Prices are mostly round, so an amount is written as digits times one of these.
 const SCALES: [u64; 4] = [1, 10, 100, 1000];
 /// Amounts that end in no zero have the most digits.
@@ -149,7 +142,7 @@ impl Order {
         self.payer == before.payer && Some(self.seq) == before.seq.checked_add(1)
     }
 
-    pub(super) fn emit_after_payer(&self, to: &mut Writer, columns: Columns) {
+    pub(super) fn emit_after_payer(&self, to: &mut Writer, columns: Columns, charter: &Charter) {
         to.number(self.seq.into(), columns.seq);
         let is_plain = self.payment().is_some() && self.mark.is_none() && self.all_receipted;
         to.flag(is_plain);
@@ -172,7 +165,7 @@ impl Order {
             Deed::Pay { payee, amount } => {
                 let amount = amount.hundredths();
                 let scale = SCALES.iter().rposition(|&scale| amount.is_multiple_of(scale)).unwrap_or(0);
-                to.number(payee.0.into(), columns.payee);
+                columns.emit_payee(to, payee, charter);
                 to.index(scale, SCALES.len());
                 to.number(amount / SCALES[scale], DIGITS_ORDERS[scale]);
             }
@@ -195,7 +188,7 @@ impl Order {
             pays = from.flag()?;
         }
         let deed = if pays {
-            let payee = MemberId::at(listed(from.small(columns.payee)?, charter.members.len())?);
+            let payee = columns.parse_payee(from, charter)?;
             let scale = from.index(SCALES.len())?;
             let amount = from.number(DIGITS_ORDERS[scale])?.saturating_mul(SCALES[scale]);
             Deed::Pay { payee, amount: amount.try_into().map_err(|_| Malformed)? }
@@ -211,12 +204,12 @@ impl Order {
 impl Wire for Order {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.payer.emit(to, charter);
-        self.emit_after_payer(to, ALONE);
+        self.emit_after_payer(to, Columns::ALONE, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let payer = MemberId::parse(from, charter)?;
-        Self::parse_after_payer(from, payer, ALONE, charter)
+        Self::parse_after_payer(from, payer, Columns::ALONE, charter)
     }
 }
 

@@ -1,0 +1,89 @@
+//! How the orders of one batch write their numbers. A frame holds one batch, so each bit saved on an order is
+//! some 4% more payments that a market can carry.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::{Charter, MemberId};
+
+use super::{Order, Wire, listed};
+
+const ORDER_BITS: u32 = 4;
+/// In the place of the payees' Golomb order, this says that they are counted from some other member than the first.
+const REBASED: u32 = 15;
+const BASE_ORDER: u32 = 12;
+
+/// The Golomb orders of each column.
+#[derive(Clone, Copy)]
+pub struct Columns {
+    pub gap: u32,
+    pub seq: u32,
+    payee: u32,
+    /// Payees are counted from this member on, and round again. With several markets, counting from the first
+    /// made batches a fifth smaller.
+    base: u32,
+}
+
+impl Columns {
+    /// For an order that is in no batch.
+    pub const ALONE: Self = Self { gap: 0, seq: 5, payee: 11, base: 0 };
+
+    /// Those in which these orders, with these gaps between their payers, are shortest.
+    pub fn fit(orders: &[Order], gaps: &[u64], charter: &Charter) -> Self {
+        let seqs: Vec<_> = orders.iter().map(|order| order.seq.into()).collect();
+        let payees: Vec<_> = orders.iter().filter_map(Order::payment).map(|(payee, _)| payee).collect();
+        let from = |base| {
+            let places: Vec<_> = payees.iter().map(|&payee| place(payee, base, charter)).collect();
+            let (bits, order) = shortest(&places);
+            (bits + if base == 0 { 0 } else { ORDER_BITS + length(base.into(), BASE_ORDER) }, order, base)
+        };
+        let (_, payee, base) = payees.iter().map(|payee| from(payee.0)).fold(from(0), Ord::min);
+        Self { gap: shortest(gaps).1, seq: shortest(&seqs).1, payee, base }
+    }
+
+    pub fn emit_payee(self, to: &mut Writer, payee: MemberId, charter: &Charter) {
+        to.number(place(payee, self.base, charter), self.payee);
+    }
+
+    pub fn parse_payee(self, from: &mut Reader, charter: &Charter) -> Result<MemberId, Malformed> {
+        let members = charter.members.len();
+        Ok(MemberId::at((self.base as usize + listed(from.small(self.payee)?, members)?) % members))
+    }
+}
+
+impl Wire for Columns {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.fixed(self.gap.into(), ORDER_BITS);
+        to.fixed(self.seq.into(), ORDER_BITS);
+        if self.base != 0 {
+            to.fixed(REBASED.into(), ORDER_BITS);
+            to.number(self.base.into(), BASE_ORDER);
+        }
+        to.fixed(self.payee.into(), ORDER_BITS);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let order = |from: &mut Reader| from.fixed(ORDER_BITS).map(|order| order as u32);
+        let mut columns = Self { gap: order(from)?, seq: order(from)?, payee: order(from)?, base: 0 };
+        if columns.payee == REBASED {
+            columns.base = listed(from.small(BASE_ORDER)?, charter.members.len())? as u32;
+            columns.payee = order(from)?;
+        }
+        Ok(columns)
+    }
+}
+
+fn place(payee: MemberId, base: u32, charter: &Charter) -> u64 {
+    let wrap = if payee.0 < base { charter.members.len() as u64 } else { 0 };
+    u64::from(payee.0) + wrap - u64::from(base)
+}
+
+/// The fewest bits that the column can take, and the Golomb order in which it does.
+fn shortest(column: &[u64]) -> (u32, u32) {
+    let in_order = |order| (column.iter().map(|&value| length(value, order)).sum(), order);
+    (1..REBASED).map(in_order).fold(in_order(0), Ord::min)
+}
+
+fn length(value: u64, order: u32) -> u32 {
+    2 * (value + (1 << order)).ilog2() - order + 1
+}
