@@ -29,7 +29,9 @@ pub fn sketch(names: impl IntoIterator<Item = Reference>, length: usize) -> Vec<
 pub fn lacking(theirs: &[Reference], ours: &[Reference]) -> Option<BTreeSet<Reference>> {
     // A sketch that is longer than its log gives the whole log away, however different ours may be.
     if let Some(held) = Roots::of(theirs.iter().copied().map(number).collect()) {
-        return Some(ours.iter().copied().filter(|&name| !held.contain(name)).collect());
+        // Where two of our records share a name, it may hold only one of them.
+        let mut met = BTreeSet::new();
+        return Some(ours.iter().copied().filter(|&name| !held.contain(name) || !met.insert(name)).collect());
     }
     let own = sketch(ours.iter().copied(), theirs.len());
     let differing = Roots::of(theirs.iter().zip(own).map(|(&a, b)| number(a) ^ number(b)).collect())?;
@@ -86,4 +88,11 @@ fn times(one: u32, other: u32) -> u32 {
     (0..24)
         .rev()
         .fold(0, |product, bit| (product << 1) ^ ((product >> 23) * MODULUS) ^ ((other >> bit & 1) * one))
+}
+
+#[test]
+fn a_name_that_two_of_our_records_share_is_lacking_in_a_short_log_that_has_one_of_them() {
+    let [shared, once, other] = [1, 2, 3].map(|byte| Reference([byte; 3]));
+    let lacking = lacking(&sketch([shared, once], 3), &[shared, once, shared, other]);
+    assert_eq!(lacking, Some([shared, other].into()));
 }
