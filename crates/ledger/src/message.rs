@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
+use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Charter, MemberId, WardId};
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
@@ -140,10 +141,11 @@ messages! {
 
 impl Message {
     /// If this shows that a clerk has its seal, the bytes that any other copy of the seal begins with.
-    pub fn ends_seal(self, charter: &Charter) -> Option<[u8; 4]> {
-        let Self::Cry { certificate: Certificate { batch, tally }, spare: Some(spare) } = self else {
-            return None;
-        };
+    pub fn ends_seal(self, charter: &Charter, verifier: &dyn Verifier) -> Option<[u8; 4]> {
+        let Self::Cry { certificate, spare: Some(spare) } = self else { return None };
+        // Else anyone who had overheard a batch could have its seal dropped.
+        let is_true = certificate.certified().next().is_some() && certificate.is_genuine(charter, verifier);
+        let Certificate { batch, tally } = is_true.then_some(certificate)?;
         Self::Seal { ward: batch.ward, batch: batch.reference(), tally, spare }
             .to_bytes(charter)
             .first_chunk()

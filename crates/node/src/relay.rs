@@ -78,8 +78,9 @@ impl Relay {
                 }
                 Event::Overheard { to: Address::Nearby, bytes, .. } => {
                     let charter = self.chassis.atlas.charter();
+                    let message = Message::from_bytes(&bytes, charter).ok();
                     if let Some(opening) =
-                        Message::from_bytes(&bytes, charter).ok().and_then(|it| it.ends_seal(charter))
+                        message.and_then(|it| it.ends_seal(charter, &self.chassis.verifier))
                     {
                         self.chassis.mesh.drop_answers(now, opening);
                     }

@@ -20,6 +20,8 @@ use crate::turn::{Backoff, Turn};
 const ASSURANCES_MISSED: f32 = 2.3;
 /// A clerk's word is taken for this long. After that it is taken only while the ward is seen to be slow.
 const TRUST: Duration = Duration::from_secs(300);
+/// And never for longer than this, which is twice what a true clerk keeps a batch for: a cheat can make a ward seem slow.
+const TRUST_MAX: Duration = Duration::from_secs(3600);
 /// Before an order is tried again in a market, the payee and the clerk are asked so often what became of it,
 const QUESTIONS: u32 = 3;
 /// or so often if it is known to be settled, since the ward's answer costs the relays as much as three batches' seals,
@@ -203,7 +205,8 @@ impl Purse {
         if bustle.may_have_queue(turn, self.ward) {
             attempt.stalled_at = turn.now;
         }
-        if assurance.is_hearsay && turn.now.since(began.max(attempt.stalled_at)) > TRUST {
+        let trusted_until = (began.max(attempt.stalled_at) + TRUST).min(began + TRUST_MAX);
+        if assurance.is_hearsay && turn.now > trusted_until {
             return;
         }
         let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };

@@ -4,6 +4,7 @@ use harrow_ledger::audit::{certificates, closed_books};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
+use harrow_ledger::wallet::Waiting;
 
 use crate::exchange::*;
 
@@ -219,6 +220,8 @@ fn a_request_in_a_backup_older_than_the_records_is_neither_paid_again_nor_called
     exchange.wait_s(600);
     assert_eq!((exchange.outcome(old), exchange.outcome(new)), (None, Some(Completed)));
     exchange.settle();
+    exchange.switch_on(handset(ANN));
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
     assert_eq!(exchange.balance(CAT), 1000);
 }
 

@@ -1,19 +1,20 @@
 //! Two wards and a few members, joined by a network with no radio in it. A story says which messages are lost.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use harrow_base::disk::Disk;
 use harrow_base::radio::Band;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::signature::Pairings;
+use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::{
     Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
 };
 use harrow_ledger::audit::{Audit, audit};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{Notice, Outcome, Purchase, Taking, Wallet};
+use harrow_ledger::wallet::{Notice, Outcome, Payment, Purchase, Taking, Wallet};
 use harrow_ledger::{Carrier, Effects, Turn, Witness};
 use rand::{Rng, SeedableRng};
 
@@ -46,6 +47,11 @@ pub fn amount(hundredths: u64) -> Amount {
 
 /// Two villages too far apart to share witnesses.
 pub fn charter() -> Charter {
+    charter_with(0)
+}
+
+/// The `neighbours` are more members of Ann's ward. They are numbered after the vendor, and stay switched off.
+fn charter_with(neighbours: u32) -> Charter {
     let site = |index: usize| {
         let is_far = if index < RELAYS { index >= RELAYS / 2 } else { index > RELAYS };
         let links = (0..RELAYS + 2).map(|to| Link { to: SiteId::at(to), snr_db: 5.0, loss: 0.0 }).collect();
@@ -59,7 +65,7 @@ pub fn charter() -> Charter {
             links,
         }
     };
-    let members = [ANN, BEN, CAT, DAN, VENDOR];
+    let members = (0..=VENDOR.0 + neighbours).map(MemberId);
     let member = |member: MemberId| NewMember {
         name: format!("member {}", member.0),
         handset: HandsetId(member.0),
@@ -74,9 +80,10 @@ pub fn charter() -> Charter {
         nearby_km: 6.0,
         relays: (0..RELAYS).map(|relay| relay_secret(RelayId::at(relay)).enrol()).collect(),
         handsets: members
+            .clone()
             .map(|it| (format!("handset {}", it.0), SiteId::at(RELAYS + usize::from(it == VENDOR))))
-            .into(),
-        members: members.map(member).into(),
+            .collect(),
+        members: members.map(member).collect(),
     };
     Charter::found(founding).unwrap()
 }
@@ -89,6 +96,7 @@ enum Machine {
 /// Prefers low seats, so that a story knows who votes.
 struct Network {
     reserve: Duration,
+    market: Option<f32>,
 }
 
 impl Carrier for Network {
@@ -97,7 +105,11 @@ impl Carrier for Network {
     }
 
     fn scarcity(&self) -> f32 {
-        0.0
+        self.market.unwrap_or(0.0)
+    }
+
+    fn is_in_crowd(&self) -> bool {
+        self.market.is_some()
     }
 
     fn reserve(&self) -> Duration {
@@ -113,6 +125,17 @@ impl Carrier for Network {
     }
 }
 
+/// Counts the signatures that are checked.
+#[derive(Default)]
+struct Checks(AtomicUsize);
+
+impl Verifier for Checks {
+    fn verify(&self, claims: &[Claim], signature: &Signature) -> bool {
+        self.0.fetch_add(1, Relaxed);
+        Pairings.verify(claims, signature)
+    }
+}
+
 type Loss = Box<dyn FnMut(Address, Address, &Message) -> bool>;
 
 pub struct Exchange {
@@ -120,6 +143,8 @@ pub struct Exchange {
     pub now: Time,
     /// The airtime that every node has in hand.
     pub reserve: Duration,
+    /// If everyone is in a crowd, the scarcity of the relays round it.
+    pub market: Option<f32>,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -129,16 +154,22 @@ pub struct Exchange {
     running: BTreeMap<Address, Machine>,
     in_flight: VecDeque<(Address, Address, Message)>,
     is_lost: Loss,
+    checks: Checks,
     dice: Dice,
     requests: u64,
 }
 
 impl Exchange {
     pub fn new() -> Self {
+        Self::with_neighbours(0)
+    }
+
+    pub fn with_neighbours(neighbours: u32) -> Self {
         let mut exchange = Self {
-            charter: charter(),
+            charter: charter_with(neighbours),
             now: Time::from_secs(1000),
             reserve: Duration::from_secs(10),
+            market: None,
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
@@ -148,6 +179,7 @@ impl Exchange {
             is_lost: Box::new(|_, _, _| false),
             dice: Dice::seed_from_u64(1),
             requests: 0,
+            checks: Checks::default(),
         };
         let seats = [ANN, VENDOR].into_iter().flat_map(|member| exchange.witnesses(member));
         let nodes: Vec<_> = seats.chain([ANN, BEN, CAT, DAN, VENDOR].map(handset)).collect();
@@ -216,8 +248,8 @@ impl Exchange {
         let result = act(&mut Turn {
             now,
             charter,
-            verifier: &Pairings,
-            carrier: &Network { reserve: self.reserve },
+            verifier: &self.checks,
+            carrier: &Network { reserve: self.reserve, market: self.market },
             dice,
             effects: &mut effects,
         });
@@ -380,6 +412,14 @@ impl Exchange {
 
     pub fn is_balance_checked(&mut self, device: Address, member: MemberId) -> bool {
         self.running.get_mut(&device).unwrap().wallet().is_balance_checked(member)
+    }
+
+    pub fn payments(&mut self, member: MemberId) -> Vec<Payment> {
+        self.running.get_mut(&handset(member)).unwrap().wallet().payments()
+    }
+
+    pub fn checks(&self) -> usize {
+        self.checks.0.load(Relaxed)
     }
 
     pub fn audit(&self) -> Audit {

@@ -1,8 +1,9 @@
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
-use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::audit::{certificates, chained_votes, open_votes};
 use harrow_ledger::message::Message;
+use harrow_ledger::papers::{Stamp, Submission};
 use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::cheats::{order, submission};
@@ -186,4 +187,28 @@ fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
     });
     exchange.wait_s(300);
     assert_eq!(certificates(&exchange.disks[&witnesses[0]]).unwrap().len(), 1);
+}
+
+#[test]
+fn a_waking_witness_does_not_even_repeat_the_votes_for_a_chain_that_are_on_its_disk() {
+    let mut exchange = Exchange::new();
+    let first = exchange.witnesses(ANN)[0];
+    let seat = exchange.charter.witnesses(ANN).iter().position(|&it| Address::Relay(it) == first).unwrap();
+    let chain = order(ANN, 0, BEN, 1).sign_with(&[order(ANN, 1, BEN, 1)], &secret(ANN), &exchange.charter);
+    let is_voted_for = |exchange: &mut Exchange| {
+        let submission = Submission::gather(&[chain], Stamp::at(exchange.now), &exchange.charter).unwrap();
+        let (heard, batch) = (exchange.said.len(), submission.batch.reference());
+        exchange.say(GUEST, first, Message::Submit { submission });
+        exchange.wait_s(60);
+        exchange.said[heard..].iter().any(|(.., message)| {
+            matches!(message, Message::Tour { step, .. } if step.batch == batch && step.tally.votes.contains_key(&seat))
+        })
+    };
+    exchange.switch_off(handset(ANN));
+    exchange.lose(|_, _, message| matches!(message, Message::Tour { .. } | Message::Compared { .. }));
+    assert!(is_voted_for(&mut exchange));
+
+    exchange.switch_on(first);
+    assert_eq!(chained_votes(&exchange.disks[&first]).unwrap().len(), 1);
+    assert!(!is_voted_for(&mut exchange));
 }

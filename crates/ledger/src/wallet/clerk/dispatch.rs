@@ -10,7 +10,7 @@ use rand::Rng;
 
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
-use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::papers::{Batch, Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
@@ -39,6 +39,8 @@ pub(super) struct Sent {
     reference: Reference,
     /// The separate signatures, to find a false one by.
     orders: Vec<SignedOrder>,
+    /// Whether they have all been checked. Anyone can say that a batch is spoiled, and the check takes a minute.
+    is_weeded: bool,
     sendings: u32,
     /// When it was last sent, and from when it is taken to be lost whatever else is heard.
     away: Option<(Time, Time)>,
@@ -139,8 +141,12 @@ fn any_seat(turn: &mut Turn, ward: WardId) -> Address {
 }
 
 impl Clerk {
-    pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>) {
-        if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.now), turn.charter) {
+    pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, mut orders: Vec<SignedOrder>) {
+        // A cheat can fill a tray to the brim with short offers, before the household adds its own.
+        if orders.iter().flat_map(SignedOrder::chain).count() > Batch::ORDERS_MAX {
+            let half = orders.split_off(orders.len() / 2);
+            [orders, half].into_iter().for_each(|orders| self.dispatch_orders(turn, orders));
+        } else if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.now), turn.charter) {
             self.dispatch(turn, submission, orders);
         }
     }
@@ -154,6 +160,7 @@ impl Clerk {
             reference,
             submission,
             orders,
+            is_weeded: false,
             sendings: 0,
             away: None,
             ahead: None,
@@ -269,7 +276,9 @@ impl Clerk {
 
     /// An aggregate signature does not say which order spoiled it, so now each is checked, and the rest go again.
     pub(super) fn weed(&mut self, turn: &mut Turn, batch: Reference) {
-        let Some(place) = self.sent.iter().position(|sent| sent.reference == batch) else { return };
+        let is_suspect = |sent: &Sent| sent.reference == batch && !sent.is_weeded;
+        let Some(place) = self.sent.iter().position(is_suspect) else { return };
+        self.sent[place].is_weeded = true;
         let is_genuine =
             |signed: &&SignedOrder| turn.verifier.verify(&[signed.claim(turn.charter)], &signed.signature);
         let genuine: Vec<_> = self.sent[place].orders.iter().filter(is_genuine).copied().collect();

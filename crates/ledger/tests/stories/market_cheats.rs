@@ -1,0 +1,100 @@
+//! Nothing that is said among the handsets of a market is signed, but for orders and certificates.
+
+use harrow_charter::signature::{Pairings, Signature};
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::message::{Message, Queue, RollCall, Spare};
+use harrow_ledger::papers::{Certificate, Order, Wire};
+use harrow_ledger::wallet::Outcome::Completed;
+
+use crate::cheats::{order, signed_by};
+use crate::exchange::*;
+use crate::market::{STRANGER, announce, market};
+
+/// Ann pays, and finds that she is the clerk.
+fn with_a_clerk() -> (Exchange, harrow_base::RequestId) {
+    let mut exchange = market(0.0);
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_until_said(|message| matches!(message, Message::Roll { .. }));
+    (exchange, request)
+}
+
+/// An offer in this payer's name, of so many of the shortest orders that there are.
+fn forge_offer(exchange: &mut Exchange, payer: MemberId, orders: u32) {
+    let chain: Vec<Order> = (0..orders).map(|seq| order(payer, seq, ANN, 0)).collect();
+    let order = chain[0].sign_with(&chain[1..], &secret(DAN), &exchange.charter);
+    let room = Address::Room(exchange.charter.member(ANN).ward);
+    exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false });
+}
+
+#[test]
+fn a_clerk_whose_tray_was_stuffed_to_the_brim_can_still_add_a_payment_of_its_own() {
+    let (mut exchange, first) = with_a_clerk();
+    for (neighbour, orders) in (1..=16).zip([3].into_iter().chain([4; 15])) {
+        forge_offer(&mut exchange, MemberId(VENDOR.0 + neighbour), orders);
+    }
+    exchange.wait_s(1);
+    let second = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(300);
+    assert_eq!([first, second].map(|request| exchange.outcome(request)), [Some(Completed); 2]);
+}
+
+#[test]
+fn false_word_that_a_batch_is_spoiled_makes_its_clerk_check_it_only_once() {
+    let (mut exchange, _) = with_a_clerk();
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
+    exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
+    let batch = exchange.said.iter().find_map(|(.., message)| match message {
+        Message::Submit { submission } => Some(submission.batch.reference()),
+        _ => None,
+    });
+    let before = exchange.checks();
+    for _ in 0..10 {
+        exchange.say(STRANGER, handset(ANN), Message::Spoiled { batch: batch.unwrap() });
+    }
+    exchange.wait_s(1);
+    assert_eq!(exchange.checks() - before, 1);
+}
+
+#[test]
+fn only_a_true_certificate_makes_relays_drop_its_seal() {
+    let exchange = Exchange::new();
+    let (charter, spare) = (&exchange.charter, Spare::PLENTY);
+    let ends = |certificate| Message::Cry { certificate, spare: Some(spare) }.ends_seal(charter, &Pairings);
+    let Certificate { batch, tally } = signed_by(&exchange, order(ANN, 0, BEN, 100), 5);
+    let seal = Message::Seal { ward: batch.ward, batch: batch.reference(), tally: tally.clone(), spare };
+    let mut certificate = Certificate { batch, tally };
+    assert!(seal.to_bytes(charter).starts_with(&ends(certificate.clone()).unwrap()));
+
+    certificate.tally.signature = Signature::NONE;
+    assert_eq!(ends(certificate), None);
+    // Votes can be overheard while their tour is still under way.
+    assert_eq!(ends(signed_by(&exchange, order(ANN, 0, BEN, 100), 4)), None);
+}
+
+#[test]
+fn false_departures_hold_a_batch_up_only_while_they_go_on() {
+    let (mut exchange, request) = with_a_clerk();
+    for round in 0..240 {
+        announce(&mut exchange, ANN, 6 + round % 9);
+        exchange.wait_s(15);
+    }
+    // A batch tries the way to a ward that seems silent at least every four minutes.
+    exchange.wait_s(330);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_clerk_that_keeps_an_order_and_says_that_it_is_delayed_is_believed_for_an_hour_at_most() {
+    // The relays are scarce, so a long line is likely.
+    let mut exchange = market(1.35);
+    let (request, ward) = (exchange.pay(ANN, BEN, 100), exchange.charter.member(ANN).ward);
+    let taken = vec![ANN];
+    let call = RollCall { ward, clerk: 0, orders: 9, leaves_in_s: 0, is_last: false, taken, successor: None };
+    exchange.say(STRANGER, Address::Room(ward), Message::Roll { call });
+    for round in 0..4200 / 15 {
+        exchange.say(STRANGER, Address::Nearby, Message::Delayed { queue: Queue::of(0.0) });
+        exchange.wait_s(15);
+        assert!(round > 40 || exchange.outcome(request).is_none());
+    }
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
