@@ -6,7 +6,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Urgency};
 
 use super::speak::Owed;
-use super::{Handset, Name};
+use super::{Handset, Name, is_asking};
 use crate::Event;
 use crate::Port;
 use crate::channels::COMMON;
@@ -95,6 +95,9 @@ impl Handset {
             }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
+            }
+            if self.core.custody.payments().any(|held| is_asking(held.urgency, held.purpose, held.piece.to)) {
+                self.await_answer(now);
             }
         }
         if let Speaker::Relay { id, scarcity } = speaker {

@@ -1,0 +1,89 @@
+//! What spares a market's common channel, and the relays round it.
+
+use harrow_base::radio::{Answer, Command, Purpose};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::Urgency::{Payment, Text};
+use harrow_charter::{Address, HandsetId, Parcel, Urgency, WardId};
+use harrow_mesh::{Mesh, Port, Role};
+use rand::SeedableRng;
+
+use crate::valley::*;
+
+/// A handset in the market has something to say, and its radio gives these answers in a round, each at once.
+/// How often it senses the channel in so long, and whether it then sends.
+fn speak(urgency: Urgency, answers: &[Answer], hours: u64) -> (usize, bool) {
+    let mut now = Time::from_secs(86_400);
+    let role = Role::Handset { id: HandsetId::at(MAX - RELAYS), secret: secret(MAX), forwards: true };
+    let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, Dice::seed_from_u64(1), now);
+    let (port, to) =
+        if urgency == Text { (Port::Post, address(MEG)) } else { (Port::Ledger, Address::Nearby) };
+    mesh.send(now, port, Parcel { to, urgency, purpose: Purpose::Texts, bytes: b"hello".into() });
+
+    let (end, mut sensings, mut at_once) = (now + Duration::from_secs(3600 * hours), 0, 0);
+    while now < end {
+        match mesh.poll_radio(now) {
+            Some(Command::Sense(_)) => {
+                mesh.handle_answer(now, answers[sensings % answers.len()]);
+                (sensings, at_once) = (sensings + 1, at_once + 1);
+                assert!(at_once < 10, "it senses without a pause");
+            }
+            Some(Command::Send(frame)) if frame.purposes[0].0 == Purpose::Texts => return (sensings, true),
+            Some(Command::Send(_)) => mesh.handle_answer(now, Answer::Sent),
+            Some(Command::Listen(_)) => {}
+            None => {
+                let due = mesh.poll_timeout().unwrap_or(end);
+                (now, at_once) = (due.max(now + Duration::from_millis(1)), 0);
+                mesh.handle_timeout(now);
+            }
+        }
+    }
+    (sensings, false)
+}
+
+#[test]
+fn a_text_must_find_the_channel_clear_four_times_and_a_payment_once() {
+    assert_eq!(speak(Text, &[Answer::Clear], 1), (4, true));
+    assert_eq!(speak(Payment, &[Answer::Clear], 1), (1, true));
+}
+
+#[test]
+fn a_text_keeps_off_a_jammed_channel_on_which_no_frame_can_be_made_out() {
+    let jam = [Answer::Busy, Answer::Busy, Answer::Clear];
+    assert!(!speak(Text, &jam, 1).1 && speak(Payment, &jam, 1).1);
+}
+
+#[test]
+fn a_text_that_has_waited_for_hours_still_pauses_on_a_busy_channel() {
+    let (sensings, is_sent) = speak(Text, &[Answer::Busy], 6);
+    assert!(!is_sent && sensings < 6 * 3600, "{sensings}");
+}
+
+#[test]
+fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others() {
+    always(|valley| {
+        let spend = |valley: &mut Valley| {
+            (2..6).for_each(|relay| _ = valley.with(relay, |mesh, now| mesh.drop_answers(now, *b"seal")))
+        };
+        valley.switch_off(MAX);
+        valley.send(3, address(MAX), Payment, b"seal, held");
+        valley.run(1);
+        spend(valley);
+        valley.switch_on(MAX);
+        valley.send(0, address(MAX), Payment, b"seal, on its way");
+        valley.send(0, address(MAX), Payment, b"another");
+        valley.run(120);
+        assert!(!valley.has(MAX, b"seal, held") && !valley.has(MAX, b"seal, on its way"));
+        assert!(valley.has(MAX, b"another"));
+    });
+}
+
+#[test]
+fn a_clerk_that_learns_only_after_sending_that_it_is_at_the_market_waits_where_its_seal_will_come() {
+    let mut valley = Valley::new(1);
+    valley.carry(ANN, MARKET);
+    valley.send(ANN, Address::Ward(WardId(0)), Payment, b"batch");
+    valley.run(30);
+    valley.send(3, address(ANN), Payment, b"seal");
+    valley.run(1);
+    assert!(valley.has(ANN, b"seal"));
+}
