@@ -90,3 +90,26 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await expect(heading(ada, "Paid")).toBeVisible();
   await expect(bruno.getByRole("region", { name: "Today" })).toContainText("1 payment4.50");
 });
+
+test("the page will not pay nothing, or oneself", async ({ valley }) => {
+  const ada = await valley.open("Ada", "pay?payee=Bruno&amount=0");
+  await press(ada, "Continue");
+  await expect(problem(ada)).toContainText("what is to be paid");
+
+  const again = await valley.open("Ada", "pay?payee=Ada&amount=5");
+  await press(again, "Continue");
+  await expect(problem(again)).toContainText("That is you");
+  expect((await valley.api("Ada", "/v1/payments")).body).toEqual([]);
+});
+
+test("a payment that is too old to trace is not shown as pending, and cannot be cancelled", async ({ valley }) => {
+  const ada = await valley.open("Ada");
+  // A payment lapses only after days, so the handset's answer is made up.
+  const lapsed = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", keyed_s: 0, state: "lapsed", waiting: null };
+  await ada.route("**/v1/payments", (route) => route.fulfill({ json: [lapsed] }));
+  await ada.evaluate(() => (location.hash = "/payment?id=7"));
+  await expect(heading(ada, "Too old to trace")).toBeVisible();
+  await expect(ada.getByText("Ask the payee whether it was paid")).toBeVisible();
+  await expect(ada.getByRole("button", { name: "Try to cancel" })).toHaveCount(0);
+  await inspect(ada, "lapsed");
+});
