@@ -17,8 +17,7 @@ pub fn with_an_open_vote() -> (Exchange, Address) {
         .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 4));
     exchange.pay(ANN, BEN, 100);
     exchange.switch_off(handset(ANN));
-    // Long enough for the step to be sent again and lost again, or the tour would finish later by itself.
-    exchange.wait_s(15);
+    exchange.wait_s(5);
     assert_eq!(open_votes(&exchange.disks[&first]).unwrap().len(), 1);
     (exchange, first)
 }

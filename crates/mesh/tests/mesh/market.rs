@@ -1,9 +1,10 @@
 //! What spares a market's common channel, and the relays round it.
 
-use harrow_base::radio::{Answer, Command, Purpose};
+use harrow_base::radio::{Answer, Command, Heard, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency, WardId};
+use harrow_mesh::wire::{self, Body, Speaker};
 use harrow_mesh::{Mesh, Port, Role};
 use rand::SeedableRng;
 
@@ -20,7 +21,16 @@ fn speak(urgency: Urgency, answers: &[Answer], hours: u64) -> (usize, bool) {
     mesh.send(now, port, Parcel { to, urgency, purpose: Purpose::Texts, bytes: b"hello".into() });
 
     let (end, mut sensings, mut at_once) = (now + Duration::from_secs(3600 * hours), 0, 0);
+    let mut beacon_at = now;
     while now < end {
+        // Else it would hail, and the text would wait for that.
+        if now >= beacon_at {
+            let keeper = Speaker::Relay { id: RelayId(3), scarcity: Default::default() };
+            let (bytes, _) = wire::seal(&ATLAS, now, keeper, &Body::default());
+            let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
+            mesh.handle_frame(now, Heard { bytes: &bytes, tuning, snr_db: 14.0 });
+            beacon_at = now + Duration::from_secs(300);
+        }
         match mesh.poll_radio(now) {
             Some(Command::Sense(_)) => {
                 mesh.handle_answer(now, answers[sensings % answers.len()]);
@@ -31,7 +41,7 @@ fn speak(urgency: Urgency, answers: &[Answer], hours: u64) -> (usize, bool) {
             Some(Command::Send(_)) => mesh.handle_answer(now, Answer::Sent),
             Some(Command::Listen(_)) => {}
             None => {
-                let due = mesh.poll_timeout().unwrap_or(end);
+                let due = mesh.poll_timeout().unwrap_or(end).min(beacon_at);
                 (now, at_once) = (due.max(now + Duration::from_millis(1)), 0);
                 mesh.handle_timeout(now);
             }
@@ -55,7 +65,7 @@ fn a_text_keeps_off_a_jammed_channel_on_which_no_frame_can_be_made_out() {
 #[test]
 fn a_text_that_has_waited_for_hours_still_pauses_on_a_busy_channel() {
     let (sensings, is_sent) = speak(Text, &[Answer::Busy], 6);
-    assert!(!is_sent && sensings < 6 * 3600, "{sensings}");
+    assert!(!is_sent && sensings < 6 * 3600 / 10, "{sensings}");
 }
 
 #[test]
