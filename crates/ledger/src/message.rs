@@ -144,7 +144,7 @@ impl Message {
     pub fn ends_seal(self, charter: &Charter, verifier: &dyn Verifier) -> Option<[u8; 4]> {
         let Self::Cry { certificate, spare: Some(spare) } = self else { return None };
         // Else anyone who had overheard a batch could have its seal dropped.
-        let is_true = certificate.certified().next().is_some() && certificate.is_genuine(charter, verifier);
+        let is_true = certificate.is_telling() && certificate.is_genuine(charter, verifier);
         let Certificate { batch, tally } = is_true.then_some(certificate)?;
         Self::Seal { ward: batch.ward, batch: batch.reference(), tally, spare }
             .to_bytes(charter)

@@ -124,6 +124,12 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// A tour that ran out of witnesses says nothing, and another branch of it may yet succeed.
+    pub fn is_telling(&self) -> bool {
+        self.certified().next().is_some()
+            || self.tally.votes.values().any(|objections| !objections.is_empty())
+    }
+
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         charter.ever(self.batch.ward, &[], |then| self.tally.is_genuine(&self.batch, then, verifier))
     }

@@ -236,10 +236,7 @@ impl Clerk {
         let place = self.sent.iter().position(|sent| sent.reference == batch)?;
         let certificate =
             Certificate { batch: self.sent[place].submission.batch.clone(), tally: tally.clone() };
-        // A tour that ran out of witnesses says nothing, and another branch of it may yet succeed.
-        let is_telling = certificate.certified().next().is_some()
-            || tally.votes.values().any(|objections| !objections.is_empty());
-        if !is_telling || !certificate.is_genuine(turn.charter, turn.verifier) {
+        if !certificate.is_telling() || !certificate.is_genuine(turn.charter, turn.verifier) {
             return None;
         }
         self.sent.remove(place);
