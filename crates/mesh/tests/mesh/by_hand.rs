@@ -55,8 +55,8 @@ fn crossings(valley: &Valley) -> usize {
     purposes.filter(|&&(purpose, bytes)| purpose == Purpose::Texts && (40..60).contains(&bytes)).count()
 }
 
-/// On how many of twenty days the letter arrived without crossing. It must arrive on all.
-fn days_by_hand(story: impl Fn(&mut Valley) -> usize) -> usize {
+/// On how many of so many days the letter arrived without crossing. It must arrive on all.
+fn days_by_hand(days: u64, story: impl Fn(&mut Valley) -> usize) -> usize {
     let is_by_hand = |&seed: &u64| {
         let mut valley = market_day(seed);
         let reader = story(&mut valley);
@@ -64,7 +64,7 @@ fn days_by_hand(story: impl Fn(&mut Valley) -> usize) -> usize {
         assert!(valley.has(reader, LETTER), "seed {seed}");
         crossings(&valley) == 0
     };
-    (0..20).filter(is_by_hand).count()
+    (0..days).filter(is_by_hand).count()
 }
 
 fn write(valley: &mut Valley, writer: usize, reader: usize) -> usize {
@@ -75,17 +75,18 @@ fn write(valley: &mut Valley, writer: usize, reader: usize) -> usize {
 
 #[test]
 fn a_neighbour_who_goes_to_market_brings_a_text_and_the_relays_are_spared() {
-    let days = days_by_hand(|valley| {
+    let days = days_by_hand(20, |valley| {
         write(valley, STAYER, SHOPPER);
         walk(valley, WALKER, MARKET);
         SHOPPER
     });
-    assert!(days >= 12, "{days}");
+    assert!(days >= 14, "{days}");
 }
 
 #[test]
 fn one_who_goes_home_brings_a_text_from_the_market() {
-    let days = days_by_hand(|valley| {
+    // It happens three days in four, and twenty days cannot tell that from six in ten.
+    let days = days_by_hand(200, |valley| {
         for spot in [MARKET, EAST, MARKET] {
             walk(valley, WALKER, spot);
         }
@@ -93,7 +94,7 @@ fn one_who_goes_home_brings_a_text_from_the_market() {
         walk(valley, WALKER, EAST);
         STAYER
     });
-    assert!(days >= 12, "{days}");
+    assert!(days >= 140, "{days}");
 }
 
 #[test]
@@ -120,13 +121,13 @@ fn a_second_traveller_leaves_out_what_the_first_has_brought_though_no_word_came_
 
 #[test]
 fn the_relays_carry_it_after_all_when_nobody_travels() {
-    assert_eq!(days_by_hand(|valley| write(valley, STAYER, SHOPPER)), 0);
-    assert_eq!(days_by_hand(|valley| write(valley, SHOPPER, STAYER)), 0);
+    assert_eq!(days_by_hand(20, |valley| write(valley, STAYER, SHOPPER)), 0);
+    assert_eq!(days_by_hand(20, |valley| write(valley, SHOPPER, STAYER)), 0);
 }
 
 #[test]
 fn a_handset_whose_owner_says_no_brings_nothing() {
-    let days = days_by_hand(|valley| {
+    let days = days_by_hand(20, |valley| {
         let id = HandsetId::at(WALKER - RELAYS);
         valley.switch_off(WALKER);
         valley.start(WALKER, Role::Handset { id, secret: secret(WALKER), forwards: false }, Start::Founding);
