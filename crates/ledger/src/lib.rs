@@ -3,10 +3,12 @@
 //! To follow a payment, read in this order:
 //!
 //! 1. `wallet/purse.rs`: the payer's handset signs an order for its next number.
-//! 2. `wallet/room.rs` and `wallet/clerk.rs`: orders of one ward are gathered into a batch, and sent off.
-//! 3. `witness/tour.rs`: the batch collects five votes, each cast by the [`rules`].
-//! 4. `wallet/till.rs`: the payee verifies and stores the certificate, and sends a receipt.
-//! 5. `wallet/deliveries.rs`: the payer sees the receipt, and shows the payment as completed.
+//! 2. `wallet/room.rs`: one payer, the clerk, gathers the ward's orders into a batch.
+//! 3. `wallet/clerk/dispatch.rs`: the clerk sends it off, when `wallet/pace.rs` and the market's `wallet/line.rs` allow.
+//! 4. `witness/tour.rs`: the batch collects five votes, each cast by the [`rules`].
+//! 5. `wallet/clerk/calls.rs`: the clerk calls out the certificate.
+//! 6. `wallet/till.rs`: the payee verifies and stores it, and `wallet/receipts.rs` says so.
+//! 7. `wallet/deliveries.rs`: the payer hears the receipt, and shows the payment as completed.
 #![no_std]
 
 extern crate alloc;

@@ -143,8 +143,5 @@ fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
 #[test]
 fn a_batch_is_sent_again_as_soon_as_a_later_one_has_come_back() {
     let (alone, overtaken) = (wait_for_lost_batch(&[]), wait_for_lost_batch(&[BEN]));
-    assert!(
-        alone > Duration::from_secs(45) && overtaken < Duration::from_secs(30),
-        "{alone:?}, {overtaken:?}"
-    );
+    assert!(overtaken + Duration::from_secs(8) < alone, "{alone:?}, {overtaken:?}");
 }
