@@ -130,20 +130,16 @@ impl Handset {
         if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
             self.access.hurry();
         }
+        let is_asking = parcel.urgency == Urgency::Payment
+            && parcel.purpose != Purpose::Certificates
+            && matches!(to, End::Ward(_) | End::Relay(_));
+        if is_asking && self.core.atlas.is_in_square(self.locator.place().spot) {
+            self.answer_due = now + patience::ANSWER_WAIT;
+        }
         let is_for_earshot = matches!(parcel.to, Address::InEarshot(_));
         let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
         for held in self.core.cut(now, port, self.end(), to, &parcel) {
             self.core.hold(now, Held { due, is_for_earshot, ..held });
-        }
-        if is_asking(parcel.urgency, parcel.purpose, to) {
-            self.await_answer(now);
-        }
-    }
-
-    /// In a square, a ward's answer comes on a channel of its own.
-    fn await_answer(&mut self, now: Time) {
-        if self.core.atlas.is_in_square(self.locator.place().spot) {
-            self.answer_due = now + patience::ANSWER_WAIT;
         }
     }
 
@@ -227,10 +223,4 @@ impl Handset {
             Name::Guest(member, number) => Speaker::Guest { member, number, spot, hint },
         }
     }
-}
-
-fn is_asking(urgency: Urgency, purpose: Purpose, to: End) -> bool {
-    urgency == Urgency::Payment
-        && purpose != Purpose::Certificates
-        && matches!(to, End::Ward(_) | End::Relay(_))
 }

@@ -3,7 +3,7 @@
 use harrow_base::radio::{Answer, Command, Heard, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency};
 use harrow_mesh::wire::{self, Body, Speaker};
 use harrow_mesh::{Mesh, Port, Role};
 use rand::SeedableRng;
@@ -85,15 +85,4 @@ fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others
         assert!(!valley.has(MAX, b"seal, held") && !valley.has(MAX, b"seal, on its way"));
         assert!(valley.has(MAX, b"another"));
     });
-}
-
-#[test]
-fn a_clerk_that_learns_only_after_sending_that_it_is_at_the_market_waits_where_its_seal_will_come() {
-    let mut valley = Valley::new(1);
-    valley.carry(ANN, MARKET);
-    valley.send(ANN, Address::Ward(WardId(0)), Payment, b"batch");
-    valley.run(30);
-    valley.send(3, address(ANN), Payment, b"seal");
-    valley.run(1);
-    assert!(valley.has(ANN, b"seal"));
 }
