@@ -84,7 +84,48 @@ same first-round vote is already on the disk as part of a chain, and forgets the
 missed. It is weaker in one case: a waking witness that *repeats* a chained vote is not noticed, and a repeat breaks no lock. If a chain's
 certificates arrive out of order it can raise a false alarm. One reading of `witness/closing.rs` and `copying.rs` found nothing.
 
-## Not checked
+## Round three: reading what has changed since
+
+By another reviewer, who also wrote none of it, from 7c279b7 to 0052726. The ordeal was not run. Each finding was first shown by a test.
+
+| finding | now |
+|---|---|
+| **A cheat could make a clerk panic.** Sixteen short offers filled its tray to 64 orders, and its owner's next payment made 65 | Mended: the batch is split |
+| One `Cry` with a false signature made every relay in earshot drop a batch's true seal for 15 minutes | Mended: relays verify it |
+| A waking witness with a short log was not told of a record that shared its 24-bit name with one that it held. By our sums, up to one such waking in 200 on a log of 2,000 | Mended |
+| Each forged `Spoiled` made a clerk check every order again, a minute's work for a handset | Mended: once for a batch |
+| A clerk that said `Delayed` was believed for as long as the ward seemed slow, which it can forge | Now an hour at most. It can then take the order again |
+| **A forged `Departed` every 30 s kept a ward's batch waiting for all of four hours.** One every 120 s did not | **Open.** A limit on the wait would also empty a true queue onto dry relays, and `Departed` has no room for a proof |
+| A hundred `Missed` drew a hundred certificates from a stallholder, and a hundred `WantReceipt` as many parcels for the relays | **Open** |
+| A payer who hides a certificate, and signs that all were receipted, gets a receipt for it 40 days on that the till never counts | **Open**, and in the documents. The payer has paid all the same |
+
+The open ones are in [the threat model](../docs/threats.md#in-a-market). With the mends, two market days gave the same figures as without, to an hour after the rush.
+Nothing in the simulator's new threads or its cache tells a node more than before. No new table that strangers can fill was found to lack a bound.
+
+**The mesh's stories on 400 seeds**, where they usually have 40: 14 failures, in seven stories.
+
+| story | seeds | why |
+|---|---|---|
+| A clerk who has just arrived | 46, 389 | **A bug.** It chooses where to listen for its seal when it sends, before it knows that it is at the market. A cure passed both seeds. But five market days of five then had a longer tail (the 200th slowest wait 4% to 110% longer), perhaps by chance, so it was taken out |
+| The same, and a guest away from home | 102; 86, 160, 341, 370, 372 | **A weakness.** After one hail that draws no answer it goes on trying its home relay. The parcel is handed back within about four minutes, or arrives late |
+| A hollow, a handset that is off, a village without its relay | 123, 326; 362; 376 | A run of bad luck on the last hop. Three arrived 6 to 72 minutes late, and one was dropped, as the mesh may |
+| The longest parcel; two visitors | 391; 397 | A parcel was lost, and a relay was used. Not traced |
+
+| change to a fault test | as strict as before? |
+|---|---|
+| `with_an_open_vote` waits 15 s for 5 | Yes, and it is no longer needed, so it is 5 again |
+| `nobody_can_wake_an_emptied_witness` keeps the tour held up | Yes. It fails if the tag does not cover `is_waking`, or if locks are not taken up |
+| The wiped-witness story leaves the fifth witness on | Stricter. It fails if locks are not taken up |
+| `make_trade_brisk`, and the story of a shared certificate | Yes: only the staging changed, and the false-signature story keeps its 50 s |
+| The story of a chain | **No**: it no longer lengthened an order that was waiting for its batch. The old story passes, and is back beside the new |
+| The `frames` fuzzer lets a node's own frame be a copy | Yes: only a copy that its frame asked for |
+| The swarm's watch on waking witnesses | It does miss a repeated vote, since it sees only writes. A story now watches what is said |
+| Texts by hand on 12 days of 20, for 14 | **No.** It is 14 again for the way to market (94 days of 100), and 140 of 200 for the way home (76 of 100) |
+
+New stories hold the line, two clerks in a room, receipts, a batch sent again, supplies, spent seals, the gate for texts, its hang, and a lapsed payment.
+Each failed when its mechanism was broken by hand. Echoes, takers and texts by hand were read and not attacked by a test.
+
+## Not checked in any round
 
 A full market day. Real power cuts: SIGKILL keeps unsynced writes. Lying relays, hostile clerks, the steward, PINs and closings
 on real processes. Two forgetful relays in one ward. That a relay does not vote while it catches up, which a client cannot see.
