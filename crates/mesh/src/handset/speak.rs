@@ -52,12 +52,10 @@ impl Handset {
     }
 
     fn wanted_tuning(&self, now: Time) -> Tuning {
+        let is_outside = self.locator.awaits_answer(now) || self.is_visiting && self.waits_to_speak_in_room();
         match (self.ack_tuning, self.room) {
             (Some(tuning), _) if self.core.custody.awaits_prompt_ack() => tuning,
-            (_, Some(ward))
-                if !self.locator.awaits_answer(now)
-                    && !(self.is_visiting && self.waits_to_speak_in_room()) =>
-            {
+            (_, Some(ward)) if !is_outside => {
                 Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
             }
             _ if now < self.answer_due => {
