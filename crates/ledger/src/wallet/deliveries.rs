@@ -149,8 +149,8 @@ impl Deliveries {
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if bustle.is_called_out(turn, &certificate) {
-            let read_by =
-                self.attendance.plan(turn.now, &certificate.batch, bustle.is_rush(turn.now), turn.charter);
+            let place = certificate.order_of(self.payer, order.seq).map_or(0, |(place, _)| place);
+            let read_by = self.attendance.plan(turn, &certificate.batch, place, bustle.is_rush(turn.now));
             read_by + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.0..0.5))
         } else {
             turn.now

@@ -216,10 +216,7 @@ impl Wallet {
     pub fn room(&self) -> Option<WardId> {
         let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
         gathering.or_else(|| {
-            self.purses
-                .iter()
-                .find_map(|purse| purse.deliveries.attendance.room())
-                .filter(|_| !self.must_listen)
+            self.purses.iter().find_map(|purse| purse.deliveries.attendance.room(self.must_listen))
         })
     }
 

@@ -12,6 +12,7 @@ use harrow_charter::{Charter, WardId};
 
 use super::bustle::FULL_ORDERS;
 use crate::papers::{Batch, Order};
+use crate::turn::Turn;
 
 /// From the call to the first receipt, which is what a handset takes to verify the certificate, and between receipts.
 const DELAY: Duration = Duration::from_millis(2200);
@@ -20,7 +21,8 @@ const SLOT: Duration = Duration::from_millis(100);
 const RUSH_DELAYS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(120)];
 /// How long a payer stays in the room. Its payee may have heard only the third call.
 const STAY: Duration = Duration::from_secs(15);
-const ATTENDANCES_MAX: usize = 6;
+const GLIMPSE: Duration = Duration::from_millis(700);
+const ATTENDANCES_MAX: usize = 21;
 
 /// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
@@ -45,24 +47,39 @@ pub fn turns(called_at: Time, batch: &Batch, place: usize, is_rush: bool) -> [Ti
 /// The readings that a payer means to attend.
 #[derive(Default)]
 pub struct Attendance {
-    readings: Vec<(WardId, Range<Time>)>,
+    readings: Vec<Reading>,
     as_of: Time,
+}
+
+struct Reading {
+    room: WardId,
+    span: Range<Time>,
+    /// Whether it is just the payee's own turn, for a payer who cannot be away for long.
+    is_glimpse: bool,
 }
 
 impl Attendance {
     /// Returns when the payee should have been heard. The payee may take it for a rush when the payer does not.
-    pub fn plan(&mut self, called_at: Time, batch: &Batch, is_rush: bool, charter: &Charter) -> Time {
+    pub fn plan(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) -> Time {
+        let (now, room) = (turn.now, room_for(batch, turn.charter));
         let may_be_rush = is_rush || batch.orders.len() >= FULL_ORDERS;
         let delays = [Duration::ZERO].into_iter().chain(RUSH_DELAYS.into_iter().filter(|_| may_be_rush));
-        let room = room_for(batch, charter);
-        self.readings.extend(delays.map(|delay| (room, called_at + delay..called_at + delay + STAY)));
+        let whole =
+            delays.map(|delay| Reading { room, span: now + delay..now + delay + STAY, is_glimpse: false });
+        let late_turns = turns(now, batch, place, true).into_iter().filter(|_| may_be_rush);
+        let glimpses = turns(now, batch, place, false).into_iter().chain(late_turns).map(|at| Reading {
+            room,
+            span: at - SLOT * 2..at + GLIMPSE,
+            is_glimpse: true,
+        });
+        self.readings.extend(whole.chain(glimpses));
         self.readings.drain(..self.readings.len().saturating_sub(ATTENDANCES_MAX));
-        self.as_of = called_at;
-        called_at + STAY + if is_rush { RUSH_DELAYS[1] } else { Duration::ZERO }
+        self.as_of = now;
+        now + STAY + if is_rush { RUSH_DELAYS[1] } else { Duration::ZERO }
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        self.readings.retain(|(_, span)| span.end > now);
+        self.readings.retain(|reading| reading.span.end > now);
         self.as_of = now;
     }
 
@@ -71,10 +88,16 @@ impl Attendance {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.readings.iter().flat_map(|(_, span)| [span.start, span.end]).filter(|&at| at > self.as_of).min()
+        self.readings
+            .iter()
+            .flat_map(|reading| [reading.span.start, reading.span.end])
+            .filter(|&at| at > self.as_of)
+            .min()
     }
 
-    pub fn room(&self) -> Option<WardId> {
-        self.readings.iter().rfind(|(_, span)| span.contains(&self.as_of)).map(|&(room, _)| room)
+    pub fn room(&self, is_hurried: bool) -> Option<WardId> {
+        let is_on =
+            |reading: &&Reading| reading.is_glimpse == is_hurried && reading.span.contains(&self.as_of);
+        self.readings.iter().rfind(is_on).map(|reading| reading.room)
     }
 }

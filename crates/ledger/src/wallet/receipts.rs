@@ -14,8 +14,12 @@ use crate::turn::{Turn, earliest};
 
 /// A certificate may be shown several times over, and one receipt answers them all.
 const REPEAT_GAP: Duration = Duration::from_secs(5);
-/// A busy stallholder with less airtime than this reads out only once.
-const SECOND_READING_RESERVE: Duration = Duration::from_secs(6);
+/// A busy stallholder needs all its airtime to read out each receipt once. With less than this in hand it does no more.
+const AMPLE_RESERVE: Duration = Duration::from_secs(11);
+
+pub fn has_ample_airtime(turn: &Turn) -> bool {
+    turn.carrier.reserve() >= AMPLE_RESERVE
+}
 
 /// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
 pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
@@ -34,8 +38,8 @@ pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: A
 pub struct Receipts {
     /// When each that goes to one address was owed, and whether it has been sent.
     addressed: BTreeMap<(Order, Address), (Time, bool)>,
-    /// By when, and in which room.
-    to_read_out: BTreeMap<(Time, WardId), Vec<Order>>,
+    /// By when, in which room, and whether it is the second time.
+    to_read_out: BTreeMap<(Time, WardId, bool), Vec<Order>>,
 }
 
 impl Receipts {
@@ -47,15 +51,14 @@ impl Receipts {
     /// For the order at this place of a batch whose certificate has just been called out.
     pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) {
         let room = reading::room_for(batch, turn.charter);
-        let readings = 1 + usize::from(turn.carrier.reserve() >= SECOND_READING_RESERVE);
-        for at in reading::turns(turn.now, batch, place, is_rush).into_iter().take(readings) {
-            self.to_read_out.entry((at, room)).or_default().push(batch.orders[place]);
+        for (at, is_again) in reading::turns(turn.now, batch, place, is_rush).into_iter().zip([false, true]) {
+            self.to_read_out.entry((at, room, is_again)).or_default().push(batch.orders[place]);
         }
     }
 
     pub fn due(&self) -> Option<Time> {
         let unsent = self.addressed.values().filter(|(_, is_sent)| !is_sent);
-        earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, _)| at)])
+        earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, ..)| at)])
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
@@ -67,7 +70,10 @@ impl Receipts {
             turn.send(*to, urgency, &Message::Receipt { tag: tag(order) });
             *is_sent = true;
         }
-        for ((_, room), orders) in self.to_read_out.extract_if(.., |(at, _), _| *at <= now) {
+        for ((_, room, is_again), orders) in self.to_read_out.extract_if(.., |(at, ..), _| *at <= now) {
+            if is_again && !has_ample_airtime(turn) {
+                continue;
+            }
             let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
             turn.send(Address::Room(room), Urgency::Payment, &Message::Receipts { paid });
         }

@@ -17,7 +17,7 @@ use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
-use super::receipts::{Receipts, urgency_of_answer};
+use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Statement, Wire};
 use crate::rules::Seq;
@@ -176,7 +176,9 @@ impl Till {
     /// Shows a payer nearby the certificate of a payment that they made to this member.
     pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
         // The clerk answers too, unless it is in a room.
-        if bustle.is_rush(turn.now) && turn.dice.random() {
+        if bustle.is_rush(turn.now) && turn.dice.random()
+            || bustle.is_thronged(turn) && !has_ample_airtime(turn)
+        {
             return;
         }
         let member = turn.charter.member(payer);
