@@ -23,6 +23,8 @@ const LOOK: Duration = Duration::from_secs(10);
 const GLANCE: Duration = Duration::from_secs(1);
 /// Batches that wait for the same moment are spread over this long, to hear each other leave.
 const SPREAD: Duration = Duration::from_secs(2);
+/// Anyone can say that batches are leaving, so it is believed for only this long that the ward is taken.
+const HOLD_UP_MAX: Duration = Duration::from_secs(600);
 /// However many payers ask after a batch, they are answered this seldom.
 const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
@@ -46,6 +48,8 @@ pub(super) struct Sent {
     away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
     ahead: Option<Line>,
+    /// Until when at most it then waits for its ward.
+    held_until: Option<Time>,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -107,7 +111,8 @@ impl Sent {
                 return Some(ahead.end(gap).min(now + LOOK));
             }
         }
-        let opens_at = bustle.ward_opens_at(turn, ticket);
+        let held_until = *self.held_until.get_or_insert_with(|| turn.after_about(HOLD_UP_MAX));
+        let opens_at = bustle.ward_opens_at(turn, ticket).min(held_until);
         (opens_at > now).then(|| opens_at.min(now + LOOK) + SPREAD.mul_f32(turn.dice.random()))
     }
 
@@ -131,7 +136,7 @@ impl Sent {
             true => lost_at.min(turn.now + bustle.lane(ticket.ward).patience(turn.now)),
             false => lost_at,
         };
-        (self.sendings, self.ahead) = (self.sendings + 1, None);
+        (self.sendings, self.ahead, self.held_until) = (self.sendings + 1, None, None);
     }
 }
 
@@ -164,6 +169,7 @@ impl Clerk {
             sendings: 0,
             away: None,
             ahead: None,
+            held_until: None,
 
             send_at,
             assure_at,
