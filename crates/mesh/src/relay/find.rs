@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::hop::{Held, patience};
+use crate::hop::Held;
 use crate::route::KEEPER_SILENCE_MAX;
 use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 
@@ -27,8 +27,6 @@ const MISSES_TO_MOVE_ON: u8 = 4;
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
-
-const LONG_ANSWER_RESERVE: Duration = Duration::from_secs(5);
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -98,24 +96,6 @@ impl Relay {
             turn(held, End::Pocket(pocket, known), as_of);
             held.piece.as_of.take_if(|_| is_first);
         }
-    }
-
-    pub(super) fn is_market_answer(&self, now: Time, piece: &Piece) -> bool {
-        let is_for_market =
-            matches!(piece.to, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
-        is_for_market
-            && piece.urgency == Urgency::Payment
-            && matches!(piece.from, End::Relay(_))
-            && self.core.shares.is_market_on(now)
-    }
-
-    /// A whole certificate costs the way into a market what three batches' seals do, and is nearly always to be had
-    /// there already.
-    pub(super) fn is_too_dear(&self, now: Time, held: &Held) -> bool {
-        held.piece.bytes.len() > patience::BATCH_BYTES
-            && self.is_market_answer(now, &held.piece)
-            && self.core.atlas.is_in_square(self.id.into())
-            && self.core.shares.allowance(now, false).headroom < LONG_ANSWER_RESERVE
     }
 
     /// The handset did not answer. Whether the piece is still worth keeping.

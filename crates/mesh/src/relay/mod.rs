@@ -11,6 +11,7 @@ mod express;
 mod fairness;
 mod find;
 mod hear;
+mod market;
 mod posers;
 mod rivals;
 mod speak;
@@ -60,10 +61,6 @@ const HANDICAP_PER_KM: Duration = Duration::from_secs(200);
 const HANDICAP_KM_MAX: f64 = 15.0;
 /// and if it may yet be brought by hand.
 const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
-
-/// A market's batches queue on their clerks' handsets, which send them again. One that came out of a relay's queue any
-/// later than this would be a twin, and so would its seal.
-const MARKET_QUEUE_LIFE: Duration = Duration::from_secs(60);
 
 pub struct Relay {
     pub core: Core,
@@ -189,17 +186,8 @@ impl Relay {
     fn take(&mut self, now: Time, mut held: Held) {
         if self.is_end_of(held.piece.to) {
             return self.core.arrive(now, held.piece);
-        } else if self.spent.contains(now, &held.piece) || self.is_too_dear(now, &held) {
+        } else if self.spent.contains(now, &held.piece) || !self.sort_for_market(now, &mut held) {
             return;
-        }
-        let is_from_market =
-            matches!(held.piece.from, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
-        if is_from_market
-            && held.urgency == Urgency::Payment
-            && matches!(held.piece.to, End::Ward(_) | End::Relay(_))
-            && self.core.shares.is_market_on(now)
-        {
-            held.stale = now + MARKET_QUEUE_LIFE;
         }
         held.due = now + self.company_wait(held.urgency);
         if held.piece.port == Port::Post {
