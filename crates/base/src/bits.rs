@@ -12,6 +12,20 @@ pub const fn width(count: usize) -> u32 {
     usize::BITS - count.saturating_sub(1).leading_zeros()
 }
 
+/// The length of a [`Writer::number`].
+pub const fn number_bits(value: u64, order: u32) -> u32 {
+    2 * (value + (1 << order)).ilog2() - order + 1
+}
+
+/// The length of a [`Writer::ladder`].
+pub fn ladder_bits(value: u64, order: u32) -> u32 {
+    let steps = (value >> order).min(RUNGS);
+    steps as u32 + number_bits(value - (steps << order), order)
+}
+
+/// How many equal steps a [`Writer::ladder`] has before they begin to double.
+const RUNGS: u64 = 4;
+
 #[derive(Clone, Debug, Default)]
 pub struct Writer {
     bytes: Vec<u8>,
@@ -56,6 +70,14 @@ impl Writer {
         let length = shifted.ilog2();
         self.fixed(0, length - order);
         self.fixed(shifted, length + 1);
+    }
+
+    /// The same in a Rice code, which suits numbers that are seldom far above their mean: one more bit for each
+    /// step of 2^`order`. Beyond a few steps it goes on as a [`number`](Self::number).
+    pub fn ladder(&mut self, value: u64, order: u32) {
+        let steps = (value >> order).min(RUNGS);
+        self.fixed(0, steps as u32);
+        self.number(value - (steps << order), order);
     }
 
     pub fn bytes(&mut self, bytes: &[u8]) {
@@ -133,6 +155,12 @@ impl<'a> Reader<'a> {
         self.skip(zeros)?;
         let value = self.fixed(zeros + order + 1)? - (1 << order);
         if value < 1 << 62 { Ok(value) } else { Err(Malformed) }
+    }
+
+    pub fn ladder<T: TryFrom<u64>>(&mut self, order: u32) -> Result<T, Malformed> {
+        let steps = u64::from(self.ahead().leading_zeros()).min(RUNGS);
+        self.skip(steps as u32)?;
+        (self.number(order)? + (steps << order)).try_into().map_err(|_| Malformed)
     }
 
     /// A [`number`](Self::number) that must fit a narrower type.

@@ -35,6 +35,16 @@ impl<'a> Bits<'a> {
         Ok(value)
     }
 
+    pub fn ladder(&mut self, order: u64, below: u64) -> Result<u64> {
+        let mut steps = 0;
+        while steps < 4 && !(Self { ..*self }).flag()? {
+            (steps, self.read) = (steps + 1, self.read + 1);
+        }
+        let value = (steps << order) + self.number(order, below)?;
+        ensure!(value < below, "{value} is not below {below}");
+        Ok(value)
+    }
+
     pub fn finish(mut self) -> Result<()> {
         let left = self.bytes.len() * 8 - self.read;
         ensure!(left < 8, "bytes are left over");

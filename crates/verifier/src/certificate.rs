@@ -11,7 +11,6 @@ use crate::directory::{Directory, SEATS};
 const ORDERS_MAX: u64 = 64;
 const CHAIN_MAX: usize = 4;
 const SUM_BOUND: u64 = 1 << 53;
-const DIGITS_ORDERS: [u64; 4] = [9, 6, 3, 2];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Certificate {
@@ -63,27 +62,31 @@ impl Certificate {
 
 fn orders(bits: &mut Bits, payers: &[u32], members: u64) -> Result<Vec<Order>> {
     let count = bits.number(2, ORDERS_MAX)? + 1;
+    let has_rare = bits.flag()?;
     let (gaps, seqs, mut payees, mut base) = (bits.fixed(4)?, bits.fixed(4)?, bits.fixed(4)?, 0);
     if payees == 15 {
         (base, payees) = (bits.number(12, members)?, bits.fixed(4)?);
     }
     let (mut orders, mut along) = (Vec::new(), 0);
     for _ in 0..count {
-        along += bits.number(gaps, payers.len() as u64)? as usize;
+        along += bits.ladder(gaps, payers.len() as u64)? as usize;
         let payer = *payers.get(along).context("a payer is not of the ward")?;
-        let seq = bits.number(seqs, 1 << 32)? as u32;
-        let mut order = Order { payer, seq, receipted: true, ..Order::default() };
-        let is_plain = bits.flag()?;
-        if !is_plain {
-            order.receipted = bits.flag()?;
-            if bits.flag()? {
-                (order.marking, order.mark) = (1 + u8::from(bits.flag()?), bits.fixed(32)? as u32);
-            }
+        let seq = bits.ladder(seqs, 1 << 32)? as u32;
+        let mut order = Order { payer, seq, receipted: bits.flag()?, ..Order::default() };
+        let is_plain = !has_rare || bits.flag()?;
+        if !is_plain && bits.flag()? {
+            (order.marking, order.mark) = (1 + u8::from(bits.flag()?), bits.fixed(32)? as u32);
         }
         if is_plain || bits.flag()? {
             order.target = ((base + bits.number(payees, members)?) % members) as u32;
-            let scale = bits.fixed(2)? as usize;
-            order.sum = bits.number(DIGITS_ORDERS[scale], SUM_BOUND)? * 10u64.pow(scale as u32);
+            let (scale, digits) = if !bits.flag()? {
+                (10, 6)
+            } else if !bits.flag()? {
+                (100, 3)
+            } else {
+                (1, 9)
+            };
+            order.sum = bits.ladder(digits, SUM_BOUND)? * scale;
             ensure!(order.sum < SUM_BOUND, "an amount is too large");
         } else {
             order.kind = 1 + bits.fixed(2)? as u8;

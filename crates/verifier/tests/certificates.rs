@@ -15,8 +15,8 @@ use harrow_sim::mischief::{Mischief, Prank};
 use harrow_steward::desk::Task;
 use harrow_verifier::{Certificate, Directory, Order, Vote};
 
-const EXAMPLE: &str = "b01194e031fd95ea8b003113ecc4f7ab6fbbcf52a6d2740559793bc37b4a09ad05aac4\
-                       591bc0be83185b65c42d1234f185607dd7f717fdc2847ba7f126d2a058f5f131efc460";
+const EXAMPLE: &str = "b01194e820efb1f586d800c04f9327bd5b7dde7a953693a02acbc9de1bda504d682d56\
+                       22c8de05f418c2db2e216891a78c2b03eebfb8bfee1423dd3f89369502c7af898f7e23";
 
 fn example() -> (Vec<u8>, Directory) {
     let directory = serde_json::from_str(include_str!("../../../docs/protocol-example.json")).unwrap();

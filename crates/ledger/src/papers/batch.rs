@@ -119,7 +119,7 @@ impl Wire for Batch {
         let columns = Columns::fit(&self.orders, &gaps, charter);
         columns.emit(to, charter);
         for (order, gap) in self.orders.iter().zip(gaps) {
-            to.number(gap, columns.gap);
+            to.ladder(gap, columns.gap);
             order.emit_after_payer(to, columns, charter);
         }
     }
@@ -132,7 +132,7 @@ impl Wire for Batch {
         let mut members = &charter.ward(ward).members[..];
         let mut orders = Vec::with_capacity(count);
         for _ in 0..count {
-            members = members.get(from.small(columns.gap)?..).ok_or(Malformed)?;
+            members = members.get(from.ladder(columns.gap)?..).ok_or(Malformed)?;
             let payer = *members.first().ok_or(Malformed)?;
             orders.push(Order::parse_after_payer(from, payer, columns, charter)?);
         }

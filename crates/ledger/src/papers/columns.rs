@@ -3,7 +3,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::bits::{Malformed, Reader, Writer, ladder_bits, number_bits};
 use harrow_charter::{Charter, MemberId};
 
 use super::{Order, Wire, listed};
@@ -22,11 +22,13 @@ pub struct Columns {
     /// Payees are counted from this member on, and round again. With several markets, counting from the first
     /// made batches a fifth smaller.
     base: u32,
+    /// Whether any order is marked, or is not a payment.
+    pub has_rare: bool,
 }
 
 impl Columns {
     /// For an order that is in no batch.
-    pub const ALONE: Self = Self { gap: 0, seq: 5, payee: 11, base: 0 };
+    pub const ALONE: Self = Self { gap: 0, seq: 5, payee: 11, base: 0, has_rare: true };
 
     /// Those in which these orders, with these gaps between their payers, are shortest.
     pub fn fit(orders: &[Order], gaps: &[u64], charter: &Charter) -> Self {
@@ -34,11 +36,16 @@ impl Columns {
         let payees: Vec<_> = orders.iter().filter_map(Order::payment).map(|(payee, _)| payee).collect();
         let from = |base| {
             let places: Vec<_> = payees.iter().map(|&payee| place(payee, base, charter)).collect();
-            let (bits, order) = shortest(&places);
-            (bits + if base == 0 { 0 } else { ORDER_BITS + length(base.into(), BASE_ORDER) }, order, base)
+            let (bits, order) = shortest(&places, number_bits);
+            (
+                bits + if base == 0 { 0 } else { ORDER_BITS + number_bits(base.into(), BASE_ORDER) },
+                order,
+                base,
+            )
         };
         let (_, payee, base) = payees.iter().map(|payee| from(payee.0)).fold(from(0), Ord::min);
-        Self { gap: shortest(gaps).1, seq: shortest(&seqs).1, payee, base }
+        let ((_, gap), (_, seq)) = (shortest(gaps, ladder_bits), shortest(&seqs, ladder_bits));
+        Self { gap, seq, payee, base, has_rare: !orders.iter().all(Order::is_plain) }
     }
 
     pub fn emit_payee(self, to: &mut Writer, payee: MemberId, charter: &Charter) {
@@ -53,6 +60,7 @@ impl Columns {
 
 impl Wire for Columns {
     fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.flag(self.has_rare);
         to.fixed(self.gap.into(), ORDER_BITS);
         to.fixed(self.seq.into(), ORDER_BITS);
         if self.base != 0 {
@@ -64,7 +72,9 @@ impl Wire for Columns {
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let order = |from: &mut Reader| from.fixed(ORDER_BITS).map(|order| order as u32);
-        let mut columns = Self { gap: order(from)?, seq: order(from)?, payee: order(from)?, base: 0 };
+        let has_rare = from.flag()?;
+        let mut columns =
+            Self { gap: order(from)?, seq: order(from)?, payee: order(from)?, base: 0, has_rare };
         if columns.payee == REBASED {
             columns.base = listed(from.small(BASE_ORDER)?, charter.members.len())? as u32;
             columns.payee = order(from)?;
@@ -79,11 +89,7 @@ fn place(payee: MemberId, base: u32, charter: &Charter) -> u64 {
 }
 
 /// The fewest bits that the column can take, and the Golomb order in which it does.
-fn shortest(column: &[u64]) -> (u32, u32) {
+fn shortest(column: &[u64], length: fn(u64, u32) -> u32) -> (u32, u32) {
     let in_order = |order| (column.iter().map(|&value| length(value, order)).sum(), order);
     (1..REBASED).map(in_order).fold(in_order(0), Ord::min)
-}
-
-fn length(value: u64, order: u32) -> u32 {
-    2 * (value + (1 << order)).ilog2() - order + 1
 }

@@ -54,10 +54,9 @@ pub struct Mark {
     pub is_guest: bool,
 }
 
-/// Prices are mostly round, so an amount is written as digits times one of these.
-const SCALES: [u64; 4] = [1, 10, 100, 1000];
-/// Amounts that end in no zero have the most digits.
-const DIGITS_ORDERS: [u32; 4] = [9, 6, 3, 2];
+/// Prices are mostly round, so an amount is written as digits times one of these, the commonest first. Beside each is
+/// the order of its digits' code.
+const SCALES: [(u64, u32); 3] = [(10, 6), (100, 3), (1, 9)];
 const REASONS: [Reason; 3] = [Reason::Refused, Reason::Released, Reason::Fence];
 
 impl Order {
@@ -75,6 +74,11 @@ impl Order {
     /// The amendment that it heeds, and that amendment's limit.
     pub fn heeded(&self) -> Option<(u32, Amount)> {
         if let Deed::Heed { amendment, limit } = self.deed { Some((amendment, limit)) } else { None }
+    }
+
+    /// Whether it is an unmarked payment, as nearly all are.
+    pub(super) fn is_plain(&self) -> bool {
+        self.payment().is_some() && self.mark.is_none()
     }
 
     pub fn is_from_guest(&self) -> bool {
@@ -143,11 +147,12 @@ impl Order {
     }
 
     pub(super) fn emit_after_payer(&self, to: &mut Writer, columns: Columns, charter: &Charter) {
-        to.number(self.seq.into(), columns.seq);
-        let is_plain = self.payment().is_some() && self.mark.is_none() && self.all_receipted;
-        to.flag(is_plain);
-        if !is_plain {
-            to.flag(self.all_receipted);
+        to.ladder(self.seq.into(), columns.seq);
+        to.flag(self.all_receipted);
+        if columns.has_rare {
+            to.flag(self.is_plain());
+        }
+        if !self.is_plain() {
             to.flag(self.mark.is_some());
             if let Some(mark) = self.mark {
                 to.flag(mark.is_guest);
@@ -163,11 +168,8 @@ impl Order {
                 to.number(limit.hundredths(), 12);
             }
             Deed::Pay { payee, amount } => {
-                let amount = amount.hundredths();
-                let scale = SCALES.iter().rposition(|&scale| amount.is_multiple_of(scale)).unwrap_or(0);
                 columns.emit_payee(to, payee, charter);
-                to.index(scale, SCALES.len());
-                to.number(amount / SCALES[scale], DIGITS_ORDERS[scale]);
+                emit_amount(to, amount);
             }
         }
     }
@@ -178,20 +180,16 @@ impl Order {
         columns: Columns,
         charter: &Charter,
     ) -> Result<Self, Malformed> {
-        let seq = from.small(columns.seq)?;
-        let (mut all_receipted, mut mark, mut pays) = (true, None, true);
-        if !from.flag()? {
-            all_receipted = from.flag()?;
+        let (seq, all_receipted) = (from.ladder(columns.seq)?, from.flag()?);
+        let (mut mark, mut pays) = (None, true);
+        if columns.has_rare && !from.flag()? {
             if from.flag()? {
                 mark = Some(Mark { is_guest: from.flag()?, random: from.fixed(32)? as u32 });
             }
             pays = from.flag()?;
         }
         let deed = if pays {
-            let payee = columns.parse_payee(from, charter)?;
-            let scale = from.index(SCALES.len())?;
-            let amount = from.number(DIGITS_ORDERS[scale])?.saturating_mul(SCALES[scale]);
-            Deed::Pay { payee, amount: amount.try_into().map_err(|_| Malformed)? }
+            Deed::Pay { payee: columns.parse_payee(from, charter)?, amount: parse_amount(from)? }
         } else if let Some(&reason) = REASONS.get(from.index(REASONS.len() + 1)?) {
             Deed::Void(reason)
         } else {
@@ -199,6 +197,28 @@ impl Order {
         };
         Ok(Self { payer, seq, deed, mark, all_receipted })
     }
+}
+
+fn emit_amount(to: &mut Writer, amount: Amount) {
+    let amount = amount.hundredths();
+    let place = if amount.is_multiple_of(100) {
+        1
+    } else if amount.is_multiple_of(10) {
+        0
+    } else {
+        2
+    };
+    to.flag(place > 0);
+    if place > 0 {
+        to.flag(place > 1);
+    }
+    let (scale, order) = SCALES[place];
+    to.ladder(amount / scale, order);
+}
+
+fn parse_amount(from: &mut Reader) -> Result<Amount, Malformed> {
+    let (scale, order) = SCALES[if from.flag()? { 1 + usize::from(from.flag()?) } else { 0 }];
+    from.ladder::<u64>(order)?.saturating_mul(scale).try_into().map_err(|_| Malformed)
 }
 
 impl Wire for Order {
