@@ -23,7 +23,7 @@ use seen::Seen;
 
 use crate::airtime::Shares;
 use crate::route::Neighbours;
-use crate::wire::{End, Piece};
+use crate::wire::{self, End, Piece};
 use crate::{Atlas, Event, Port};
 
 /// A driver polls after every call, so only a broken one ever gets near this.
@@ -96,7 +96,9 @@ impl Core {
     /// Cuts one of this node's own parcels into pieces, leaving out any that it still holds.
     pub fn cut(&mut self, now: Time, port: Port, from: End, to: End, parcel: &Parcel) -> Vec<Held> {
         let mut all = Vec::new();
-        for piece in pieces::cut(port, from, to, parcel, self.atlas.one_frame_bytes) {
+        let is_one_hop = from.pocket().is_some() && to == End::Nearby;
+        let room = self.atlas.one_frame_bytes + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
+        for piece in pieces::cut(port, from, to, parcel, room) {
             let mut held = Held { own: true, purpose: parcel.purpose, ..Held::new(now, piece) };
             if self.custody.holds(held.gist) && !matches!(to, End::Nearby | End::Room(_)) {
                 continue;

@@ -24,6 +24,9 @@ use crate::Atlas;
 /// The most that a piece's [`Part`] adds to it.
 pub(crate) const PART_BYTES: usize = 5;
 
+/// What a handset's frame to those nearby has to spare, since it names no far end and no relay.
+pub(crate) const ONE_HOP_BYTES: usize = 9;
+
 /// Reads a frame that is not encrypted and has no tag, which lets a fuzzer get behind the seal.
 pub fn parse_unsealed(atlas: &Atlas, bytes: &[u8]) -> Result<(Header, Body), Malformed> {
     let (header, header_bytes) = Header::parse(atlas, bytes)?;
