@@ -69,12 +69,14 @@ impl Bustle {
         }
     }
 
-    pub fn hear_return(&mut self, now: Time, ticket: Ticket) {
-        if now.since(ticket.stamp.time()) < NEWS_AGE_MAX
-            && self.lanes[ticket.ward.index()].hear_return(now, ticket)
-        {
+    /// Says whether the batch is one that was not heard to leave or come back.
+    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
+        let is_news = now.since(ticket.stamp.time()) < NEWS_AGE_MAX
+            && self.lanes[ticket.ward.index()].hear_return(now, ticket);
+        if is_news {
             self.count(now, ticket);
         }
+        is_news
     }
 
     pub fn hear_spare(&mut self, now: Time, ward: WardId, spare: Spare) {

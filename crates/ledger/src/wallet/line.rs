@@ -19,6 +19,10 @@ impl Line {
         (self.gaps - now.since(self.as_of).div_duration_f32(gap)).max(0.0)
     }
 
+    pub fn wait(self, now: Time, gap: Duration) -> Duration {
+        gap.mul_f32(self.gaps(now, gap))
+    }
+
     pub fn run_down(&mut self, now: Time, gap: Duration) {
         *self = Self { gaps: self.gaps(now, gap), as_of: now };
     }

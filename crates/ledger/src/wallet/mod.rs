@@ -29,7 +29,7 @@ use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
 
-use self::bustle::Bustle;
+use self::bustle::{Bustle, MARKET_ORDERS};
 use self::clerk::Clerk;
 pub use self::client::{NOTE_BYTES_MAX, Notice, Outcome, PayError, Payment, Purchase, Taking, Waiting};
 use self::purse::Purse;
@@ -167,11 +167,23 @@ impl Wallet {
     }
 
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
-        self.bustle.hear_return(turn.now, Ticket::of(&certificate.batch));
+        let is_news = self.bustle.hear_return(turn.now, Ticket::of(&certificate.batch));
         let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
         let hear =
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
-        self.purses.iter_mut().fold(false, hear)
+        let mattered = self.purses.iter_mut().fold(false, hear);
+        // Its clerk has gone home with it, and its payers are waiting here.
+        let is_sent_back =
+            is_news && from.handset().is_some() && certificate.batch.orders.len() >= MARKET_ORDERS;
+        if mattered
+            && is_sent_back
+            && turn.carrier.is_in_crowd()
+            && heard.is_genuine(turn)
+            && let Some(clerk) = self.clerks.first_mut()
+        {
+            clerk.call_out(turn.now, certificate.clone());
+        }
+        mattered
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {

@@ -41,6 +41,8 @@ const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 const RUSH_GAP: Duration = Duration::from_secs(4);
 /// Headways are long enough that the line moves this many times faster than batches join it.
 const LINE_MARGIN: f32 = 1.6;
+/// Behind a long line a batch fills for as long as it would wait there, up to this.
+const FILLING_MAX: Duration = Duration::from_secs(250);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
 /// and the least, so that their tours do not collide.
@@ -84,11 +86,13 @@ impl Bustle {
         let wait = (WAIT_PER_WARD * self.wards_in_trade(now).max(WARDS_MIN)).mul_f32(self.strain(turn, ward));
         let headway =
             wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps);
+        if !self.is_thronged(turn) {
+            return headway;
+        }
         // A batch had better fill in its room than wait in the line.
-        headway.max(
-            (market_gap(turn) * self.wards_in_trade(now))
-                .mul_f32(LINE_MARGIN * f32::from(self.is_thronged(turn))),
-        )
+        let gap = market_gap(turn);
+        let in_line = self.line.wait(now, gap).min(FILLING_MAX);
+        headway.max((gap * self.wards_in_trade(now)).mul_f32(LINE_MARGIN)).max(in_line)
     }
 
     /// Whether the relays can afford a batch that leaves early for a payer who has waited long.

@@ -116,10 +116,6 @@ impl Handset {
             (End::Room(_), _) => Rank::Answer,
             (End::Pocket(..), Hop::All) if *purpose == Purpose::Retries => Rank::Reminder,
             (_, Hop::All) if *purpose == Purpose::Retries => Rank::Question,
-            // It answers a question that has only just been heard.
-            (End::Pocket(..), Hop::All) if *urgency == Urgency::Payment && *purpose == Purpose::Acks => {
-                Rank::Answer
-            }
             (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
 
             (End::Nearby, _) if *purpose == Purpose::Certificates => Rank::Call,

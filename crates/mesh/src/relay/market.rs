@@ -24,7 +24,9 @@ impl Relay {
         match (held.piece.from, held.piece.to) {
             (from, End::Ward(_) | End::Relay(_)) if self.is_at_market(from) => held.stale = now + QUEUE_LIFE,
             // Shoppers who went home unpaid would otherwise see to it that the rest did too.
-            (End::Pocket(..), End::Pocket(..)) if is_short => {
+            (End::Pocket(..), End::Pocket(..))
+                if is_short && held.piece.bytes.len() <= patience::BATCH_BYTES =>
+            {
                 (held.urgency, held.piece.urgency) = (Urgency::Text, Urgency::Text)
             }
             // A whole certificate costs the way in what three seals do, and is nearly always to be had there already.

@@ -10,9 +10,9 @@ use rand::Rng;
 
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
-use crate::papers::{Batch, Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::papers::{Batch, Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
-use crate::wallet::bustle::Bustle;
+use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
 use crate::wallet::line::Line;
 use crate::wallet::pace::market_gap;
 
@@ -145,6 +145,16 @@ fn any_seat(turn: &mut Turn, ward: WardId) -> Address {
     Address::Relay(turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)])
 }
 
+/// The clerk has gone home with a market's batch. One of its payees can call it out, where otherwise every payer there
+/// would fetch it from the ward.
+fn send_back_to_market(turn: &mut Turn, certificate: &Certificate) {
+    let payees = certificate.certified().filter_map(|(_, order)| Some(order.payment()?.0));
+    if let (Some(payee), Some(near)) = (payees.last(), turn.charter.ward(certificate.batch.ward).market) {
+        let to = Address::HandsetAt { handset: turn.charter.member(payee).handset, near };
+        turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate.clone()) });
+    }
+}
+
 impl Clerk {
     pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, mut orders: Vec<SignedOrder>) {
         // A cheat can fill a tray to the brim with short offers, before the household adds its own.
@@ -250,6 +260,9 @@ impl Clerk {
         if bustle.is_called_out(turn, &certificate) {
             self.calls.add(turn.now, certificate.clone(), Some(spare));
         }
+        if certificate.batch.orders.len() >= MARKET_ORDERS && !turn.carrier.is_in_crowd() {
+            send_back_to_market(turn, &certificate);
+        }
         Some(certificate)
     }
 
@@ -270,8 +283,12 @@ impl Clerk {
                 && (sent.sendings == 0 || sent.orders.len() * 2 <= sent.submission.batch.chains().count())
         };
         for sent in self.sent.extract_if(.., is_spent).collect::<Vec<_>>() {
-            if sent.assure_at.is_some() {
+            if sent.is_in_hand() && !sent.orders.is_empty() {
                 self.dispatch_orders(turn, sent.orders);
+                // The rest keep their place in the line.
+                if let Some(rest) = self.sent.last_mut() {
+                    rest.ahead = sent.ahead;
+                }
             }
         }
         true

@@ -15,7 +15,7 @@ use self::dispatch::Sent;
 use super::bustle::Bustle;
 use super::room::{Entrusted, Room};
 use crate::message::Message;
-use crate::papers::{Record, SignedOrder, Stamp, Submission};
+use crate::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
 use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
@@ -72,6 +72,10 @@ impl Clerk {
 
     pub fn is_at_desk(&self) -> bool {
         self.room.is_clerk()
+    }
+
+    pub fn call_out(&mut self, now: Time, certificate: Certificate) {
+        self.calls.add(now, certificate, None);
     }
 
     pub fn is_in_room(&self) -> bool {
