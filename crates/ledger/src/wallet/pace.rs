@@ -15,7 +15,7 @@ use crate::turn::{Backoff, Turn};
 
 /// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
 /// what the ward's round trip leaves of it,
-const WAIT_PER_WARD: Duration = Duration::from_secs(19);
+const WAIT_PER_WARD: Duration = Duration::from_secs(17);
 const WARDS_MIN: u32 = 4;
 const WARD_MEMORY: Duration = Duration::from_secs(300);
 /// but never less than this share.
@@ -38,7 +38,7 @@ const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_secs(4);
+const RUSH_GAP: Duration = Duration::from_millis(3200);
 /// Headways are long enough that the line moves this many times faster than batches join it.
 const LINE_MARGIN: f32 = 1.6;
 /// Behind a long line a batch fills for as long as it would wait there, up to this.
