@@ -130,8 +130,9 @@ impl Handset {
         if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
             self.access.hurry();
         }
+        // The answer to upkeep comes among the texts, on the common channel.
         let is_asking = parcel.urgency == Urgency::Payment
-            && parcel.purpose != Purpose::Certificates
+            && !matches!(parcel.purpose, Purpose::Certificates | Purpose::Upkeep)
             && matches!(to, End::Ward(_) | End::Relay(_));
         if is_asking && self.core.atlas.is_in_square(self.locator.place().spot) {
             self.answer_due = now + patience::ANSWER_WAIT;

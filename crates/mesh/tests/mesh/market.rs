@@ -86,3 +86,18 @@ fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others
         assert!(valley.has(MAX, b"another"));
     });
 }
+
+#[test]
+fn a_handset_in_the_square_leaves_the_common_channel_for_a_seal_and_not_for_upkeep() {
+    let channel_after = |purpose| {
+        let now = Time::from_secs(86_400);
+        let role = Role::Handset { id: HandsetId::at(MAX - RELAYS), secret: secret(MAX), forwards: true };
+        let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, Dice::seed_from_u64(1), now);
+        let to = Address::Relay(RelayId(3));
+        mesh.send(now, Port::Ledger, Parcel { to, urgency: Payment, purpose, bytes: b"well?".into() });
+        let Some(Command::Listen(tuning)) = mesh.poll_radio(now) else { panic!("it tunes in first") };
+        tuning.channel
+    };
+    assert_ne!(channel_after(Purpose::Orders), 0);
+    assert_eq!(channel_after(Purpose::Upkeep), 0);
+}
