@@ -139,6 +139,7 @@ impl Piece {
             (Port::Ledger, Urgency::Payment, End::Relay(_), End::Relay(_)) => Purpose::Votes,
             (Port::Ledger, Urgency::Payment, _, End::Pocket(..)) => Purpose::Certificates,
             (Port::Ledger, Urgency::Payment, ..) => Purpose::Orders,
+            (Port::Ledger, _, End::Pocket(..), End::Pocket(..)) => Purpose::Certificates,
             (Port::Ledger, ..) => Purpose::Upkeep,
         }
     }
