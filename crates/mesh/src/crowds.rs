@@ -20,7 +20,7 @@ pub struct Hearer {
 impl Hearer {
     /// That it gets at least one of so many frames, each of which crosses a link with `chance`.
     pub fn chance(&self, frames: u8, chance: impl Fn(&Link) -> f32) -> f32 {
-        let any = |link| 1.0 - libm::powf(1.0 - chance(link), frames.into());
+        let any = |link| 1.0 - core::iter::repeat_n(1.0 - chance(link), frames.into()).product::<f32>();
         self.links.iter().flatten().map(any).sum::<f32>() / self.links.len() as f32
     }
 }

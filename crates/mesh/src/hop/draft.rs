@@ -43,7 +43,10 @@ impl Draft {
     }
 
     pub fn fits(&self, atlas: &Atlas, allowed: Duration) -> bool {
-        let bytes = self.bytes(atlas);
+        self.could_grow_to(atlas, self.bytes(atlas), allowed)
+    }
+
+    pub fn could_grow_to(&self, atlas: &Atlas, bytes: usize, allowed: Duration) -> bool {
         bytes <= atlas.charter().band.max_frame_bytes && self.tuning.sf.time_on_air(bytes) <= allowed
     }
 

@@ -24,6 +24,8 @@ pub const RIDERS_MAX: usize = 40;
 const STAMPS_MAX: usize = 3;
 /// When airtime is short, texts wait until there is enough for this share of a full frame.
 const LEAST_FRAME: f32 = 0.5;
+/// No label is shorter.
+const LABEL_BYTES_MIN: usize = 2;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
 
@@ -187,7 +189,7 @@ impl Relay {
 
     /// Adds whatever else is ready and can go the same way.
     fn fill(&mut self, now: Time, draft: &mut Draft, allowance: Allowance, longest: Duration) {
-        let (mut index, mut tried) = (0, 0);
+        let (mut index, mut tried, mut bytes) = (0, 0, draft.bytes(&self.core.atlas));
         let is_express = draft.body.echo.is_some()
             && draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
         while let Some(held) = self.core.custody.waiting.get(index)
@@ -198,9 +200,14 @@ impl Relay {
             let is_welcome = !is_express || held.urgency == Urgency::Payment || held.piece.is_word();
             let is_worth_trying = held.ready <= now && !allowed.is_zero() && is_welcome;
             tried += usize::from(is_worth_trying);
-            let route = is_worth_trying.then(|| self.route(now, index)).flatten();
+            // To choose a hop is the dearest thing that a relay does, and most of a long queue cannot fit.
+            let least = bytes + LABEL_BYTES_MIN + held.piece.bytes.len();
+            let may_fit = is_worth_trying && draft.could_grow_to(&self.core.atlas, least, allowed);
+            let route = may_fit.then(|| self.route(now, index)).flatten();
             let route = route.filter(|&route| self.suits(route, draft.tuning));
-            if !route.is_some_and(|route| draft.add_piece(&mut self.core, index, route, allowed)) {
+            if route.is_some_and(|route| draft.add_piece(&mut self.core, index, route, allowed)) {
+                bytes = draft.bytes(&self.core.atlas);
+            } else {
                 index += 1;
             }
         }

@@ -150,7 +150,7 @@ impl Sender<'_> {
     }
 
     /// `None` unless the link leads downhill to a relay that is up.
-    pub(super) fn step(&self, link: &Link, size: f32, slope: &Slope, prices: &[f32]) -> Option<Step> {
+    fn step(&self, link: &Link, size: f32, slope: &Slope, prices: &[f32]) -> Option<Step> {
         let relay = RelayId(link.to.0);
         let (height, price, cost_ms) = (slope.height(relay), prices[relay.index()], slope.cost(relay) * size);
         (height < self.height(slope) && (price + cost_ms).is_finite()).then(|| {
@@ -171,8 +171,7 @@ impl Sender<'_> {
         best.take_if(|_| stands_aside && !steps.is_empty());
         let is_express = piece.urgency == Urgency::Payment && self.names_takers;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
-        let leaps =
-            if piece.urgency == Urgency::Payment { Vec::new() } else { self.leaps(size, slope, prices) };
+        let leaps = if piece.urgency == Urgency::Payment { Vec::new() } else { self.leaps(size, &steps) };
         for near in steps.iter().filter(|_| by_any.is_none()) {
             self.weigh(piece, size, near, &steps, &leaps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {

@@ -8,7 +8,6 @@ use harrow_base::radio::SpreadingFactor::{Sf7, Sf9, Sf10};
 use super::Sender;
 use super::choice::Step;
 use super::cost::{USUAL_BYTES, airtime_ms};
-use super::slope::Slope;
 use crate::wire::Echo;
 
 /// A spot is not asked unless its echo is this likely to be sent.
@@ -26,19 +25,18 @@ pub(super) struct Leap {
 }
 
 impl Sender<'_> {
-    pub(super) fn leaps(&self, size: f32, slope: &Slope, prices: &[f32]) -> Vec<Leap> {
+    /// Only to one of `steps`, since a label can name only a relay that the survey links to this one.
+    pub(super) fn leaps(&self, size: f32, steps: &[Step]) -> Vec<Leap> {
         let mut leaps = Vec::new();
         if !self.is_relay() || self.atlas.channels.echoes().is_none() {
             return leaps;
         }
+        let has_room = |far: &&Step| 1.0 - far.chances[0].1 > GAIN_MIN;
         for link in self.atlas.spot_links(self.site) {
-            let sent = self.echo_chance(link);
-            for hearer in self.atlas.crowds.hearers(link.to).iter().filter(|_| sent > SENT_MIN) {
-                // A label can name only a relay that the survey links to this one.
-                let direct = self.atlas.link(self.site, hearer.relay);
-                let Some(mut far) = direct.and_then(|link| self.step(link, size, slope, prices)) else {
-                    continue;
-                };
+            let is_hearer = |far: &&Step| self.atlas.crowds.hearer(link.to, far.relay).is_some();
+            let mut hearers = steps.iter().filter(has_room).filter(is_hearer).copied().peekable();
+            let sent = hearers.peek().map_or(0.0, |_| self.echo_chance(link));
+            for mut far in hearers.take_while(|_| sent > SENT_MIN) {
                 let plain = far.chances[0].1;
                 for sf in [Sf9, Sf10] {
                     let echo = Echo { spot: link.to, sf, copies: 1, is_ack: false };
