@@ -8,7 +8,7 @@ use harrow_base::{Duration, Time};
 use harrow_node::Purchase;
 
 use crate::fates::{Fate, Fates};
-use crate::{NodeId, Record, Scenario};
+use crate::{Action, NodeId, Record, Scenario};
 
 /// The rush is the stretch of this length in which most payments are keyed in.
 pub(crate) const RUSH: Duration = Duration::from_secs(300);
@@ -70,6 +70,8 @@ pub struct Figures {
     pub rush_begins: Time,
     pub busiest_payee: Waits,
     pub payer_told: Waits,
+    /// The first that is keyed in on each blank handset.
+    pub after_recovery: Waits,
     /// Of the payments that count.
     pub most_offered_in_an_hour: usize,
     pub most_completed_in_an_hour: usize,
@@ -97,6 +99,11 @@ impl Figures {
         let busiest_payee = sales.into_iter().max_by_key(|&(_, sales)| sales).map(|(payee, _)| payee);
         let told = owed.iter().filter_map(|payment| Some(payment.told?.0.since(payment.asked).as_secs_f64()));
 
+        let after_recovery = scenario.events.iter().filter_map(|event| {
+            let Action::Recover(node) = event.action else { return None };
+            owed.iter().find(|payment| payment.node == node && payment.asked >= event.at).map(|it| it.wait())
+        });
+
         let trading = fates.payments.first().zip(fates.payments.last());
         let in_trading = |at| trading.is_some_and(|(first, last)| (first.asked..=last.asked).contains(&at));
         let mut relays = airtimes(scenario, record);
@@ -107,6 +114,7 @@ impl Figures {
             rush_begins,
             busiest_payee: waits(&|payment| Some(payment.what.payee) == busiest_payee),
             payer_told: told.collect(),
+            after_recovery: after_recovery.collect(),
             most_offered_in_an_hour: fullest(&offered, HOUR).1,
             most_completed_in_an_hour: fullest(&completed, HOUR).1,
             texts: fates.owed_texts().map(Fate::wait).collect(),

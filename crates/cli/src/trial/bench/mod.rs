@@ -1,3 +1,4 @@
+mod losses;
 mod outage;
 mod suite;
 mod table;
@@ -13,11 +14,11 @@ use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use harrow_scenario::{Draft, Scenario};
-use harrow_sim::Simulation;
 use harrow_sim::mischief::Mischief;
+use harrow_sim::{Simulation, Workload};
 use indicatif::{MultiProgress, ProgressBar};
 
-use self::targets::{MARKET_DAY, OUTAGE, kind_of};
+use self::targets::{LOSSES, MARKET_DAY, ORDINARY_DAY, OUTAGE, kind_of};
 use crate::trial::sim::progress_bar;
 use crate::trial::summary::{Summary, title};
 
@@ -26,6 +27,7 @@ use crate::trial::summary::{Summary, title};
 /// A folder's name says which targets apply: it begins with market-day, market-day-storm,
 /// market-day-one-channel, ordinary-day or hamlet-rush. Each plain market-day is played a second time with
 /// an outage: its busiest relay and two witnesses of one ward are off from the rush until the market closes.
+/// Each ordinary-day is played again with up to a hundred handsets lost.
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenarios' folders [default: draw each kind, in three valleys]
@@ -39,9 +41,9 @@ pub struct Args {
     /// Also play the first scenario with this many times its payments, and plot completed against offered
     #[arg(long, value_name = "FACTORS", value_delimiter = ',', value_parser = crate::trial::scale::factor)]
     loads: Vec<f64>,
-    /// Leave out the runs with an outage
+    /// Leave out the runs with an outage or with lost handsets
     #[arg(long)]
-    no_outage: bool,
+    no_faults: bool,
     /// How many to play at once [default: one for each core]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
@@ -53,6 +55,8 @@ struct Outcome {
     load: Option<f64>,
     summary: Summary,
     troubles: usize,
+    /// In the busiest hour of the busiest handset.
+    workload: Workload,
     took: Duration,
 }
 
@@ -123,11 +127,19 @@ impl Bench<'_> {
             self.keep(&name, &draft)?;
         }
         let (scenario, outcome) = self.play(name, &draft, load)?;
-        if self.args.no_outage || load.is_some() || kind_of(&outcome.name).name != MARKET_DAY {
-            return Ok(vec![outcome]);
-        }
-        let name = format!("{OUTAGE}-{}", outcome.name);
-        outage::add(&mut draft, &scenario, &outcome.summary.figures);
+        let kind = match kind_of(&outcome.name).name {
+            _ if self.args.no_faults || load.is_some() => return Ok(vec![outcome]),
+            MARKET_DAY => {
+                outage::add(&mut draft, &scenario, &outcome.summary.figures);
+                OUTAGE
+            }
+            ORDINARY_DAY => {
+                losses::add(&mut draft);
+                LOSSES
+            }
+            _ => return Ok(vec![outcome]),
+        };
+        let name = format!("{kind}-{}", outcome.name);
         self.keep(&name, &draft)?;
         Ok(vec![outcome, self.play(name, &draft, None)?.1])
     }
@@ -149,6 +161,8 @@ impl Bench<'_> {
         let run = simulation.finish();
         let summary = Summary::write(&name, &scenario, &run.record, &self.args.out.join(&name))?;
         bar.finish_and_clear();
-        Ok((scenario, Outcome { name, load, summary, troubles: run.troubles.len(), took: began.elapsed() }))
+        let (troubles, (_, workload)) = (run.troubles.len(), run.busiest_handset.unzip());
+        let workload = workload.unwrap_or_default();
+        Ok((scenario, Outcome { name, load, summary, troubles, workload, took: began.elapsed() }))
     }
 }

@@ -5,10 +5,15 @@ use std::fmt::{self, Write};
 use harrow_scenario::figures::Seconds;
 
 use super::Outcome;
-use super::targets::{KINDS, Target, kind_of};
+use super::targets::{KINDS, MARKET_DAY, ORDINARY_DAY, Target, kind_of};
 
 /// At twice the payments, texts count as still moving if half arrive within this.
 const TEXTS_MOVING_S: f64 = 3600.0;
+/// The most that a pocket device should send, counting the night after as part of the day.
+const HANDSET_DUTY_PERCENT: f64 = 0.3;
+const DAY_S: f64 = 86_400.0;
+/// An hour's work for a Cortex-M4, if a pairing takes it two seconds. None has been timed.
+const HANDSET_PAIRINGS: u64 = 1800;
 
 fn verdict(is_met: bool) -> &'static str {
     if is_met { "yes" } else { "**no**" }
@@ -36,6 +41,9 @@ pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
                 "| {name} ({count}) | {wait}, p{percent} | {target} | {} | {met} |",
                 Seconds(worst)
             )?;
+        }
+        if [MARKET_DAY, ORDINARY_DAY].contains(&kind.name) {
+            handset_rows(&mut page, name, &runs)?;
         }
         if let Some(worst) = runs.iter().map(|run| run.summary.breaches.len() + run.troubles).max() {
             let (count, met) = (runs.len(), verdict(worst == 0));
@@ -69,4 +77,15 @@ pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
         )?;
     }
     Ok(page)
+}
+
+fn handset_rows(page: &mut String, name: &str, runs: &[&Outcome]) -> fmt::Result {
+    let Some(work) = runs.iter().map(|run| run.workload).max() else { return Ok(()) };
+    let handsets = runs.iter().flat_map(|run| &run.summary.figures.handsets);
+    let duty = 100.0 * handsets.map(|handset| handset.seconds).fold(0.0, f64::max) / DAY_S;
+    let (name, met) = (format!("{name} ({})", runs.len()), verdict(duty <= HANDSET_DUTY_PERCENT));
+    writeln!(page, "| {name} | busiest handset, duty | {HANDSET_DUTY_PERCENT}% | {duty:.2}% | {met} |")?;
+    let met = verdict(work.pairings <= HANDSET_PAIRINGS);
+    let worst = format!("{}, in {} signature checks", work.pairings, work.checks);
+    writeln!(page, "| {name} | busiest handset, pairings an hour | {HANDSET_PAIRINGS} | {worst} | {met} |")
 }

@@ -32,13 +32,19 @@ const fn texts_while_trading(percent: usize, seconds: f64) -> Target {
     Target { name: "texts while trading", waits: |figures| &figures.texts_while_trading, percent, seconds }
 }
 
+const fn paying_again(percent: usize) -> Target {
+    Target { name: "paying again", waits: |figures| &figures.after_recovery, percent, seconds: 300.0 }
+}
+
 const ANY: f64 = f64::INFINITY;
 const ALL_ARRIVE: &[Target] = &[payments(50, ANY), payments(99, ANY), texts(50, ANY), texts(99, ANY)];
 
 pub const MARKET_DAY: &str = "market-day";
 pub const OUTAGE: &str = "outage";
+pub const ORDINARY_DAY: &str = "ordinary-day";
+pub const LOSSES: &str = "lost-handsets";
 
-pub const KINDS: [Kind; 7] = [
+pub const KINDS: [Kind; 8] = [
     Kind {
         name: "market-day-storm",
         seeds: 3,
@@ -66,10 +72,11 @@ pub const KINDS: [Kind; 7] = [
     },
     Kind { name: OUTAGE, seeds: 0, targets: &[payments(99, 240.0), texts(100, ANY)] },
     Kind {
-        name: "ordinary-day",
+        name: ORDINARY_DAY,
         seeds: 3,
         targets: &[payments(50, 10.0), payments(99, 30.0), texts(50, 10.0), texts(99, 300.0)],
     },
+    Kind { name: LOSSES, seeds: 0, targets: &[paying_again(50), paying_again(100)] },
     Kind { name: "hamlet-rush", seeds: 20, targets: ALL_ARRIVE },
     Kind { name: "", seeds: 0, targets: ALL_ARRIVE },
 ];
