@@ -7,6 +7,7 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::routing::get;
 use axum::{Json, Router};
+use harrow_base::Duration;
 use harrow_charter::MemberId;
 use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ const NEAR_LIMIT_PARTS: i128 = 5;
 /// The usual wait is the middle one of this many payments, which must be among the newest notices.
 const RECENT_PAYMENTS: usize = 5;
 const RECENT_NOTICES: u64 = 200;
+/// Yesterday's payment from home says nothing of today's market.
+const RECENT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Account {
@@ -83,7 +86,8 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     let keyed: BTreeMap<_, _> = payments.iter().map(|payment| (payment.request, payment.keyed_at)).collect();
     let notices =
         turn.store.notices_after(turn.store.last_notice().saturating_sub(RECENT_NOTICES), usize::MAX)?;
-    let waits = notices.iter().rev().filter_map(|dated| match dated.notice {
+    let recent = notices.iter().rev().take_while(|dated| turn.now.since(dated.at) < RECENT);
+    let waits = recent.filter_map(|dated| match dated.notice {
         Notice::Shown { request, outcome: Outcome::Completed } => Some(dated.at.since(*keyed.get(&request)?)),
         _ => None,
     });
