@@ -28,6 +28,7 @@ test("a newcomer makes their own words, is admitted by the steward, and pays and
   await newcomer.getByLabel("Recovery words").fill(words);
   await press(newcomer, "Check");
   const slip = await newcomer.getByLabel("Your slip").inputValue();
+  expect((await saved(newcomer, "Save the slip")).text).toBe(slip);
   await inspect(newcomer, "slip");
 
   const steward = await valley.open("Sam", "more");

@@ -1,7 +1,7 @@
 // A handset with no keys. Every way through ends alike: recovery words, perhaps a backup, and a start.
 // Joining, and moving a stolen account, first need a slip taken to the steward and a charter brought back.
 
-import { get, post } from "../shared/api.js";
+import { get, post, save } from "../shared/api.js";
 import { action, field, form, h, theirs } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
 import { newPinFields, withOnePin, wordsField } from "./door.js";
@@ -66,9 +66,10 @@ function moveAccount() {
 function askCharter(slip) {
   const submit = async ({ charter }) => carryOn(await post("/v1/recovery/charter", chosen("charter", charter)));
   const copy = slip && field("Your slip", { class: "slip", rows: 5, readonly: true, onfocus: (event) => event.target.select() },
-    "Copy all of it to the steward. There is nothing secret in it.");
+    "The steward needs all of it. There is nothing secret in it.");
   copy?.querySelector("textarea").append(slip);
   turnTo(slip ? "Take this to the steward" : "The steward’s file", copy,
+    slip && choice("Save the slip", () => save("slip.txt", new Blob([slip]))),
     form(submit, field("Charter file", { name: "charter", type: "file" }, "The steward gives you it in return for your slip."), h("button", {}, "Continue")),
     back());
 }

@@ -43,8 +43,10 @@ export const get = async (path, query, signal) => (await call("GET", withQuery(p
 export const post = async (path, body = {}) =>
   (await call("POST", path, body instanceof Blob ? body : JSON.stringify(body))).json();
 
-export async function download(name, path, query) {
-  const href = URL.createObjectURL(await (await call("GET", withQuery(path, query))).blob());
+export const download = async (name, path, query) => save(name, await (await call("GET", withQuery(path, query))).blob());
+
+export function save(name, blob) {
+  const href = URL.createObjectURL(blob);
   Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

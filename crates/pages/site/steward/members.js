@@ -10,6 +10,7 @@ const LISTED_MAX = 50;
 
 export async function members() {
   const [all, list, count] = [await get("/v1/steward/members"), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
+  all.sort((one, other) => one.member.localeCompare(other.member));
   const row = ({ member, village, limit, frozen }) =>
     h("li", {}, h("a.row", { href: link("member", { name: member }) },
       h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village))),
