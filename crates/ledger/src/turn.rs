@@ -16,6 +16,8 @@ use crate::wallet::Notice;
 const QUEUEING: f32 = 0.85;
 /// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
 const QUEUE_FACTOR: u32 = 4;
+const REST_SHARE: f32 = 0.5;
+const REST_MAX: Duration = Duration::from_secs(640);
 const FULL_FRAME: Duration = Duration::from_millis(330);
 
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
@@ -107,6 +109,12 @@ impl Backoff {
     pub fn after(self, tries: u32) -> Duration {
         self.first.saturating_mul(1 << tries.min(20)).min(self.longest)
     }
+}
+
+/// How long to leave what has gone unanswered for this long. The relays nearby may be idle while those further on are
+/// jammed, and then silence is the only sign of it.
+pub(crate) fn rest_after(silence: Duration) -> Duration {
+    silence.mul_f32(REST_SHARE).min(REST_MAX)
 }
 
 /// The earliest of some times that may not be set.

@@ -183,7 +183,7 @@ impl Mesh {
             .prices(&self.core().atlas, now)
             .get(relay.index())
             .copied()
-            .filter(|price| price.is_finite())
+            .filter(|&price| price < route::GONE_PRICE)
     }
 
     /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent

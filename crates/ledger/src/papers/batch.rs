@@ -90,6 +90,12 @@ impl Batch {
         self.orders.chunk_by(|one, other| one.payer == other.payer)
     }
 
+    /// Whether it has so many payers that it must have been gathered at a market.
+    pub fn is_from_market(&self) -> bool {
+        const MARKET_PAYERS: usize = 6;
+        self.chains().count() >= MARKET_PAYERS
+    }
+
     /// The order that the one at this place follows in a chain.
     pub fn before(&self, place: usize) -> Option<&Order> {
         self.orders.get(place.checked_sub(1)?).filter(|before| before.payer == self.orders[place].payer)

@@ -14,7 +14,7 @@ use super::purse::Purse;
 use crate::message::Message;
 use crate::papers::{Batch, Grounds, Opening, Order, Reports, Stamp, Submission};
 use crate::rules::{self, Objection, Round, Thresholds};
-use crate::turn::{Backoff, Turn};
+use crate::turn::{Backoff, Turn, rest_after};
 
 /// A clerk that has missed so many turns to say that a batch is in hand has gone.
 const ASSURANCES_MISSED: f32 = 2.3;
@@ -34,8 +34,6 @@ const WARD_WAIT: Duration = Duration::from_secs(90);
 /// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
 const RETRY_GRID: Backoff = Backoff::secs(8, 256);
 const RETRY_SPREAD: Duration = Duration::from_secs(6);
-/// Once the ward has been silent for this many tries, it is asked only rarely.
-const PROMPT_TRIES: u32 = 16;
 const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// From an objection to the next try, which leaves time for the cure to arrive first.
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
@@ -60,8 +58,9 @@ pub struct Attempt {
     is_entrusted: bool,
     /// When the ward was last seen to be silent, which excuses a clerk.
     stalled_at: Time,
+    /// When it last answered, or else was first asked.
+    answered_at: Time,
     objections: u32,
-
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
     is_unlocking: bool,
@@ -79,10 +78,9 @@ impl Attempt {
             ward_questions: 0,
             is_entrusted: false,
             stalled_at: now,
+            answered_at: now,
             objections: 0,
-
             told_settled: 0,
-
             is_unlocking,
             opened: None,
         }
@@ -102,9 +100,11 @@ impl Attempt {
 
     /// An order that went in a market's batch and seems lost has most likely been certified unheard, or soon will be.
     /// To order again costs many times what it does to ask. Says whether there was still anyone to ask.
-    fn inquire(&mut self, turn: &mut Turn, order: &Order, bustle: &Bustle) -> bool {
+    fn inquire(&mut self, turn: &mut Turn, order: &Order, is_walking: bool, bustle: &Bustle) -> bool {
         let is_thronged = bustle.is_thronged(turn);
-        if self.is_unlocking || self.began.is_none() && self.told_settled == 0 {
+        // What a device has forgotten paying at a market, the stalls can tell it.
+        let may_be_settled = self.began.is_some() || self.told_settled > 0 || is_walking && self.tries == 0;
+        if self.is_unlocking || !may_be_settled {
             return false;
         } else if is_thronged
             && self.questions < if self.told_settled > 0 { SETTLED_QUESTIONS } else { QUESTIONS }
@@ -132,7 +132,7 @@ impl Attempt {
     }
 
     fn wait(&self, backoff: Backoff) -> Duration {
-        if self.tries > PROMPT_TRIES { SLOW_ANSWER_WAIT } else { backoff.after(self.tries.saturating_sub(1)) }
+        backoff.after(self.tries.saturating_sub(1))
     }
 }
 
@@ -145,11 +145,12 @@ impl Purse {
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
         let must_unlock = self.account.round > 0 || self.wish() != Some(order);
-        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
+        let is_walking = self.is_walking();
+        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
         if turn.now < attempt.due {
             return;
         }
-        if attempt.inquire(turn, &order, bustle) {
+        if attempt.inquire(turn, &order, is_walking, bustle) {
             return;
         }
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
@@ -164,18 +165,12 @@ impl Purse {
         }
         self.sign_ahead(turn);
         let lane = bustle.lane(self.ward);
-        let is_owed_haste =
-            tries == 1 && self.is_walking() || tries == 2 && objections == 1 && !bustle.is_thronged(turn);
+        let is_owed_haste = tries == 1 && is_walking || tries == 2 && objections == 1 || told_settled > 1;
         let is_wary = tries > WARY_FROM_TRY
             && !lane.is_silent(turn.now)
             && !turn.is_queueing()
             && turn.dice.random_bool(WARY_CHANCE);
-        self.hand_over(
-            turn,
-            order,
-            is_owed_haste || is_wary || told_settled > 1 && !bustle.is_thronged(turn),
-            tries == 1,
-        );
+        self.hand_over(turn, order, is_owed_haste && !bustle.is_thronged(turn) || is_wary, tries == 1);
     }
 
     /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
@@ -211,7 +206,14 @@ impl Purse {
         }
         let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
         let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
+        // At a market a try costs only a place in a batch.
+        let rest = if bustle.is_thronged(turn) {
+            Duration::ZERO
+        } else {
+            rest_after(began.since(attempt.answered_at))
+        };
         let on_grid = (assurance.at + bustle.assurance_gap(turn.now, began).mul_f32(missed))
+            .max(began + rest)
             .as_secs()
             .next_multiple_of(grid_s)
             + 1;
@@ -231,6 +233,7 @@ impl Purse {
         }
         attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
+        attempt.answered_at = turn.now;
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
 
         let is_repeated = attempt.objections > 1;
@@ -239,7 +242,7 @@ impl Purse {
             self.ask_if_closed(turn);
         }
         if objections.contains(&Objection::Funds) {
-            self.evidence.doubt();
+            self.evidence.doubt(turn);
             self.prove_funds(turn);
         }
         // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
@@ -252,8 +255,8 @@ impl Purse {
         let Some(attempt) = &mut self.attempt else { return };
         // A round in which nothing has been signed can be asked about again.
         let round = *attempt.opened.get_or_insert(self.account.round.saturating_add(1));
-        attempt.due =
-            turn.after_about(turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT));
+        let wait = turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
+        attempt.due = turn.after_about(wait.max(rest_after(turn.now.since(attempt.answered_at))));
         let tries = attempt.tries;
         self.account.round = round;
         self.save(turn);
@@ -293,7 +296,7 @@ impl Purse {
         else {
             return;
         };
-        (attempt.opened, attempt.began) = (None, Some(turn.now));
+        (attempt.opened, attempt.began, attempt.answered_at) = (None, Some(turn.now), turn.now);
         let submission = Submission {
             batch: Batch { ward: self.ward, stamp: Stamp::at(turn.now), round, orders: [order].into() },
             signature: self.secret.sign(&order.claim(round, admits_split, turn.charter).message),

@@ -114,6 +114,11 @@ impl Bustle {
         self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory)
     }
 
+    /// Whether it has been at one lately, though it may have left.
+    pub fn was_thronged(&self, now: Time) -> bool {
+        self.market_batch_at.is_some_and(|at| now.since(at) < CROWD_MEMORY)
+    }
+
     /// Whether a clerk calls this certificate out, so that payees in earshot need not be shown it.
     pub fn is_called_out(&self, turn: &Turn, certificate: &Certificate) -> bool {
         certificate.batch.orders.len() > 1 || self.is_brisk(turn.now) || self.is_thronged(turn)

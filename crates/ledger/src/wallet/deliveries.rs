@@ -10,21 +10,22 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, Urgency};
 use rand::Rng;
 
-use super::bustle::{Bustle, MARKET_ORDERS};
+use super::bustle::Bustle;
 use super::reading::Attendance;
 use super::receipts::{receipt, urgency_of_answer};
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
-use crate::turn::{Backoff, Turn};
+use crate::turn::{Backoff, Turn, rest_after};
 
 const DELIVERIES: Table<(MemberId, Seq), (Order, Certificate, Option<RequestId>)> = Table::new(0x22);
 
 /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
 const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(8, 90);
-/// A payee that has been silent for this many tries is probably switched off, and is tried only rarely.
+/// A payee that has been silent for this many tries, or this long, is probably switched off, and is tried only rarely.
 const PROMPT_TRIES: u32 = 16;
+const PROMPT_SPELL: Duration = Duration::from_secs(1800);
 /// A handset that has just started earns a try within this many of the shortest waits.
 const PUT_OFFS_MAX: u32 = 8;
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
@@ -34,6 +35,10 @@ const TRIES_PER_SEARCH: u32 = 2;
 const THRONG_TRIES_PER_SEARCH: u32 = 8;
 /// Between two questions that go back to a market by way of the relays.
 const SEARCH_AGAIN: Backoff = Backoff::secs(60, 900);
+/// And any two tries that go by way of the relays: the last relay keeps looking for about this long.
+const SEARCH_WAIT_MIN: Duration = Duration::from_secs(20);
+/// The same for a payer who has come home from a market, into which a lone certificate waits behind the batches.
+const MARKET_DAY_WAIT_MIN: Duration = Duration::from_secs(600);
 /// A payee who lives nearer another market is asked this often in earshot, in case they have come to this one.
 const FAR_PAYEE_CALLS: u32 = 2;
 /// Between two tries at such a payee. Each queues behind the trade of both markets, and a question that overtakes the
@@ -54,6 +59,7 @@ struct Delivery {
     tries: u32,
     /// The tries that troubled the relays.
     searches: u32,
+    first_search_at: Option<Time>,
     /// How often a try was put off for want of airtime.
     put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
@@ -65,13 +71,17 @@ impl Delivery {
         Message::Show { record: Record::Certificate(self.certificate.clone()) }
     }
 
+    fn silence(&self, now: Time) -> Duration {
+        self.first_search_at.map_or(Duration::ZERO, |at| now.since(at))
+    }
+
     /// Whether it was paid at a market, to a payee who is most likely at another.
     fn is_far(&self, turn: &Turn, payer: MemberId, bustle: &Bustle) -> bool {
         !turn.charter.share_market(payer, self.payee) && self.was_called(turn, bustle) && !self.is_from_guest
     }
 
     fn was_called(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        bustle.is_thronged(turn) || self.certificate.batch.orders.len() >= MARKET_ORDERS
+        bustle.is_thronged(turn) || self.certificate.batch.is_from_market()
     }
 
     /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
@@ -101,7 +111,7 @@ impl Delivery {
 
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.was_called(turn, bustle);
-        let is_overdue = self.tries >= PROMPT_TRIES;
+        let is_overdue = self.tries >= PROMPT_TRIES || self.silence(turn.now) >= PROMPT_SPELL;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
@@ -118,7 +128,15 @@ impl Delivery {
             turn.allow_for_queues(AGAIN.after(self.tries))
         };
         (self.tries, self.searches) = (self.tries + 1, self.searches + u32::from(!is_near));
-        wait
+        if is_near {
+            return wait;
+        }
+        wait.max(if bustle.was_thronged(turn.now) && !is_thronged {
+            MARKET_DAY_WAIT_MIN
+        } else {
+            SEARCH_WAIT_MIN
+        })
+        .max(rest_after(turn.now.since(*self.first_search_at.get_or_insert(turn.now))))
     }
 }
 
@@ -181,6 +199,7 @@ impl Deliveries {
                     due,
                     tries: 0,
                     searches: 0,
+                    first_search_at: None,
                     put_offs: 0,
                     has_asked: false,
                 },
@@ -212,6 +231,7 @@ impl Deliveries {
             && from.handset() == Some(turn.charter.member(delivery.payee).handset)
         {
             delivery.has_asked = false;
+            delivery.due = delivery.due.max(turn.now + rest_after(delivery.silence(turn.now)));
             let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
             turn.send(payee, urgency_of_answer(turn, payer, delivery.payee, from), &delivery.show());
         }

@@ -4,6 +4,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 
 use super::drawer::{Drawer, Held};
@@ -11,10 +12,13 @@ use super::till::Till;
 use crate::message::Message;
 use crate::papers::{Certificate, Closing, Record, Stamp, Wire};
 use crate::rules::Seq;
-use crate::turn::Turn;
+use crate::turn::{Backoff, Turn};
 
 /// Where more records than this are needed, it is cheaper to have a statement drawn up.
 const RECORDS_MAX: usize = 4;
+/// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
+/// again for this long.
+const IN_TRANSIT: Backoff = Backoff::secs(30, 240);
 
 /// What the member's witnesses are believed to have seen of one ward's payments.
 #[derive(Clone, Default)]
@@ -64,6 +68,9 @@ pub struct Evidence {
     before: BTreeMap<WardId, Shown>,
     /// How far the ward could have closed its books when anything was last shown.
     closed_until: Stamp,
+    shown_at: Time,
+    /// How often something has been shown again since a payment last went through.
+    doubts: u32,
 }
 
 impl Evidence {
@@ -104,6 +111,7 @@ impl Evidence {
         }
         if !records.is_empty() {
             self.before = core::mem::replace(&mut self.shown, shown);
+            self.shown_at = turn.now;
         }
         for record in records {
             turn.send(Address::Ward(home), Urgency::Payment, &Message::Show { record });
@@ -123,7 +131,14 @@ impl Evidence {
     }
 
     /// The witnesses have not seen the money. First the last showing is taken back, and then all of them.
-    pub fn doubt(&mut self) {
-        self.shown = core::mem::take(&mut self.before);
+    pub fn doubt(&mut self, turn: &Turn) {
+        if turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts)) {
+            (self.shown, self.doubts) = (core::mem::take(&mut self.before), self.doubts + 1);
+        }
+    }
+
+    /// The witnesses have voted for a payment.
+    pub fn trust(&mut self) {
+        self.doubts = 0;
     }
 }

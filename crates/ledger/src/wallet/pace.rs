@@ -50,6 +50,8 @@ const WARD_GAP_MIN: Duration = Duration::from_secs(6);
 /// Of the batches that wait for one ward the oldest goes first: each waits this share of the time by which it is
 /// younger than the last that left.
 const YOUTH_SHARE: f32 = 0.15;
+/// Scatters stamps that are close together over a byte.
+const LOT_MIX: u32 = 157;
 /// A clerk that is fresh from its room listens for a gap and this long, unless it hears of the line sooner.
 const LISTEN_MARGIN: Duration = Duration::from_secs(1);
 /// With so many payments in memory, frames collide enough to double a round trip.
@@ -148,7 +150,10 @@ impl Bustle {
     pub fn ward_opens_at(&self, turn: &Turn, ticket: Ticket) -> Time {
         let gap = self.gap(turn, ticket.ward);
         self.lane(ticket.ward).last_left.map_or(Time::ZERO, |(at, last)| {
-            at + gap + ticket.stamp.time().since(last.time()).mul_f32(YOUTH_SHARE).min(gap / 3)
+            // Several that were held up and are all older than the last must not leave together.
+            let lot = (ticket.stamp.0 ^ last.0).wrapping_mul(LOT_MIX) as u8;
+            let spread = (gap - WARD_GAP_MIN) * u32::from(lot) / (4 * 256);
+            at + gap + spread + ticket.stamp.time().since(last.time()).mul_f32(YOUTH_SHARE).min(gap / 3)
         })
     }
 

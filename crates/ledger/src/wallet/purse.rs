@@ -40,6 +40,8 @@ const ACCOUNTS: Table<MemberId, Account> = Table::new(0x21);
 const LINE_MAX: usize = 8192;
 /// A fence waits this long in case a payment comes, which does as well.
 const FENCE_DELAY: Duration = Duration::from_secs(90);
+/// A device that has just started earns its first frame in about this long, and meanwhile hears whether it is at a market.
+const FIRST_LISTEN: Duration = Duration::from_secs(35);
 /// A nudge is not authenticated, so it is heeded only this often.
 const NUDGE_GAP: Duration = Duration::from_secs(240);
 
@@ -82,6 +84,8 @@ pub struct Purse {
     /// The place of the first payment keyed in since the start.
     first_fresh: usize,
     nudged_at: Option<Time>,
+    /// It orders nothing before this.
+    pub(super) listens_until: Time,
 }
 
 impl Purse {
@@ -116,6 +120,7 @@ impl Purse {
             fence_at: (is_restart && !is_guest).then(|| turn.after_about(FENCE_DELAY)),
             fence_mark: turn.dice.random(),
             nudged_at: None,
+            listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
         })
     }
 
@@ -427,6 +432,7 @@ impl Purse {
         let signed = (!ahead.is_empty()).then(|| ahead.remove(0));
         self.account = Account { next, spent, last_was_foreign, last, signed, ahead, round: 0 };
         self.attempt = None;
+        self.evidence.trust();
         self.save(turn);
     }
 

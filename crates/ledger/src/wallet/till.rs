@@ -27,7 +27,7 @@ const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
-const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 150);
+const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
 /// How often a question that no payment waits for is put off because relays are queueing.
 const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
@@ -282,7 +282,9 @@ impl Till {
                 urgency,
                 &Message::AskStatement { ward, member: self.member, challenge: Nonce(challenge), is_urgent },
             );
-            let wait = again.after(tries).max(turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)));
+            let queued =
+                turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)).min(ASK_AGAIN_URGENTLY.longest);
+            let wait = again.after(tries).max(queued);
             drawer.question = Some(Question { due: turn.after_about(wait), tries: tries + 1, ..question });
         }
     }

@@ -134,6 +134,7 @@ impl Witness {
 
     pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
         self.guests.forget(batch);
+        tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
         self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {

@@ -41,7 +41,8 @@ impl Witness {
         }
         let next = self.books.account(payer).next;
         if seq < next && !self.is_lying {
-            return self.send_records(turn, asker, Urgency::Payment, self.books.settling(payer, seq).take(1));
+            let key = self.books.settling(payer, seq).next();
+            return self.tell(turn, asker, key);
         }
         self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
         let lock = if self.is_lying {

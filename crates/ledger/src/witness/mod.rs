@@ -1,5 +1,6 @@
 //! A relay's work in one seat of one ward.
 
+mod absences;
 pub(crate) mod allowance;
 pub(crate) mod books;
 mod catch_up;
@@ -13,6 +14,7 @@ pub(crate) mod locks;
 mod nudges;
 mod statements;
 mod supplies;
+mod telling;
 mod terms;
 mod tour;
 mod trips;
@@ -22,6 +24,7 @@ use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, RelayId, SEATS, Urgency, WardId};
 
+use self::absences::Absences;
 use self::allowance::Allowances;
 use self::books::Books;
 use self::catch_up::CatchUp;
@@ -33,6 +36,7 @@ use self::lobby::Lobby;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
 use self::supplies::Supplies;
+use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Message, Position, Step, is_device};
 use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
@@ -51,9 +55,11 @@ pub struct Witness {
     locks: Locks,
     hearsay: Hearsay,
     supplies: Supplies,
+    told: Told,
     guests: Guests,
     lobby: Lobby,
     trips: Trips,
+    absences: Absences,
     catch_up: CatchUp,
     closer: Closer,
     copyist: Option<Copyist>,
@@ -83,9 +89,11 @@ impl Witness {
             locks,
             hearsay: Hearsay::default(),
             supplies: Supplies::default(),
+            told: Told::default(),
             guests: Guests::default(),
             lobby: Lobby::default(),
             trips: Trips::new(turn.charter, ward),
+            absences: Absences::default(),
             catch_up: CatchUp::new(turn, start),
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
@@ -157,12 +165,10 @@ impl Witness {
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
             Message::Submit { submission } => self.begin_tour(turn, submission, from),
-            Message::Missed { payer, seq } => self.send_records(
-                turn,
-                from,
-                Urgency::Payment,
-                self.books.settling(payer, seq).take(usize::from(seq < self.books.account(payer).next)),
-            ),
+            Message::Missed { payer, seq } => {
+                let key = self.books.settling(payer, seq).next();
+                self.tell(turn, from, key.filter(|_| seq < self.books.account(payer).next));
+            }
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
@@ -175,7 +181,7 @@ impl Witness {
     }
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
-        self.trips.note_life(peer);
+        self.absences.note_life(peer);
         match message {
             Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
             Message::Tour { step, .. } => self.hear_step(turn, peer, step, true),
@@ -219,7 +225,7 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
-        let peer = self.seat_of(from).inspect(|&peer| self.trips.note_life(peer));
+        let peer = self.seat_of(from).inspect(|&peer| self.absences.note_life(peer));
         match message.clone() {
             Message::Submit { submission } if is_device(from) => {
                 _ = self.hear_batch(turn, submission, turn.carrier.locate(from))
@@ -246,6 +252,7 @@ impl Witness {
         match message.clone() {
             // One that was given up on long ago has gone on already.
             Message::Tour { step, .. } if self.guests.take_back(step.batch, peer) => {
+                self.absences.note_silence(turn.now, peer);
                 self.pass_tour(turn, Step { trip: step.trip.past(peer), ..step })
             }
             Message::Inquiry { opening, asker, trip, reports } => {
@@ -334,18 +341,6 @@ impl Witness {
         self.note_record(turn, &key);
         self.resume_tours(turn);
         true
-    }
-
-    fn send_records(
-        &self,
-        turn: &mut Turn,
-        to: Address,
-        urgency: Urgency,
-        keys: impl IntoIterator<Item = RecordKey>,
-    ) {
-        for record in keys.into_iter().filter_map(|key| self.books.record(&key)) {
-            turn.send(to, urgency, &Message::Show { record: record.clone() });
-        }
     }
 
     fn seat_of(&self, address: Address) -> Option<Seat> {

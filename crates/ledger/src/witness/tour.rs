@@ -79,7 +79,7 @@ impl Witness {
     }
 
     /// Whoever asks about a settled number is told how it was settled. Says whether that was all but a few.
-    fn answer_settled(&self, turn: &mut Turn, orders: &[Order], clerk: Address) -> bool {
+    fn answer_settled(&mut self, turn: &mut Turn, orders: &[Order], clerk: Address) -> bool {
         let settled = orders.iter().filter(|order| order.seq < self.books.account(order.payer).next);
         let keys: Vec<_> =
             settled.filter_map(|order| self.books.settling(order.payer, order.seq).next()).collect();
@@ -95,7 +95,7 @@ impl Witness {
         } else {
             usize::from(2 * keys.len() >= orders.len())
         };
-        self.send_records(turn, clerk, Urgency::Payment, wanted.into_iter().take(most));
+        self.tell(turn, clerk, wanted.into_iter().take(most));
         orders.len() - keys.len() <= orders.len() / STRAGGLERS_ONE_IN
     }
 
@@ -107,6 +107,7 @@ impl Witness {
         if step.is_from_waking || self.catch_up.is_waking(turn.now, from) {
             self.catch_up.note_waking(turn, from, step.is_from_waking);
         }
+        step.tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
         self.guests.hear_step(&step);
         if self.hearsay.certificate(batch, &self.books).is_none() {
             self.lobby.hear_of_tour(turn.now, batch);
@@ -131,15 +132,14 @@ impl Witness {
         self.resume_tours(turn);
         // Nobody followed, or nobody was heard to. The mesh is left to make sure.
         for step in self.guests.take_unanswered(turn.now) {
-            self.entrust_step(
-                turn,
-                step.takers[0],
-                Step { takers: Vec::new(), is_being_called: false, ..step },
-            );
+            let doubtful = self.doubtful_seats(turn);
+            let peer =
+                step.takers.iter().copied().find(|&it| !doubtful.contains(it)).unwrap_or(step.takers[0]);
+            self.entrust_step(turn, peer, Step { takers: Vec::new(), is_being_called: false, ..step });
         }
         for (step, peer) in self.guests.take_swallowed(turn.now) {
             let trip = step.trip.past(peer);
-            self.trips.note_silence(turn.now, peer);
+            self.absences.note_silence(turn.now, peer);
             if step.tally.votes.len() + self.stops_left(turn, trip.visited) >= QUORUM {
                 self.pass_tour(turn, Step { trip, ..step });
             }
@@ -249,6 +249,10 @@ impl Witness {
         let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
         let wanted = (0..submission.batch.orders.len())
             .map(|place| QUORUM.saturating_sub(step.tally.backers(place).count()));
+        // Most of the batch has its five votes by now, and must not wait on a seat that may be off.
+        if step.tally.votes.len() >= QUORUM {
+            step.trip.visited = self.doubtful_seats(turn).iter().fold(step.trip.visited, Seats::with);
+        }
         let left = self.stops_left(turn, step.trip.visited);
         let stops = wanted.filter(|wanted| (1..=left).contains(wanted)).max();
         let ranked = stops.map(|stops| self.next_stops(turn, step.trip.visited, stops)).unwrap_or_default();

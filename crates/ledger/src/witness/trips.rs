@@ -20,7 +20,6 @@ const REMEMBERED_MAX: usize = 256;
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.
 const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
-const SILENCE_MEMORY: Duration = Duration::from_secs(300);
 /// The size of a frame with a sum of votes in it.
 const FRAME_BYTES: usize = 66;
 /// Makes a seat that is catching up, or seems down, the last to be tried.
@@ -40,8 +39,6 @@ pub struct Trips {
     /// How far each lap had got when it was last here.
     progress: BTreeMap<(Reference, u8), (Time, usize)>,
     probed_at: Time,
-    /// Until when each seat is passed over, after it let a tour drop.
-    silent_until: [Time; SEATS],
     /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
     hops: [[f32; SEATS]; SEATS],
     /// The chance that a frame said aloud by one seat is heard by another.
@@ -74,21 +71,7 @@ impl Trips {
         for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
             hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
         }
-        Self {
-            progress: BTreeMap::new(),
-            probed_at: Time::ZERO,
-            silent_until: [Time::ZERO; SEATS],
-            hops,
-            hears,
-        }
-    }
-
-    pub fn note_silence(&mut self, now: Time, peer: Seat) {
-        self.silent_until[peer] = now + SILENCE_MEMORY;
-    }
-
-    pub fn note_life(&mut self, peer: Seat) {
-        self.silent_until[peer] = Time::ZERO;
+        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears }
     }
 
     pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {
@@ -193,16 +176,24 @@ impl Witness {
         match turn.carrier.price_of(self.seats[seat]) {
             None => 2.0 * LAST_RESORT,
             Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
-            Some(price) if turn.now < self.trips.silent_until[seat] => SILENT_FACTOR * libm::sqrtf(price),
+            Some(price) if self.absences.is_absent(turn.now, seat) => SILENT_FACTOR * libm::sqrtf(price),
             // At full strength, prices sent tours a long way round to whichever seat was idlest.
             Some(price) => libm::sqrtf(price),
         }
     }
 
+    /// The seats that have failed to answer, and have not been heard since.
+    pub(super) fn doubtful_seats(&self, turn: &Turn) -> Seats {
+        let is_doubtful = |&seat: &Seat| {
+            self.absences.is_absent(turn.now, seat) || self.price_of(turn, seat) >= LAST_RESORT
+        };
+        self.peers().filter(is_doubtful).collect()
+    }
+
     /// How many more seats could sign. Where relays are queueing, a trip is not sent on the chance that a
     /// seat has woken, since it takes the airtime that the seat needs to wake.
     pub(super) fn stops_left(&self, turn: &Turn, visited: Seats) -> usize {
-        let may_sign = |&seat: &Seat| !turn.is_queueing() || !self.catch_up.is_waking(turn.now, seat);
+        let may_sign = |&seat: &Seat| !turn.is_queueing() || self.price_of(turn, seat) < LAST_RESORT;
         visited.others().iter().filter(may_sign).count()
     }
 

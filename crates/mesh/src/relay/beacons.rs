@@ -51,6 +51,13 @@ impl Beacons {
         }
     }
 
+    /// The same for a relay that has been missed, for which no other can answer.
+    pub fn speak_up(&mut self, now: Time, snr_db: f32) {
+        self.hailed(now, SpreadingFactor::Sf7, snr_db);
+        let beacon = self.at(SpreadingFactor::Sf7);
+        beacon.due = beacon.due.into_iter().chain(beacon.hailed.take()).min();
+    }
+
     pub fn another_spoke(&mut self, sf: SpreadingFactor) {
         self.at(sf).hailed = None;
     }

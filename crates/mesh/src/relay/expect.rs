@@ -1,11 +1,12 @@
 //! What a relay expects to hear after its own frame, and what it learns from that.
 
 use harrow_base::Time;
+use harrow_base::radio::Heard;
 
 use super::Relay;
-use crate::hop::{Held, patience};
+use crate::hop::{Core, Draft, Held, patience};
 use crate::route::Earshot;
-use crate::wire::{Body, Hop, Opened};
+use crate::wire::{Body, Hop, Opened, Outage};
 
 /// About how often a taker takes a piece that those before it have left.
 const TAKES: f32 = 0.6;
@@ -27,6 +28,39 @@ impl Relay {
                 odds.atlas.link(self.id, echo.spot).map_or(0.0, |link| odds.crowd(self.id.into(), link));
             let heard = sent * odds.copies(echo, self.id);
             self.core.neighbours.expect_echo(now, echo.spot, heard);
+        }
+    }
+
+    /// The same for the takers that others name, so that each relay need not find out for itself which are off.
+    pub(super) fn expect_others_answers(&mut self, now: Time, frame: &Opened) {
+        for (hop, _) in frame.body.pieces.iter().filter(|(hop, _)| matches!(hop, Hop::Any(_))) {
+            if let Some(taker) = hop.relays().next().filter(|&taker| taker != self.id) {
+                let heard = Earshot::of(self.sender(now).odds(), taker, self.id.into()).forward;
+                self.core.neighbours.expect(now, taker, TAKES * heard);
+            }
+        }
+    }
+
+    /// Adds word of an outage to a frame that is otherwise ready, if there is room.
+    pub(super) fn tell_of_outage(&mut self, now: Time, draft: &mut Draft) {
+        let Core { atlas, neighbours, shares, .. } = &mut self.core;
+        neighbours.count_missing(atlas, now, self.id);
+        draft.body.outage = neighbours.outages.next_word(now);
+        match draft.body.outage {
+            Some(outage) if draft.fits(atlas, shares.allowance(now, false).headroom) => {
+                neighbours.outages.note_told(now, outage.relay)
+            }
+            _ => draft.body.outage = None,
+        }
+    }
+
+    /// A relay that is said to be gone speaks up.
+    pub(super) fn hear_of_outage(&mut self, now: Time, heard: Heard, outage: Outage) {
+        if outage.relay != self.id {
+            self.core.neighbours.hear_of_outage(now, outage);
+        } else if !outage.is_over && outage.age == 0 {
+            self.beacons.speak_up(now, heard.snr_db);
+            self.core.wake_at(now);
         }
     }
 

@@ -72,6 +72,7 @@ impl Relay {
             self.hear_traveller(now, piece, !matches!(frame.speaker, Speaker::Relay { .. }));
         }
         if is_fresh {
+            self.expect_others_answers(now, &frame);
             self.hear_express(now, last_end, &frame);
             self.take_pieces(now, last_end, heard.tuning, frame);
         }
@@ -85,6 +86,7 @@ impl Relay {
             if self.core.neighbours.heard(now, id, scarcity) {
                 self.reroute_all(now);
             }
+            frame.body.outage.into_iter().for_each(|outage| self.hear_of_outage(now, heard, outage));
             if let Some(link) = link.filter(|_| !is_copy) {
                 self.core.neighbours.measure_weather(&link, heard.snr_db);
             }

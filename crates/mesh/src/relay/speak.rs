@@ -265,6 +265,7 @@ impl Relay {
     }
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
+        self.tell_of_outage(now, &mut draft);
         for _ in 0..STAMPS_MAX {
             self.posers.vouch(&self.core.atlas, now, &mut draft);
             if self.receipts.is_new(draft.receipt(&self.core.atlas, now)) {

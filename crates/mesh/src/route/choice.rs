@@ -1,6 +1,7 @@
 //! The choice of the next hop and its spreading factor.
 
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
 use harrow_base::{Duration, Time};
@@ -8,6 +9,7 @@ use harrow_charter::{Link, RelayId, SiteId, Urgency, WardId};
 
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::leap::Leap;
+use super::neighbours::GONE_PRICE;
 use super::slope::Slope;
 use super::{Din, Neighbours};
 use crate::channels::COMMON;
@@ -24,6 +26,9 @@ const FAR_ACK_CHANCE_MIN: f32 = 0.6;
 const POCKET_MISS_DB: f32 = 2.0;
 /// A keeper that has missed three beacons may be down.
 pub const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
+
+/// Going round makes a piece longer and its twins harder to know, so it must be this many times cheaper.
+const WAY_ROUND_GAIN: f32 = 1.4;
 
 const UNREACHED_PRICE: f32 = 100.0;
 
@@ -77,27 +82,35 @@ pub(super) struct Step {
 }
 
 impl Sender<'_> {
-    /// If every way downhill is dead, the piece is told which relays to go round. Every relay after
-    /// this one then sees the same new slope.
+    /// If every way downhill is dead, or all that are left to a payment are poor, the piece is told which relays to go
+    /// round. Every relay after this one then sees the same new slope.
     pub fn route(&self, piece: &mut Piece, pocket_misses: u8) -> Option<Route> {
         let mut prices = self.prices();
         if piece.urgency != Urgency::Payment {
             self.neighbours.add_backlogs(self.now, &mut prices);
         }
         let slope = self.slope(piece.to, &piece.avoid, &prices);
-        if let Some(route) = self.cheapest(piece, &slope, &prices, pocket_misses) {
-            return Some(route);
+        let downhill = self.cheapest(piece, &slope, &prices, pocket_misses);
+        if downhill.is_some() && piece.urgency != Urgency::Payment {
+            return downhill;
         }
-        let mut dead: Vec<_> =
-            self.atlas.relays().filter(|relay| prices[relay.index()].is_infinite()).collect();
-        dead.retain(|&relay| slope.height(relay) < self.height(&slope));
+        let is_dead = |relay: &RelayId| {
+            prices[relay.index()] >= GONE_PRICE && slope.height(*relay) < self.height(&slope)
+        };
+        let mut dead: Vec<_> = self.atlas.relays().filter(is_dead).collect();
+        // Those that are only said to be gone are gone round as far as there is room, the nearest first.
+        let rank = |relay: &RelayId| (prices[relay.index()], slope.height(*relay));
+        dead.sort_by(|one, other| rank(other).partial_cmp(&rank(one)).unwrap_or(Ordering::Equal));
+        let down = dead.iter().filter(|relay| prices[relay.index()].is_infinite()).count();
+        dead.truncate(down.max(AVOID_MAX.saturating_sub(piece.avoid.len())));
         let avoid = [&piece.avoid[..], &dead].concat();
-        if dead.is_empty() || avoid.len() > AVOID_MAX {
-            return None;
+        let may_avoid = self.atlas.relay_at(self.site).is_some() || downhill.is_none();
+        if !may_avoid || avoid.len() == piece.avoid.len() || avoid.len() > AVOID_MAX {
+            return downhill;
         }
-        let route = self.cheapest(piece, &self.slope(piece.to, &avoid, &prices), &prices, pocket_misses)?;
-        piece.avoid = avoid;
-        Some(route)
+        let round = self.cheapest(piece, &self.slope(piece.to, &avoid, &prices), &prices, pocket_misses);
+        let is_better = |round: &Route| downhill.is_none_or(|it| round.cost_ms * WAY_ROUND_GAIN < it.cost_ms);
+        round.filter(is_better).inspect(|_| piece.avoid = avoid).or(downhill)
     }
 
     /// A first hop to some other relay than this one.
@@ -141,7 +154,8 @@ impl Sender<'_> {
         let this = self.atlas.relay_at(self.site);
         // A handset leaves it to the relays to find a way round one that it cannot reach itself.
         let most = if this.is_some() { f32::INFINITY } else { UNREACHED_PRICE };
-        let prices: Vec<_> = prices.iter().map(|price| price.min(most)).collect();
+        let prices: Vec<_> =
+            prices.iter().map(|&price| if price.is_finite() { price } else { most }).collect();
         Slope::towards(self.atlas, to, avoid, &prices, this)
     }
 

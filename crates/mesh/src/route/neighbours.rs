@@ -8,9 +8,10 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Link, RelayId, SiteId};
 
+use super::outages::Outages;
 use crate::Atlas;
 use crate::airtime::Scarcity;
-use crate::wire::Hop;
+use crate::wire::{Hop, Outage};
 
 /// A relay that has been silent for this long has had time to recover its airtime.
 const SCARCITY_LIFE: Duration = Duration::from_secs(900);
@@ -45,6 +46,16 @@ const CLOUDBURST_DB: f32 = 10.0;
 const LATELY: Duration = Duration::from_secs(300);
 /// The odds that a relay is down, before it has been named.
 const DOWN_ODDS: f32 = 0.02;
+/// One that is less likely than this to be working is gone. The ways through it are this much dearer, since a piece
+/// that starts down one may find no other way on.
+const GONE_CHANCE: f32 = 0.2;
+pub const GONE_PRICE: f32 = 2000.0;
+/// And one more miss counts as if it had been down so often already.
+const GONE_DOWNS: u8 = 2;
+/// Nobody believes or says that a relay is gone within this long of hearing it,
+const GONE_SILENCE: Duration = Duration::from_secs(45);
+/// and only one that it hears this often, and is heard by, says so of its own knowledge.
+const WITNESS_CHANCE: f32 = 0.7;
 /// How long a spot's record of echoes counts, and as how many echoes the survey's word does.
 const ECHO_MEMORY: Duration = Duration::from_secs(1800);
 const SURVEY_ECHOES: f32 = 3.0;
@@ -104,6 +115,15 @@ impl Neighbour {
         if now.since(self.taker_doubt.1) < DOWN_MAX { self.taker_doubt.0 } else { 0.0 }
     }
 
+    fn is_up(&self, now: Time) -> f32 {
+        let silence = 1.0 - self.taker_doubt(now);
+        silence / (silence + DOWN_ODDS)
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        self.scarcity.is_none_or(|(_, at)| now.since(at) >= GONE_SILENCE)
+    }
+
     fn scarcity(&self, now: Time) -> Option<Scarcity> {
         self.scarcity.filter(|&(_, at)| now.since(at) < SCARCITY_LIFE).map(|(scarcity, _)| scarcity)
     }
@@ -115,6 +135,7 @@ pub struct Neighbours {
     known: BTreeMap<RelayId, Neighbour>,
     /// At most one for each spot in earshot.
     echoes: BTreeMap<SiteId, Echoes>,
+    pub outages: Outages,
     weather_db: f32,
     last_heard: Time,
 }
@@ -124,10 +145,33 @@ impl Neighbours {
     pub fn heard(&mut self, now: Time, relay: RelayId, scarcity: Scarcity) -> bool {
         let neighbour = self.known.entry(relay).or_default();
         self.last_heard = now;
+        self.outages.hear_relay(now, relay);
         let was_down = neighbour.downs > 0;
         let misses = if was_down { Default::default() } else { neighbour.misses };
         *neighbour = Neighbour { scarcity: Some((scarcity, now)), misses, ..Default::default() };
         was_down
+    }
+
+    pub fn hear_of_outage(&mut self, now: Time, outage: Outage) {
+        if outage.is_over || self.known.get(&outage.relay).is_none_or(|it| it.is_silent(now)) {
+            self.outages.hear_word(now, outage);
+        }
+    }
+
+    /// Notes which of a relay's close neighbours have failed to answer for too long.
+    pub fn count_missing(&mut self, atlas: &Atlas, now: Time, this: RelayId) {
+        for (&relay, neighbour) in &self.known {
+            let is_close = || {
+                let chance = |link| atlas.chance_over(link, SpreadingFactor::Sf7, self.weather_db);
+                [atlas.link(this, relay), atlas.link(relay, this)]
+                    .into_iter()
+                    .all(|link| link.map_or(0.0, chance) >= WITNESS_CHANCE)
+            };
+            let is_doubted = neighbour.downs >= GONE_DOWNS || neighbour.is_up(now) < GONE_CHANCE;
+            if is_doubted && neighbour.is_silent(now) && is_close() {
+                self.outages.miss(relay);
+            }
+        }
     }
 
     pub fn last_heard(&self, relay: RelayId) -> Option<Time> {
@@ -146,8 +190,8 @@ impl Neighbours {
 
     /// The chance that it is working, given how it has answered as a taker.
     pub fn is_up(&self, now: Time, relay: RelayId) -> f32 {
-        let silence = 1.0 - self.known.get(&relay).map_or(0.0, |neighbour| neighbour.taker_doubt(now));
-        silence / (silence + DOWN_ODDS)
+        let is_up = self.known.get(&relay).copied().unwrap_or_default().is_up(now);
+        if self.outages.is_gone(now, relay) { is_up.min(GONE_CHANCE) } else { is_up }
     }
 
     /// An echo was asked for, and has this chance of being heard.
@@ -200,6 +244,9 @@ impl Neighbours {
         let neighbour = self.known.entry(relay).or_default();
         neighbour.misses = ((neighbour.misses(now) + 1.0).min(MISSES_MAX), now);
         neighbour.doubt = 1.0 - (1.0 - neighbour.doubt) * (1.0 - chance).max(MISS_CHANCE_MIN);
+        if neighbour.is_up(now) < GONE_CHANCE {
+            (neighbour.doubt, neighbour.downs) = (1.0, neighbour.downs.max(GONE_DOWNS));
+        }
         if 1.0 - neighbour.doubt < SILENCE_CHANCE
             && (core::mem::take(&mut neighbour.is_probed) || now >= neighbour.down_until)
         {
@@ -266,9 +313,14 @@ impl Neighbours {
         for (relay, neighbour) in &self.known {
             if now < neighbour.down_until {
                 prices[relay.index()] = f32::INFINITY;
+            } else if neighbour.is_up(now) < GONE_CHANCE {
+                prices[relay.index()] = GONE_PRICE;
             } else if let Some(scarcity) = neighbour.scarcity(now) {
                 prices[relay.index()] = scarcity.price();
             }
+        }
+        for relay in self.outages.gone(now) {
+            prices[relay.index()] = prices[relay.index()].max(GONE_PRICE);
         }
         prices
     }

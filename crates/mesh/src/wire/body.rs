@@ -8,7 +8,7 @@ use harrow_charter::{RelayId, SiteId};
 
 use super::echo::{emit_spot, parse_spot};
 use super::end::{emit_sf, parse_sf};
-use super::{Echo, End, Piece, Place, Speaker, TAG_BYTES, Who};
+use super::{Echo, End, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
@@ -151,6 +151,8 @@ pub struct Body {
     pub proofs: Vec<u16>,
     /// Relays only, and only once someone has posed as one.
     pub wariness: Option<Wariness>,
+    /// Relays only.
+    pub outage: Option<Outage>,
     pub echo: Option<Echo>,
     /// Relays only: the spot that is to echo the acks alone, in a frame of its own.
     pub ack_echo: Option<SiteId>,
@@ -166,6 +168,7 @@ impl Default for Body {
             hail: false,
             proofs,
             wariness: None,
+            outage: None,
             echo: None,
             ack_echo: None,
             acks,
@@ -210,6 +213,8 @@ impl Body {
                 out.index(codes.len(), Wariness::CODES_MAX + 1);
                 out.bytes(codes);
             }
+            out.flag(self.outage.is_some());
+            self.outage.into_iter().for_each(|outage| outage.emit(atlas, &mut out));
         }
         out.flag(self.echo.is_some());
         if let Some(echo) = self.echo {
@@ -242,10 +247,13 @@ impl Body {
             for _ in 0..input.index(Takers::MAX + 1)? {
                 body.proofs.push(input.fixed(PROOF_BITS)? as u16);
             }
-        } else if input.flag()? {
-            let (is_wary, count) = (input.flag()?, input.index(Wariness::CODES_MAX + 1)?);
-            let codes = (0..count).map(|_| Ok(input.fixed(8)? as u8)).collect::<Result<_, _>>()?;
-            body.wariness = Some(Wariness { is_wary, codes });
+        } else {
+            if input.flag()? {
+                let (is_wary, count) = (input.flag()?, input.index(Wariness::CODES_MAX + 1)?);
+                let codes = (0..count).map(|_| Ok(input.fixed(8)? as u8)).collect::<Result<_, _>>()?;
+                body.wariness = Some(Wariness { is_wary, codes });
+            }
+            body.outage = input.flag()?.then(|| Outage::parse(atlas, &mut input)).transpose()?;
         }
         if input.flag()? {
             body.echo = Some(Echo::parse(atlas, speaker.site(), &mut input)?);

@@ -5,6 +5,7 @@ mod echo;
 mod end;
 mod header;
 mod manifest;
+mod outage;
 mod piece;
 mod seal;
 
@@ -15,6 +16,7 @@ use harrow_base::bits::{Malformed, width};
 use harrow_charter::{Charter, HandsetId, SiteId};
 pub use header::{Header, Hint, Speaker, TICK, Who};
 pub use manifest::{Manifest, Mark};
+pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, Part, Piece};
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};

@@ -5,8 +5,9 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
+use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare, Ticket};
@@ -27,9 +28,12 @@ const SPREAD: Duration = Duration::from_secs(2);
 const HOLD_UP_MAX: Duration = Duration::from_secs(600);
 /// However many payers ask after a batch, they are answered this seldom.
 const ANSWER_GAP: Duration = Duration::from_secs(5);
-/// A market's batch is seen to for this long. Any other is sent twice, and then left to its payers.
+/// A market's batch is seen to for this long. Any other is sent twice, or once if it is itself a second try,
+/// and then left to its payers.
 const MARKET_LIFE: Duration = Duration::from_secs(1800);
 const VILLAGE_SENDINGS: u32 = 2;
+/// How often a second try goes to a seat picked by chance.
+const ANY_SEAT_CHANCE: f64 = 0.33;
 /// The wait for an answer doubles so many times.
 const DOUBLINGS_MAX: u32 = 2;
 /// How long a batch is remembered after that, in case its seal comes late.
@@ -44,6 +48,7 @@ pub(super) struct Sent {
     /// Whether they have all been checked. Anyone can say that a batch is spoiled, and the check takes a minute.
     is_weeded: bool,
     sendings: u32,
+    is_first_try: bool,
     /// When it was last sent, and from when it is taken to be lost whatever else is heard.
     away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
@@ -76,7 +81,7 @@ impl Sent {
         if self.is_shared() && bustle.is_thronged(turn) {
             turn.now.since(self.submission.batch.stamp.time()) < MARKET_LIFE
         } else {
-            self.sendings < VILLAGE_SENDINGS
+            self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
         }
     }
 
@@ -142,7 +147,9 @@ impl Sent {
 
 /// If earlier tries have failed, the nearest seat may be the trouble.
 fn any_seat(turn: &mut Turn, ward: WardId) -> Address {
-    Address::Relay(turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)])
+    let seats = turn.charter.ward(ward).seats.into_iter();
+    let seat = seats.filter(|&seat| turn.carrier.price_of(seat).is_some()).choose(turn.dice);
+    seat.map_or(Address::Ward(ward), Address::Relay)
 }
 
 /// The clerk has gone home with a market's batch. One of its payees can call it out, where otherwise every payer there
@@ -174,13 +181,13 @@ impl Clerk {
         self.sent.push(Sent {
             reference,
             submission,
+            is_first_try: self.is_first_try || orders.is_empty(),
             orders,
             is_weeded: false,
             sendings: 0,
             away: None,
             ahead: None,
             held_until: None,
-
             send_at,
             assure_at,
             assured_at: turn.now,
@@ -204,7 +211,7 @@ impl Clerk {
                 let is_doubtful = if bustle.is_thronged(turn) {
                     sendings % 4 == 3
                 } else {
-                    !self.is_first_try && sendings > 0
+                    !sent.is_first_try && turn.dice.random_bool(ANY_SEAT_CHANCE)
                 };
                 let to = if is_doubtful { any_seat(turn, self.ward) } else { Address::Ward(self.ward) };
                 sent.send(turn, to, bustle);
@@ -256,6 +263,7 @@ impl Clerk {
             return None;
         }
         self.sent.remove(place);
+        self.strike_off(turn, &certificate);
         // A payer that was alone delivers its own certificate.
         if bustle.is_called_out(turn, &certificate) {
             self.calls.add(turn.now, certificate.clone(), Some(spare));
