@@ -16,6 +16,7 @@ use crate::wallet::Notice;
 const QUEUEING: f32 = 0.85;
 /// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
 const QUEUE_FACTOR: u32 = 4;
+/// What has gone unanswered is left for this share of its silence, up to a limit.
 const REST_SHARE: f32 = 0.5;
 const REST_MAX: Duration = Duration::from_secs(640);
 const FULL_FRAME: Duration = Duration::from_millis(330);

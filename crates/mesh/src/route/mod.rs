@@ -1,4 +1,4 @@
-//! To whom a piece goes next. Routes come from the survey and from what is overheard. Nothing is
+//! To whom a piece goes next. Routes come from the survey and from what is overheard. None is
 //! advertised.
 
 mod anypath;

@@ -10,6 +10,8 @@ use harrow_charter::RelayId;
 use crate::wire::Outage;
 
 const LIFE: Duration = Outage::AGE_STEP.saturating_mul(Outage::AGES as u32);
+/// Ages are rounded at every hop, so word that a relay is back counts as this much younger than word that it is gone.
+const BENEFIT_OF_DOUBT: Duration = Outage::AGE_STEP.saturating_mul(2);
 /// A relay passes each word on this often at most.
 const TELLING_GAP: Duration = Duration::from_secs(10);
 
@@ -55,8 +57,13 @@ impl Outages {
     pub fn hear_word(&mut self, now: Time, Outage { relay, is_over, age }: Outage) {
         let age = Outage::AGE_STEP * (u32::from(age) + 1);
         let known = self.0.get(&relay).filter(|word| word.age(now) < LIFE);
+        let is_later = |known: &Word| match (known.is_over, is_over) {
+            (false, true) => age < known.age(now) + BENEFIT_OF_DOUBT,
+            (true, false) => age + BENEFIT_OF_DOUBT < known.age(now),
+            _ => age < known.age(now),
+        };
         // One who never heard that the relay was gone need not hear that it is back.
-        if known.map_or(!is_over, |word| age < word.age(now)) {
+        if known.map_or(!is_over, is_later) {
             let told_at = known.map_or(Time::ZERO, |word| word.told_at);
             self.0.insert(relay, Word { is_over, as_of: Some(now - age), told_at });
         }

@@ -142,9 +142,13 @@ fn a_recording_is_not_echoed_again() {
     let mut valley = CROWDED.valley();
     trade(&mut valley);
     let before = valley.frames.len();
-    valley.send(1, address(6), Payment, &[7; 60]);
-    valley.run(15);
-    let (_, _, recording) = valley.frames[before..].iter().find(|it| it.1 == 1).unwrap().clone();
+    for number in 0..2 {
+        valley.send(1, address(6), Payment, &[number; 60]);
+        valley.run(15);
+    }
+    let frames = &valley.frames[before..];
+    let was_echoed = |bytes: &[u8]| frames.iter().any(|it| it.1 != 1 && it.2.bytes.starts_with(bytes));
+    let (_, _, recording) = frames.iter().find(|it| it.1 == 1 && was_echoed(&it.2.bytes)).unwrap().clone();
     let heard = Heard { bytes: &recording.bytes, tuning: recording.tuning, snr_db: -6.0 };
     let mut given = Vec::new();
     for _ in 0..3 {
@@ -154,6 +158,5 @@ fn a_recording_is_not_echoed_again() {
         valley.run(10);
         given.push(valley.airtime(CROWDED.crowd()));
     }
-    assert!(valley.frames[before..].iter().any(|(_, _, copy)| copy.bytes.len() == recording.bytes.len() + 1));
     assert_eq!(given[0], given[2]);
 }

@@ -39,6 +39,31 @@ fn a_payment_for_a_dead_relay_is_handed_back_and_the_relay_is_found_again() {
 }
 
 #[test]
+fn word_of_a_dead_relay_reaches_those_that_never_named_it_and_so_does_word_that_it_is_back() {
+    always(|valley| {
+        let chat = |valley: &mut Valley, minutes| {
+            for _ in 0..minutes * 3 {
+                valley.send(4, address(0), Payment, b"votes");
+                valley.send(4, address(7), Payment, b"votes");
+                valley.run(20);
+            }
+        };
+        let is_gone =
+            |valley: &mut Valley| valley.with(1, |mesh, now| mesh.price_of(now, RelayId(5))) == Some(None);
+        valley.switch_off(5);
+        for number in 0..3 {
+            valley.send(4, address(5), Payment, &[number]);
+            valley.run(20);
+        }
+        chat(valley, 3);
+        assert!(is_gone(valley));
+        valley.switch_on(5);
+        chat(valley, 2);
+        assert!(!is_gone(valley));
+    });
+}
+
+#[test]
 fn texts_wait_out_a_cut_without_draining_the_relays_at_its_edge() {
     always(|valley| {
         valley.medium.cut(&[SiteId(0), SiteId(1), SiteId(2), WEST]);

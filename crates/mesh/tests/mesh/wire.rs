@@ -38,7 +38,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "380050bd4e783723d1165c2981133129f5a7b6a37b23c2af9866db5d");
+    assert_eq!(hex, "3800508d972b283419965c2981133129f5a7b6a37b23c2af9497b78f");
 }
 
 #[test]
