@@ -172,7 +172,11 @@ impl Relay {
         for (hop, piece) in frame.body.pieces {
             let (Hop::Relay { far, .. }, Some(_)) = (hop, self.place_in(hop)) else { continue };
             let mut held = Held::new(now, piece);
-            if !self.core.is_new(now, &held) || self.core.custody.holds(held.gist) {
+            if !self.core.is_new(now, &held) {
+                continue;
+            }
+            self.drop_parked_errand(held.gist);
+            if self.core.custody.holds(held.gist) {
                 continue;
             }
             if standing == Standing::Over {

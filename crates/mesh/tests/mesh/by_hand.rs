@@ -2,7 +2,7 @@
 
 use harrow_base::radio::{Frame, Purpose};
 use harrow_base::{Duration, Start};
-use harrow_charter::Urgency::Text;
+use harrow_charter::Urgency::{Errand, Text};
 use harrow_charter::{HandsetId, Parcel, SiteId};
 use harrow_mesh::{Port, Role};
 
@@ -148,4 +148,15 @@ fn nothing_waits_for_a_traveller_while_the_relays_are_idle() {
     valley.send(STAYER, address(SHOPPER), Text, LETTER);
     valley.run(600);
     assert!(valley.arrivals(SHOPPER, LETTER)[0].0.since(written) < Duration::from_secs(120));
+}
+
+#[test]
+fn an_errand_that_is_sent_again_after_the_market_does_not_wait_behind_its_parked_twin() {
+    let mut valley = market_day(0);
+    valley.send(STAYER, address(SHOPPER), Errand, LETTER);
+    valley.run(4500);
+    assert!(!valley.has(SHOPPER, LETTER));
+    valley.send(STAYER, address(SHOPPER), Errand, LETTER);
+    valley.run(1200);
+    assert!(valley.has(SHOPPER, LETTER));
 }
