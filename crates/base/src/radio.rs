@@ -63,6 +63,11 @@ impl Band {
     /// Europe's 868 MHz band, with the fading of a hilly valley.
     pub const EU868: Self =
         Self { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+
+    /// With so few channels, all of a market's wards gather their orders on one.
+    pub fn is_narrow(&self) -> bool {
+        self.channels < 4
+    }
 }
 
 /// A frame as a radio hands it over.

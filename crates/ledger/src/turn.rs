@@ -35,6 +35,10 @@ pub trait Carrier {
     fn price_of(&self, relay: RelayId) -> Option<f32>;
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
+    /// How far they have spent their reserves for payments, from 0 to 3.
+    fn strain(&self) -> f32 {
+        0.0
+    }
     /// Whether this is a handset in a market, and hears many others.
     fn is_in_crowd(&self) -> bool {
         false
@@ -72,6 +76,10 @@ impl Turn<'_> {
 
     pub fn writes(&mut self) -> &mut Writes {
         &mut self.effects.writes
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.charter.band.is_narrow()
     }
 
     pub fn is_queueing(&self) -> bool {

@@ -26,8 +26,7 @@ impl Channels {
     pub fn new(charter: &Charter) -> Self {
         let (rooms, uplinks, trunks) = match charter.band.channels {
             0 | 1 => (0..1, 0..1, 0..1),
-            2 => (0..1, 1..2, 1..2),
-            3 => (1..2, 2..3, 2..3),
+            count if charter.band.is_narrow() => (0..1, 1..2, count - 1..count),
             count => {
                 let (uplinks, trunks) = (count - 2 * (count / 4), count - count / 4);
                 (1..trunks, uplinks..trunks, trunks..count)
@@ -77,7 +76,7 @@ impl Channels {
         if is_near_market {
             self.trunks.clone()
         } else {
-            self.echoes().map_or(self.rooms.start, |echoes| echoes.end)..self.trunks.end
+            self.uplinks.start..self.trunks.end
         }
     }
 

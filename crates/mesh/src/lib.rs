@@ -192,6 +192,11 @@ impl Mesh {
         self.core().neighbours.usual_scarcity(now).share()
     }
 
+    /// How far the relays in earshot have spent their reserves, from 0 to 3. Waiting texts do not count, as they do in `scarcity`.
+    pub fn strain(&self, now: Time) -> f32 {
+        self.core().neighbours.usual_strain(now)
+    }
+
     /// Whether this is a handset in a market, and hears many others.
     pub fn is_in_crowd(&self, now: Time) -> bool {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))

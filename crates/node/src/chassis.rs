@@ -41,6 +41,10 @@ impl Carrier for MeshAt<'_> {
         self.0.scarcity(self.1)
     }
 
+    fn strain(&self) -> f32 {
+        self.0.strain(self.1)
+    }
+
     fn reserve(&self) -> Duration {
         self.0.reserve(self.1)
     }

@@ -212,7 +212,7 @@ impl Purse {
         } else {
             rest_after(began.since(attempt.answered_at))
         };
-        let on_grid = (assurance.at + bustle.assurance_gap(turn.now, began).mul_f32(missed))
+        let on_grid = (assurance.at + bustle.assurance_gap(turn, began).mul_f32(missed))
             .max(began + rest)
             .as_secs()
             .next_multiple_of(grid_s)

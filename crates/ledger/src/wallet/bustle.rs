@@ -7,6 +7,7 @@ use harrow_charter::{Charter, WardId};
 
 use super::lane::Lane;
 use super::line::Line;
+use super::narrow::{self, Visit};
 use crate::message::{Spare, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;
@@ -40,6 +41,7 @@ pub struct Bustle {
     pub line: Line,
     /// When word of the line last came.
     pub line_heard_at: Time,
+    pub(super) visit: Option<Visit>,
 }
 
 impl Bustle {
@@ -52,6 +54,7 @@ impl Bustle {
             market_batch_at: None,
             line: Line::default(),
             line_heard_at: Time::ZERO,
+            visit: None,
         }
     }
 
@@ -111,7 +114,7 @@ impl Bustle {
     /// arrived than its own count does.
     pub fn is_thronged(&self, turn: &Turn) -> bool {
         let memory = if turn.carrier.is_in_crowd() { CROWD_MEMORY } else { THRONG_MEMORY };
-        self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory)
+        self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory) || narrow::is_throng(turn)
     }
 
     /// Whether it has been at one lately, though it may have left.

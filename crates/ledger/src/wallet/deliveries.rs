@@ -11,6 +11,7 @@ use harrow_charter::{Address, MemberId, Urgency};
 use rand::Rng;
 
 use super::bustle::Bustle;
+use super::narrow;
 use super::reading::Attendance;
 use super::receipts::{receipt, urgency_of_answer};
 use crate::message::{Message, Nonce};
@@ -116,10 +117,14 @@ impl Delivery {
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
-        let can_wait = !is_near && (is_overdue || was_called);
+        let can_wait = !is_near && (is_overdue || was_called || bustle.is_aftermath(turn.now));
         turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        let wait = if is_overdue {
+        let wait = if !is_near && bustle.is_aftermath(turn.now) {
+            narrow::SEARCH_GAP
+        } else if is_overdue {
             SLOW_AGAIN
+        } else if narrow::is_throng(turn) {
+            narrow::ASK_GAP
         } else if is_near {
             AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
         } else if was_called && !is_thronged || turn.is_queueing() && self.searches > 0 {
@@ -166,6 +171,8 @@ impl Deliveries {
     ) {
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
+        } else if narrow::is_throng(turn) {
+            turn.after_about(narrow::RECEIPT_WAIT)
         } else if bustle.is_called_out(turn, &certificate) {
             let place = certificate.order_of(self.payer, order.seq).map_or(0, |(place, _)| place);
             let read_by = self.attendance.plan(turn, &certificate.batch, place, bustle.is_rush(turn.now));

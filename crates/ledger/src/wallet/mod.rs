@@ -11,6 +11,7 @@ mod drawer;
 mod evidence;
 mod lane;
 mod line;
+mod narrow;
 mod pace;
 mod payments;
 mod purse;
@@ -187,7 +188,7 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let is_stallholder = self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
+        let is_stallholder = !turn.is_narrow() && self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);
         // A handset that has just started cannot afford to be clerk.
         let needed = if self.bustle.is_thronged(turn) { MARKET_CLERKS_RESERVE } else { CLERKS_RESERVE };
@@ -201,7 +202,7 @@ impl Wallet {
                 }
                 if let Some(handover) = purse.handover.take() {
                     clerk.take(turn, handover, is_reluctant, &mut self.bustle);
-                } else if purse.attempt.is_none() {
+                } else if purse.attempt.is_none() || purse.hold.is_some() {
                     clerk.withdraw(purse.member);
                 }
             }

@@ -9,6 +9,7 @@ use harrow_charter::WardId;
 
 use super::bustle::{Bustle, FULL_ORDERS};
 use super::lane::Lane;
+use super::narrow;
 use crate::message::{Queue, Ticket};
 use crate::papers::Stamp;
 use crate::turn::{Backoff, Turn};
@@ -160,6 +161,7 @@ impl Bustle {
     pub fn hear_queue(&mut self, turn: &Turn, queue: Queue) {
         self.line.hear(turn.now, market_gap(turn), queue);
         self.line_heard_at = turn.now;
+        self.note_visit(turn);
     }
 
     pub fn queue(&self, turn: &Turn) -> Queue {
@@ -167,9 +169,10 @@ impl Bustle {
     }
 
     /// For a batch that has been waited for `since` then.
-    pub fn assurance_gap(&self, now: Time, since: Time) -> Duration {
-        let least = ASSURANCE_GAP * (1 + u32::from(self.is_rush(now)));
-        (now.since(since) / ASSURANCES_PER_WAIT).clamp(least, ASSURANCE_GAP_MAX)
+    pub fn assurance_gap(&self, turn: &Turn, since: Time) -> Duration {
+        let usual = ASSURANCE_GAP * (1 + u32::from(self.is_rush(turn.now)));
+        let least = if narrow::is_throng(turn) { narrow::ASSURANCE_GAP } else { usual };
+        (turn.now.since(since) / ASSURANCES_PER_WAIT).clamp(least, ASSURANCE_GAP_MAX)
     }
 
     /// Whether a batch that is no younger than this has just been heard to leave.
@@ -191,6 +194,9 @@ impl Bustle {
 }
 
 pub fn market_gap(turn: &Turn) -> Duration {
+    if turn.is_narrow() {
+        return narrow::batch_gap(turn);
+    }
     let gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
     gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
 }

@@ -26,6 +26,7 @@ use super::clerk::Handover;
 use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
+use super::narrow::Hold;
 use super::payments::{Keyed, Payments, Stage};
 use super::receipts::receipt;
 use super::till::Till;
@@ -86,6 +87,8 @@ pub struct Purse {
     nudged_at: Option<Time>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
+    /// The next payment waits for a narrow band to have room for it.
+    pub(super) hold: Option<Hold>,
 }
 
 impl Purse {
@@ -121,6 +124,7 @@ impl Purse {
             fence_mark: turn.dice.random(),
             nudged_at: None,
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
+            hold: None,
         })
     }
 
@@ -162,15 +166,18 @@ impl Purse {
 
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        self.review_hold(turn, bustle);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
             }
-        } else if self.account.signed.is_none() {
+        } else if self.account.signed.is_none() && self.hold.is_none() {
             self.sign_next(turn);
         }
         self.release_if_curbed(turn);
-        self.tend_attempt(turn, bustle);
+        if self.hold.is_none() {
+            self.tend_attempt(turn, bustle);
+        }
         self.deliveries.handle_timeout(turn, bustle);
         self.till.handle_timeout(turn, &self.secret);
     }
@@ -178,7 +185,7 @@ impl Purse {
     pub fn due(&self) -> Option<Time> {
         let is_free =
             !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
-        let attempt = self.attempt.as_ref().map(Attempt::due);
+        let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
         earliest([self.fence_at.filter(|_| is_free), attempt, self.deliveries.due(), self.till.due()])
     }
 

@@ -5,15 +5,17 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Urgency, WardId};
+use harrow_charter::{Address, Charter, MemberId, Urgency};
 
-use super::reading;
+use super::{narrow, reading};
 use crate::message::{Message, Nonce, Paid};
 use crate::papers::{Batch, Order};
 use crate::turn::{Turn, earliest};
 
 /// A certificate may be shown several times over, and one receipt answers them all.
 const REPEAT_GAP: Duration = Duration::from_secs(5);
+/// So many fit a frame.
+const RECEIPTS_MAX: usize = 28;
 /// A busy stallholder needs all its airtime to read out each receipt once. With less than this in hand it does no more.
 const AMPLE_RESERVE: Duration = Duration::from_secs(11);
 
@@ -38,8 +40,8 @@ pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: A
 pub struct Receipts {
     /// When each that goes to one address was owed, and whether it has been sent.
     addressed: BTreeMap<(Order, Address), (Time, bool)>,
-    /// By when, in which room, and whether it is the second time.
-    to_read_out: BTreeMap<(Time, WardId, bool), Vec<Order>>,
+    /// By when, where, and whether it can be left out for want of airtime.
+    to_read_out: BTreeMap<(Time, Address, bool), Vec<Order>>,
 }
 
 impl Receipts {
@@ -50,7 +52,13 @@ impl Receipts {
 
     /// For the order at this place of a batch whose certificate has just been called out.
     pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) {
-        let room = reading::room_for(batch, turn.charter);
+        if let Some((payee, _)) = batch.orders[place].payment().filter(|_| narrow::is_throng(turn)) {
+            for at in narrow::readings(turn.now, payee) {
+                self.to_read_out.entry((at, Address::Nearby, false)).or_default().push(batch.orders[place]);
+            }
+            return;
+        }
+        let room = Address::Room(reading::room_for(batch, turn.charter));
         for (at, is_again) in reading::turns(turn.now, batch, place, is_rush).into_iter().zip([false, true]) {
             self.to_read_out.entry((at, room, is_again)).or_default().push(batch.orders[place]);
         }
@@ -74,8 +82,10 @@ impl Receipts {
             if is_again && !has_ample_airtime(turn) {
                 continue;
             }
-            let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
-            turn.send(Address::Room(room), Urgency::Payment, &Message::Receipts { paid });
+            for orders in orders.chunks(RECEIPTS_MAX) {
+                let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
+                turn.send(room, Urgency::Payment, &Message::Receipts { paid });
+            }
         }
     }
 }

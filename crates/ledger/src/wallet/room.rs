@@ -13,6 +13,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
+use super::narrow;
 use crate::message::{Message, RollCall};
 use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::turn::Turn;
@@ -39,6 +40,7 @@ const LOOK_AGAIN: Duration = Duration::from_secs(4);
 /// A new clerk stays at least this long, in case the room has one already.
 const STAY_MIN: Duration = Duration::from_millis(1500);
 /// One who spent the headway in a crush still stays for this share of it, or a rush would end in scraps.
+/// On a narrow band it stays for all of it.
 const STAY_SHARE: f32 = 0.35;
 /// A payer who has waited long already can hurry a batch, down to so many times that.
 const HURRIED_STAYS: f32 = 1.8;
@@ -151,7 +153,7 @@ impl Room {
             Duty::Clerk(_) if Self::is_full(&self.tray, turn) => self.close(turn, None),
             Duty::Clerk(_) => {}
             _ => {
-                let stay = leaves_at.since(turn.now).mul_f32(STAY_SHARE);
+                let stay = leaves_at.since(turn.now).mul_f32(if turn.is_narrow() { 1.0 } else { STAY_SHARE });
                 (self.leaves_at, self.is_reluctant) =
                     ((leaves_at - waited.unwrap_or_default()).max(turn.now + stay), is_reluctant);
                 self.may_hurry = waited.is_some();
@@ -195,14 +197,14 @@ impl Room {
             );
         }
         let (made, in_silence) = (before.made + 1, before.in_silence + 1);
-        let (made_at, due) = (Some(turn.now), turn.now + ANSWER_WAIT);
+        let (made_at, due) = (Some(turn.now), turn.now + answer_wait(turn));
         self.duty = Duty::Offering(Offers { made, in_silence, made_at, due, ..before });
     }
 
     fn miss_answer(&mut self, turn: &mut Turn, offers: Offers) {
         if let Some(made_at) = offers.made_at {
             // In a rush an offer can wait for seconds for a clear channel.
-            let due = made_at.max(turn.carrier.spoke_in_room_at()) + ANSWER_WAIT;
+            let due = made_at.max(turn.carrier.spoke_in_room_at()) + answer_wait(turn);
             self.duty = match due > turn.now {
                 true => Duty::Offering(Offers { due, ..offers }),
                 // It goes back to its customers meanwhile.
@@ -214,7 +216,7 @@ impl Room {
             };
         } else if offers.made >= OFFERS_MAX + offers.rivals.min(CRUSH_OFFERS_MAX) {
             self.leave_with_tray();
-        } else if offers.in_silence < SILENT_OFFERS {
+        } else if offers.in_silence < if narrow::is_throng(turn) { 1 } else { SILENT_OFFERS } {
             self.offer(turn, offers);
         } else {
             self.take_over(turn);
@@ -237,6 +239,7 @@ impl Room {
             return;
         }
         let is_full = Self::is_full(&self.tray, turn);
+        let is_last_call = narrow::is_throng(turn) && self.leaves_at < turn.now + narrow::LAST_CALL;
         match self.tray.iter_mut().find(|held| held.order.payer == payer) {
             Some(held) if *held == offer => {}
             Some(held) if !is_full && desk.may_replace(turn, held, &offer) => *held = offer,
@@ -244,6 +247,7 @@ impl Room {
             Some(_) => return self.close(turn, None),
             None if is_full && is_reluctant => return,
             None if is_full => return self.close(turn, Some(payer)),
+            None if is_last_call && !is_reluctant => return self.close(turn, Some(payer)),
             None => self.tray.push(offer),
         }
         if self.may_hurry {
@@ -352,6 +356,11 @@ impl Room {
     }
 }
 
+/// On a narrow band it spans two roll calls, since a second offer costs twice what they do.
+fn answer_wait(turn: &Turn) -> Duration {
+    ANSWER_WAIT + if narrow::is_throng(turn) { narrow::CALL_GAP * 2 } else { Duration::ZERO }
+}
+
 impl Offers {
     fn paused(self, turn: &mut Turn) -> Self {
         let longest = (WAIT_PER_RIVAL * (1 + self.rivals * self.made)).min(PAUSE_MAX);
@@ -371,7 +380,8 @@ impl Desk {
     }
 
     fn call_soon(&mut self, turn: &mut Turn) {
-        let at = turn.now.max(self.called_at + CALL_GAP) + CALL_SPREAD.mul_f32(turn.dice.random());
+        let gap = if narrow::is_throng(turn) { narrow::CALL_GAP } else { CALL_GAP };
+        let at = turn.now.max(self.called_at + gap) + CALL_SPREAD.mul_f32(turn.dice.random());
         self.call_at.get_or_insert(at);
     }
 }

@@ -31,6 +31,8 @@ const PAYING_PACE_FULL: f32 = 0.35;
 /// The share of the hour that a rush takes. Texts may not lift the pace into it: what they take now, payments that go on
 /// at their own pace never give back.
 const RUSH_SHARE: f32 = 0.55;
+/// On a single channel payments need all of it, and texts that kept their share cost them a fifth of their batches.
+const SINGLE_RUSH_SHARE: f32 = 1.0;
 /// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
 const PRESSED_SHARE: f32 = 0.35;
 /// A market is gathering once so many handsets have been heard to arrive lately.
@@ -50,6 +52,7 @@ const LATELY_SHARE: f32 = 0.2;
 
 pub struct Shares {
     duty: Duty,
+    rush_share: f32,
     text_credit: (Time, Duration),
     trade: (Time, f32),
     /// Until when a market is taken to be on.
@@ -86,6 +89,7 @@ impl Shares {
     pub fn new(band: &Band, start: Start, now: Time) -> Self {
         Self {
             duty: Duty::new(band, start, now),
+            rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { RUSH_SHARE },
             text_credit: (now, TEXT_CREDIT_MAX),
             trade: (now, 0.0),
             market_until: Time::ZERO,
@@ -103,7 +107,7 @@ impl Shares {
         let credit = if is_pressed { Duration::ZERO } else { self.text_credit(now) };
         let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
         let is_ahead =
-            self.is_market_on(now) && self.duty.pace(now, LATELY_SHARE) > 1.0 - RUSH_SHARE * self.need(now);
+            self.is_market_on(now) && self.duty.pace(now, LATELY_SHARE) > 1.0 - self.rush_share * self.need(now);
         let spare = |share| if is_ahead { Duration::ZERO } else { above(self.reserve_share(now) + share) };
         let text = spare(0.0).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {

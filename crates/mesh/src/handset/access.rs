@@ -5,6 +5,7 @@ use harrow_base::{Duration, Time};
 
 use rand::Rng;
 
+use super::narrow::Turnstile;
 use crate::channels::COMMON;
 use crate::hop::Core;
 
@@ -19,6 +20,8 @@ pub enum Rank {
     First,
     /// One of the hundreds that a rush brings to a room.
     Offer,
+    /// The same on a narrow band, where it must pass the turnstile.
+    NarrowOffer,
     Rest,
     /// Its sender will ask again. In a rush hundreds have one, and if they all stayed in line for the channel
     /// they would drown the very answers that they are waiting for.
@@ -66,6 +69,7 @@ pub struct Access {
     long_load: f32,
     /// Texts keep off a market's channel until then.
     pub texts_from: Time,
+    pub turnstile: Turnstile,
     /// Clear answers in a row for a text, and how often in a row one has been turned away.
     clears: u8,
     text_refusals: u8,
@@ -147,7 +151,7 @@ impl Access {
             Rank::Answer => (0, 1),
             Rank::Call | Rank::First => (1, slots),
             Rank::Offer => (1, 3),
-            Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => (1 + slots, 6),
+            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => (1 + slots, 6),
         };
         let (gap, end) = (Self::SLOT * first, Self::SLOT * (first + count));
         // On a crowded channel, the only safe time to start is in a slot after a frame.
@@ -173,6 +177,10 @@ impl Access {
 
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
         match (answer, self.sensing.take()) {
+            (_, Some((tuning, Rank::NarrowOffer))) => match self.turnstile.handle_answer(core, now, answer) {
+                Some(next_look) => self.not_before = next_look,
+                None => self.clear = Some((tuning, now)),
+            },
             (Answer::Clear, Some((_, rank))) if self.clears + 1 < rank.clears() => {
                 self.clears += 1;
                 self.not_before = now + TEXT_SENSE_GAP + core.jitter(TEXT_SENSE_GAP);
@@ -192,7 +200,7 @@ impl Access {
             }
             (Answer::Busy, Some((tuning, rank))) => {
                 let span = match rank {
-                    Rank::Offer => Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX)),
+                    Rank::Offer | Rank::NarrowOffer => Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX)),
                     Rank::Answer | Rank::Call | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }

@@ -70,7 +70,7 @@ impl Handset {
 
     /// Puts off a piece that must give way. Whether it did.
     pub(super) fn hold_back(&mut self, now: Time, held: &mut Held, route: Route) -> bool {
-        if !self.is_text_in_market(now, held) {
+        if !self.is_text_in_market(now, held) && !self.is_text_by_market(held, route) {
             return false;
         }
         let awaits_roll =

@@ -31,14 +31,21 @@ impl Handset {
         }
         let atlas = &self.core.atlas;
         let Ok((header, _)) = Header::parse(atlas, heard.bytes) else { return false };
+        let is_room = matches!(header.speaker, Speaker::Handset { hint: Hint::ROOM, .. }) && self.is_narrow();
         if atlas.markets.contains(&header.speaker.site()) {
             self.access.heard_market(now);
+            if is_room {
+                self.hear_room(now);
+            }
         }
+        let atlas = &self.core.atlas;
         if let Speaker::Handset { spot, hint, .. } | Speaker::Guest { spot, hint, .. } = header.speaker
             && !self.locator.is_surprising(atlas, spot, heard.snr_db)
         {
             self.locator.reassure();
-            if hint != Hint::ALL && hint != Hint::of(self.pocket()) && Some(hint) != self.village_hint {
+            let is_for_room = hint == Hint::ROOM && self.room.is_some() && self.is_narrow();
+            let is_for_group = hint == Hint::ALL || Some(hint) == self.village_hint || is_for_room;
+            if !is_for_group && hint != Hint::of(self.pocket()) {
                 return false;
             }
         }

@@ -7,6 +7,7 @@ mod echo;
 mod hand_out;
 mod hear;
 mod locator;
+mod narrow;
 mod roll;
 mod speak;
 mod way;
@@ -139,7 +140,8 @@ impl Handset {
         }
         let is_for_earshot = matches!(parcel.to, Address::InEarshot(_));
         let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
-        for held in self.core.cut(now, port, self.end(), to, &parcel) {
+        for mut held in self.core.cut(now, port, self.end(), to, &parcel) {
+            self.prepare_for_room(now, &mut held);
             self.core.hold(now, Held { due, is_for_earshot, ..held });
         }
     }

@@ -108,10 +108,14 @@ impl Handset {
         let Held { piece, urgency, purpose, .. } = &self.core.custody.waiting[index];
         let to = piece.to;
         let is_text = self.is_text_in_market(now, &self.core.custody.waiting[index]);
+        let is_narrow = self.is_narrow();
         let rank = match (to, route.hop) {
             (_, Hop::Pocket) if is_text => Rank::Text,
             (_, Hop::All) if is_text && piece.as_of.is_some() => Rank::Text,
 
+            _ if piece.is_offer() && is_narrow => Rank::NarrowOffer,
+            (End::Nearby, _) if is_narrow && *purpose == Purpose::Acks => Rank::Rest,
+            (End::Room(_), _) if is_narrow => Rank::First,
             _ if piece.is_offer() => Rank::Offer,
             (End::Room(_), _) => Rank::Answer,
             (End::Pocket(..), Hop::All) if *purpose == Purpose::Retries => Rank::Reminder,
@@ -169,7 +173,7 @@ impl Handset {
         });
         held.route = fresh.or_else(|| Some((self.route(now, &mut held)?, now)));
         if let Some((route, _)) = held.route
-            && self.hold_back(now, &mut held, route)
+            && (self.hold_back(now, &mut held, route) || self.hold_back_offer(now, &mut held))
         {
             self.core.wake_at(held.due);
         } else if held.route.is_none() {
@@ -196,6 +200,7 @@ impl Handset {
         due.sort_by_key(|&index| {
             (
                 waiting[index].urgency,
+                waiting[index].piece.is_offer() && self.is_narrow(),
                 !matches!(waiting[index].piece.to, End::Room(_)),
                 waiting[index].piece.to.pocket().is_some(),
             )
@@ -250,6 +255,7 @@ impl Handset {
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
             (Hop::All, None) if is_call => (self.end().home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
+            _ if matches!(to, End::Room(_)) && self.is_narrow() => Hint::ROOM,
             (Hop::Pocket, _) if is_for_one && is_hand_out => (to.home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),

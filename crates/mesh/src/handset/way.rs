@@ -5,7 +5,7 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::Handset;
+use super::{Handset, narrow};
 use crate::hop::{Flight, Held, patience};
 use crate::route::{Din, Route, Sender};
 use crate::wire::{End, Hop, Place, Who};
@@ -24,6 +24,8 @@ const CROWD_MEMORY: Duration = Duration::from_secs(120);
 /// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
 /// fills a channel and drains a battery.
 const HANDSET_PRICE: f32 = 0.06;
+/// On a single channel, its long frames also spoil those of the relays.
+const SINGLE_PRICE: f32 = 0.3;
 /// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
 const CROWD_PAUSE_S: f32 = 12.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
@@ -35,7 +37,7 @@ const SENDINGS_MAX: u8 = 18;
 impl Handset {
     pub(super) fn sender(&self, now: Time) -> Sender<'_> {
         let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
-        let price = HANDSET_PRICE
+        let price = if atlas.channels.is_single() { SINGLE_PRICE } else { HANDSET_PRICE }
             * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
         Sender {
             atlas,
@@ -46,7 +48,7 @@ impl Handset {
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
             din: Din::in_market(self.access.load(now)),
-            names_takers: self.was_in_crowd(now) && atlas.channels.echoes().is_some(),
+            names_takers: self.was_in_crowd(now),
         }
     }
 
@@ -68,8 +70,10 @@ impl Handset {
 
     /// The same for longer, since a handset that waits on another channel hears nothing of the crowd.
     pub fn was_in_crowd(&self, now: Time) -> bool {
+        let memory = if self.is_narrow() { narrow::CROWD_MEMORY } else { CROWD_MEMORY };
+        let was_away = |at| at < self.answer_due && !self.core.atlas.channels.is_single();
         self.access.crowd_heard.is_some_and(|at| {
-            now.since(at) < CROWD_MEMORY || at < self.answer_due && now.since(self.answer_due) < CROWD_MEMORY
+            now.since(at) < memory || was_away(at) && now.since(self.answer_due) < memory
         }) && self.market().is_some()
     }
 

@@ -37,7 +37,12 @@ impl Relay {
             self.core.wake_at(now);
             return true;
         }
-        if heard.tuning.channel == COMMON && self.crowd.heard(now, heard) {
+        // Elsewhere on a single channel, waiting for a gap would only put relays in step.
+        let has_gaps = !self.core.atlas.channels.is_single()
+            || heard.tuning.sf == SpreadingFactor::Sf7
+                && self.core.atlas.is_in_square(self.id.into())
+                && self.core.atlas.is_in_square(frame.speaker.site());
+        if heard.tuning.channel == COMMON && has_gaps && self.crowd.heard(now, heard) {
             self.core.wake_at(now);
         }
         if !self.posers.admit(&self.core.atlas, now, &frame) {

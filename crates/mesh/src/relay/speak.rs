@@ -157,7 +157,9 @@ impl Relay {
         let due = self.acks.pressing().filter(|owed| is_due(owed.due, owed.is_prompt));
         let owed = due.min_by_key(|owed| (!owed.is_prompt, owed.tuning.is_none()))?;
         let is_prompt = owed.is_prompt;
-        let allowed = if is_prompt { allowance.headroom } else { allowance.of(Urgency::Text) };
+        // On a single channel, the repeats of a text that goes unacked would drown the payments.
+        let is_owed_anyway = self.core.atlas.channels.is_single();
+        let allowed = if is_prompt || is_owed_anyway { allowance.headroom } else { allowance.of(Urgency::Text) };
         let (receipt, to, tuning) =
             (owed.receipt, owed.to, owed.tuning(&self.core.atlas, self.id.into(), trunk));
         let airtime = tuning.sf.time_on_air(cost::ACK_FRAME_BYTES + 2);

@@ -27,7 +27,8 @@ impl Earshot {
         let Some(link) = odds.atlas.link(taker, site) else { return Self::default() };
         let chances = ACK_FACTORS.map(|sf| odds.atlas.chance_over(link, sf, odds.weaker_db));
         let forward = odds.common_clear(taker.into(), link) * chances[0];
-        Self { forward, acks: chances.map(|chance| odds.trunk_clear(link) * chance), echo: 0.0 }
+        let ack = |way: usize| odds.trunk_clear(taker.into(), link, ACK_FACTORS[way]) * chances[way];
+        Self { forward, acks: core::array::from_fn(ack), echo: 0.0 }
     }
 
     /// That the forward or the ack is heard.

@@ -295,6 +295,14 @@ impl Neighbours {
         Scarcity::from_share(sum / f32::max(count, 1.0))
     }
 
+    /// Halfway between the mean and the worst, since one dry relay can hold up a ward.
+    pub fn usual_strain(&self, now: Time) -> f32 {
+        let heard = self.known.values().filter_map(|neighbour| neighbour.scarcity(now));
+        let strains = heard.map(|scarcity| f32::from(scarcity.level().saturating_sub(Scarcity::BACKLOG_LONG)));
+        let worst = strains.clone().fold(0.0, f32::max);
+        (worst + strains.clone().sum::<f32>() / strains.count().max(1) as f32) / 2.0
+    }
+
     pub fn scarcity_of(&self, now: Time, relay: RelayId) -> Scarcity {
         let heard = self.known.get(&relay).and_then(|neighbour| neighbour.scarcity(now));
         heard.unwrap_or_else(|| self.usual_scarcity(now))

@@ -12,6 +12,11 @@ use crate::wire::Echo;
 const COMMON_LOSS: f32 = 0.5;
 const TRUNK_LOSS: f32 = 0.25;
 const CHATTER_LOSS: f32 = 1.5;
+/// On a single channel, to all the market's talk. At half this, relays kept to SF7 and a batch cost a fifth more.
+const SQUARE_LOSS: f32 = 7.0;
+/// A market's handsets sense a relay that hears them this well, which leaves this share of that loss.
+const SENSED_DB: f32 = -3.0;
+const SENSED_SHARE: f32 = 0.1;
 /// And a copy: to other copies, and to the rooms of a market that is far louder.
 const COPY_LOSS: f32 = 0.5;
 const ROOM_LOSS: f32 = 5.0;
@@ -38,8 +43,20 @@ impl<'a> Odds<'a> {
     }
 
     /// The share of frames over a link that find a trunk clear.
-    pub fn trunk_clear(self, link: &Link) -> f32 {
+    pub fn trunk_clear(self, from: SiteId, link: &Link, sf: SpreadingFactor) -> f32 {
+        if self.atlas.channels.is_single() {
+            return self.single_clear(from, link, sf);
+        }
         libm::expf(-TRUNK_LOSS * self.rivalry(link))
+    }
+
+    /// On a single channel a market drowns the relays round it, but far less at another spreading factor. Its handsets
+    /// make way for a frame at their own, if they hear it.
+    fn single_clear(self, from: SiteId, link: &Link, sf: SpreadingFactor) -> f32 {
+        let margin_db = if sf == Sf7 { -CAPTURE_DB } else { rejection_db(sf) };
+        let share = if sf == Sf7 && self.atlas.chatter_db(from) > SENSED_DB { SENSED_SHARE } else { 1.0 };
+        let chatter = share * SQUARE_LOSS * self.din.market() * self.drowning(link, margin_db);
+        libm::expf(-QUIET_LOSS - COMMON_LOSS * self.rivalry(link) - chatter)
     }
 
     /// The share of copies that other copies spare.
@@ -49,6 +66,9 @@ impl<'a> Odds<'a> {
 
     /// The share of frames that find the common channel clear. A market's handsets take turns, so they seldom drown each other.
     pub fn common_clear(self, from: SiteId, link: &Link) -> f32 {
+        if self.atlas.channels.is_single() {
+            return self.single_clear(from, link, Sf7);
+        }
         let share = if self.atlas.relay_at(from).is_some() { 1.0 } else { self.din.market() / 4.0 };
         let chatter = share * CHATTER_LOSS * self.din.market() * self.drowning(link, -CAPTURE_DB);
         libm::expf(-QUIET_LOSS - COMMON_LOSS * self.rivalry(link) - chatter)

@@ -54,6 +54,8 @@ pub struct Hint(u8);
 impl Hint {
     pub const ALL: Self = Self(0);
     pub const NONE: Self = Self(1);
+    /// For all who are in a room that is on the common channel. The few whose own hint it is open it for nothing.
+    pub const ROOM: Self = Self(2);
 
     /// For all who live in one village.
     pub fn of_village(village: SiteId) -> Self {

@@ -78,7 +78,10 @@ impl Sent {
     }
 
     fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        if self.is_shared() && bustle.is_thronged(turn) {
+        // Its payers would never hear the certificate, and to ask the ward for it costs more than to order again.
+        if bustle.has_just_left(turn) && self.is_shared() {
+            false
+        } else if self.is_shared() && bustle.is_thronged(turn) {
             turn.now.since(self.submission.batch.stamp.time()) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
@@ -232,7 +235,7 @@ impl Clerk {
                 }
             }
             (sent.assured_at, sent.is_word_owed) = (now, false);
-            sent.assure_at = Some(now + bustle.assurance_gap(now, stamp.time()));
+            sent.assure_at = Some(now + bustle.assurance_gap(turn, stamp.time()));
             let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
             self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
         }
