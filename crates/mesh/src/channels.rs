@@ -73,11 +73,7 @@ impl Channels {
     /// For a relay's frame that no handset needs to hear. Relays cannot sense each other, so the more
     /// channels they spread over the better, and away from a market they have the uplinks too.
     pub fn trunks(&self, is_near_market: bool) -> Range<u8> {
-        if is_near_market {
-            self.trunks.clone()
-        } else {
-            self.uplinks.start..self.trunks.end
-        }
+        if is_near_market { self.trunks.clone() } else { self.uplinks.start..self.trunks.end }
     }
 
     /// Where a handset in a market waits for a ward's answer. On the common channel half of them were lost.

@@ -188,7 +188,8 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let is_stallholder = !turn.is_narrow() && self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
+        let is_stallholder =
+            !turn.is_narrow() && self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);
         // A handset that has just started cannot afford to be clerk.
         let needed = if self.bustle.is_thronged(turn) { MARKET_CLERKS_RESERVE } else { CLERKS_RESERVE };

@@ -31,7 +31,7 @@ const PAYING_PACE_FULL: f32 = 0.35;
 /// The share of the hour that a rush takes. Texts may not lift the pace into it: what they take now, payments that go on
 /// at their own pace never give back.
 const RUSH_SHARE: f32 = 0.55;
-/// On a single channel payments need all of it, and texts that kept their share cost them a fifth of their batches.
+/// On a single channel payments need all of it.
 const SINGLE_RUSH_SHARE: f32 = 1.0;
 /// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
 const PRESSED_SHARE: f32 = 0.35;
@@ -106,8 +106,8 @@ impl Shares {
         let is_pressed = self.is_market_on(now) && above(PRESSED_SHARE).is_zero();
         let credit = if is_pressed { Duration::ZERO } else { self.text_credit(now) };
         let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
-        let is_ahead =
-            self.is_market_on(now) && self.duty.pace(now, LATELY_SHARE) > 1.0 - self.rush_share * self.need(now);
+        let is_ahead = self.is_market_on(now)
+            && self.duty.pace(now, LATELY_SHARE) > 1.0 - self.rush_share * self.need(now);
         let spare = |share| if is_ahead { Duration::ZERO } else { above(self.reserve_share(now) + share) };
         let text = spare(0.0).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {

@@ -200,7 +200,9 @@ impl Access {
             }
             (Answer::Busy, Some((tuning, rank))) => {
                 let span = match rank {
-                    Rank::Offer | Rank::NarrowOffer => Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX)),
+                    Rank::Offer | Rank::NarrowOffer => {
+                        Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX))
+                    }
                     Rank::Answer | Rank::Call | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }

@@ -6,8 +6,8 @@ use harrow_charter::RelayId;
 
 use super::Handset;
 use crate::Port;
-use crate::route::Route;
 use crate::hop::{Core, Held};
+use crate::route::Route;
 use crate::wire::End;
 
 /// The square is never silent for this long, and a clerk must know soon that it has left.
@@ -78,7 +78,8 @@ impl Handset {
     pub(super) fn prepare_for_room(&mut self, now: Time, held: &mut Held) {
         if matches!(held.piece.to, End::Room(_)) && self.is_narrow() {
             held.stale = now + if held.piece.is_offer() { OFFER_LIFE } else { ROLL_LIFE };
-            let is_replaced = |old: &Held| old.piece.is_offer() && old.piece.to == held.piece.to && old.since < now;
+            let is_replaced =
+                |old: &Held| old.piece.is_offer() && old.piece.to == held.piece.to && old.since < now;
             self.core.custody.waiting.retain(|old| !(held.piece.is_offer() && is_replaced(old)));
         }
     }

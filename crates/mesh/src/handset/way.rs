@@ -72,9 +72,10 @@ impl Handset {
     pub fn was_in_crowd(&self, now: Time) -> bool {
         let memory = if self.is_narrow() { narrow::CROWD_MEMORY } else { CROWD_MEMORY };
         let was_away = |at| at < self.answer_due && !self.core.atlas.channels.is_single();
-        self.access.crowd_heard.is_some_and(|at| {
-            now.since(at) < memory || was_away(at) && now.since(self.answer_due) < memory
-        }) && self.market().is_some()
+        self.access
+            .crowd_heard
+            .is_some_and(|at| now.since(at) < memory || was_away(at) && now.since(self.answer_due) < memory)
+            && self.market().is_some()
     }
 
     pub(super) fn in_crowd(&self, now: Time) -> bool {

@@ -48,7 +48,9 @@ impl Relay {
     /// An errand that is sent anew takes the place of one that is parked. Word that its reader has gone home does not come
     /// this way, and the new one may know better.
     pub(super) fn drop_parked_errand(&mut self, gist: u64) {
-        self.core.custody.let_go(|held| held.gist == gist && held.urgency == Urgency::Errand && held.parked.is_some());
+        self.core
+            .custody
+            .let_go(|held| held.gist == gist && held.urgency == Urgency::Errand && held.parked.is_some());
     }
 
     /// Says a piece for the market to a village that is on its way there, and parks it.

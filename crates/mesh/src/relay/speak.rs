@@ -159,7 +159,8 @@ impl Relay {
         let is_prompt = owed.is_prompt;
         // On a single channel, the repeats of a text that goes unacked would drown the payments.
         let is_owed_anyway = self.core.atlas.channels.is_single();
-        let allowed = if is_prompt || is_owed_anyway { allowance.headroom } else { allowance.of(Urgency::Text) };
+        let allowed =
+            if is_prompt || is_owed_anyway { allowance.headroom } else { allowance.of(Urgency::Text) };
         let (receipt, to, tuning) =
             (owed.receipt, owed.to, owed.tuning(&self.core.atlas, self.id.into(), trunk));
         let airtime = tuning.sf.time_on_air(cost::ACK_FRAME_BYTES + 2);

@@ -298,7 +298,8 @@ impl Neighbours {
     /// Halfway between the mean and the worst, since one dry relay can hold up a ward.
     pub fn usual_strain(&self, now: Time) -> f32 {
         let heard = self.known.values().filter_map(|neighbour| neighbour.scarcity(now));
-        let strains = heard.map(|scarcity| f32::from(scarcity.level().saturating_sub(Scarcity::BACKLOG_LONG)));
+        let strains =
+            heard.map(|scarcity| f32::from(scarcity.level().saturating_sub(Scarcity::BACKLOG_LONG)));
         let worst = strains.clone().fold(0.0, f32::max);
         (worst + strains.clone().sum::<f32>() / strains.count().max(1) as f32) / 2.0
     }

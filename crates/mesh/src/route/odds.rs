@@ -12,7 +12,7 @@ use crate::wire::Echo;
 const COMMON_LOSS: f32 = 0.5;
 const TRUNK_LOSS: f32 = 0.25;
 const CHATTER_LOSS: f32 = 1.5;
-/// On a single channel, to all the market's talk. At half this, relays kept to SF7 and a batch cost a fifth more.
+/// On a single channel, to all the market's talk. At half this, half of the batches were sent again at SF7.
 const SQUARE_LOSS: f32 = 7.0;
 /// A market's handsets sense a relay that hears them this well, which leaves this share of that loss.
 const SENSED_DB: f32 = -3.0;

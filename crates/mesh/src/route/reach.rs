@@ -67,7 +67,9 @@ impl<'a> Sender<'a> {
             reaches.extend(strengths.filter_map(|it| self.echoed(bytes, echo(link.to, it), sent, &common)));
         }
         if self.is_relay() {
-            reaches.extend([Sf7, Sf8, Sf9].map(|sf| self.plain(bytes, sf, |link| odds.trunk_clear(self.site, link, sf))));
+            reaches.extend(
+                [Sf7, Sf8, Sf9].map(|sf| self.plain(bytes, sf, |link| odds.trunk_clear(self.site, link, sf))),
+            );
         } else {
             reaches.extend(self.strengths().map(|it| self.repeated(bytes, echo(self.site, it))));
         }
