@@ -98,11 +98,24 @@ impl Delivery {
         FAR_AGAIN.after(searches)
     }
 
+    /// After a market on a narrow band, thousands do this at once, and the relays queue for hours.
+    fn try_from_home(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+        let (payee, searches) = (self.payee, self.searches);
+        self.has_asked = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
+        let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
+        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Text, &message);
+        (self.tries, self.searches) = (self.tries + 1, searches + 1);
+        narrow::SEARCH_AGAIN.after(searches)
+    }
+
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
     fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
         let is_far = self.is_far(turn, payer, bustle);
         if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
             return self.try_afar(turn, payer, seq, bustle);
+        }
+        if bustle.is_aftermath(turn.now) && !bustle.is_thronged(turn) {
+            return self.try_from_home(turn, payer, seq, bustle);
         }
         let (payee, handset) = (self.payee, turn.charter.member(self.payee).handset);
         let is_thronged = bustle.is_thronged(turn);
@@ -120,7 +133,7 @@ impl Delivery {
         let can_wait = !is_near && (is_overdue || was_called || bustle.is_aftermath(turn.now));
         turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
         let wait = if !is_near && bustle.is_aftermath(turn.now) {
-            narrow::SEARCH_GAP
+            narrow::SEARCH_AGAIN.first
         } else if is_overdue {
             SLOW_AGAIN
         } else if narrow::is_throng(turn) {

@@ -11,7 +11,7 @@ use rand::Rng;
 use super::bustle::Bustle;
 use super::pace::market_gap;
 use super::purse::Purse;
-use crate::turn::Turn;
+use crate::turn::{Backoff, Turn};
 
 /// Between two roll calls. A payer in the room is deaf to nothing, and can wait.
 pub const CALL_GAP: Duration = Duration::from_secs(8);
@@ -29,7 +29,7 @@ const READING_STAGGER_MS: u64 = 7919;
 /// A payer asks for its receipt once the readings are over, and then this often, or this often from home.
 pub const RECEIPT_WAIT: Duration = READING_GAP.saturating_mul(READINGS);
 pub const ASK_GAP: Duration = READING_GAP;
-pub const SEARCH_GAP: Duration = Duration::from_secs(1500);
+pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a
 /// batch costs the relays round the market 2.3 s, and with a second one 1.4 s.
@@ -51,8 +51,12 @@ const JUST_LEFT: Duration = Duration::from_secs(600);
 /// A payment from home costs the relays as much as a batch. So one that was taken away from a line waits this long, by
 /// when the market has most likely eased.
 const HOME_WAIT: Duration = Duration::from_secs(5 * 3600);
+/// And then for the relays near home to be at ease. Looks are far apart, so that a village does not all go at once.
+const HOME_STRAIN_MAX: f32 = 0.1;
+const HOME_SCARCITY_MAX: f32 = 1.3;
+const HOME_LOOK: Duration = Duration::from_secs(1800);
 /// For so long after a market the relays are catching up, and its certificates and receipts travel as texts.
-const AFTERMATH: Duration = Duration::from_secs(12 * 3600);
+const AFTERMATH: Duration = Duration::from_secs(24 * 3600);
 
 /// The last that a handset heard of a narrow market's line.
 #[derive(Clone, Copy)]
@@ -120,7 +124,11 @@ impl Purse {
             return;
         }
         let is_held = if is_at_home {
-            visit.had_line && keyed.keyed_at < visit.at + LOOK && now < visit.at + HOME_WAIT
+            let is_pressed =
+                turn.carrier.strain() > HOME_STRAIN_MAX || turn.carrier.scarcity() > HOME_SCARCITY_MAX;
+            visit.had_line
+                && keyed.keyed_at < visit.at + LOOK
+                && (now < visit.at + HOME_WAIT || is_pressed && bustle.is_aftermath(now))
         } else if self.account.signed.is_some() {
             false
         } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {
@@ -128,7 +136,8 @@ impl Purse {
         } else {
             bustle.line_length(turn) > LINE_MAX + now.since(keyed.keyed_at).mul_f32(AGE_SHARE)
         };
-        let look = |turn: &mut Turn| now + LOOK.mul_f32(turn.dice.random_range(0.2..1.8));
+        let gap = if is_at_home { HOME_LOOK } else { LOOK };
+        let look = |turn: &mut Turn| now + gap.mul_f32(turn.dice.random_range(0.2..1.8));
         self.hold = is_held.then(|| Hold { until: look(turn), is_at_home });
     }
 }
