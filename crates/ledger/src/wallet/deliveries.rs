@@ -101,7 +101,8 @@ impl Delivery {
     /// After a market on a narrow band, thousands do this at once, and the relays queue for hours.
     fn try_from_home(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
         let (payee, searches) = (self.payee, self.searches);
-        self.has_asked = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
+        let is_likely_held = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
+        self.has_asked = is_likely_held && !self.is_from_guest;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Text, &message);
         (self.tries, self.searches) = (self.tries + 1, searches + 1);
@@ -130,11 +131,9 @@ impl Delivery {
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
-        let can_wait = !is_near && (is_overdue || was_called || bustle.is_aftermath(turn.now));
+        let can_wait = !is_near && (is_overdue || was_called);
         turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        let wait = if !is_near && bustle.is_aftermath(turn.now) {
-            narrow::SEARCH_AGAIN.first
-        } else if is_overdue {
+        let wait = if is_overdue {
             SLOW_AGAIN
         } else if narrow::is_throng(turn) {
             narrow::ASK_GAP
