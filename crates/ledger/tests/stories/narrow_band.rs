@@ -103,9 +103,10 @@ fn a_clerk_who_goes_home_does_not_send_the_batch_that_its_payers_would_never_hea
     keep_line(&mut exchange, 3.0, 1);
     for payer in [ANN, BEN] {
         exchange.pay(payer, VENDOR, 100);
-        keep_line(&mut exchange, 3.0, 1);
-        exchange.market = exchange.market.filter(|_| payer == ANN);
+        exchange.wait_s(25);
     }
+    keep_line(&mut exchange, 3.0, 1);
+    exchange.market = None;
     exchange.wait_s(600);
     assert_eq!(batches(&exchange), 0);
 }
