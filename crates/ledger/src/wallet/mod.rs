@@ -43,7 +43,6 @@ const CLERKS_RESERVE: Duration = Duration::from_secs(2);
 /// The same at a market, where there are thirty to answer and the batch is sent slowly, to carry further.
 const MARKET_CLERKS_RESERVE: Duration = Duration::from_secs(9);
 
-const PH: u8 = 1;
 pub struct Wallet {
     purses: Vec<Purse>,
     /// One for each ward that the household has a member in.
@@ -229,11 +228,10 @@ impl Wallet {
 
     /// The ward's room in which the handset should be listening, if any.
     pub fn room(&self) -> Option<WardId> {
-        // A payer who is in a room misses the certificate of their next payment.
-        let is_hurried =
-            self.must_listen || PH > 0 && self.purses.iter().any(|purse| purse.attempt.is_some());
-        let reading = || self.purses.iter().find_map(|purse| purse.deliveries.attendance.room(is_hurried));
-        self.clerks.iter().find_map(Clerk::room).or_else(reading)
+        let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
+        gathering.or_else(|| {
+            self.purses.iter().find_map(|purse| purse.deliveries.attendance.room(self.must_listen))
+        })
     }
 
     /// Whether it goes into a room only to hand an order over, and had better be on the common channel.

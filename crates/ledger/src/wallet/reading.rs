@@ -24,16 +24,12 @@ const STAY: Duration = Duration::from_secs(15);
 const GLIMPSE: Duration = Duration::from_millis(700);
 const ATTENDANCES_MAX: usize = 21;
 
-/// In a rush the large wards' rooms are full, and the small wards' are shared. So it is the middling ones that have
-/// space: this is the middle one of the ward's market, or one that is so many `larger`.
-pub fn middling_room(ward: WardId, larger: usize, charter: &Charter) -> WardId {
-    let mut wards: Vec<_> = charter.fellow_wards(ward).collect();
-    wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
-    wards[((wards.len() - 1) / 2).saturating_sub(larger)]
-}
-
+/// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
-    middling_room(batch.ward, (batch.stamp.0 as usize + batch.ward.index()) % 2, charter)
+    let mut wards: Vec<_> = charter.fellow_wards(batch.ward).collect();
+    wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
+    let middling = (wards.len() - 1) / 2;
+    wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
 }
 
 /// When the payee of the order at this place reads out. It is twice, since one in four is missed.

@@ -14,7 +14,6 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
 use super::narrow;
-use super::reading;
 use crate::message::{Message, RollCall};
 use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::turn::Turn;
@@ -36,11 +35,6 @@ const SILENT_OFFERS: u32 = 2;
 const OFFERS_MAX: u32 = 10;
 /// In a crush, after up to so many more: an order that goes alone costs the relays as much as thirty.
 const CRUSH_OFFERS_MAX: u32 = 30;
-/// A large ward's rush is more than one channel can take. A payer who has made so many offers, and heard so many of
-/// others, may try another ward's room, where the first to come is a second clerk.
-const CRUSH_TRIES: u32 = 2;
-const CRUSH_RIVALS: u32 = 10;
-const MOVE_CHANCE: f64 = 0.5;
 /// How long a stallholder who found no clerk goes back to its customers for.
 const LOOK_AGAIN: Duration = Duration::from_secs(4);
 /// A new clerk stays at least this long, in case the room has one already.
@@ -96,8 +90,6 @@ pub struct Entrusted {
 
 pub struct Room {
     ward: WardId,
-    /// Whose room it is in: its own ward's, or the annexe.
-    place: WardId,
     duty: Duty,
     /// The orders that this handset answers for: its members' own, and as a clerk other people's.
     tray: Vec<SignedOrder>,
@@ -116,7 +108,6 @@ impl Room {
     pub fn new(ward: WardId) -> Self {
         Self {
             ward,
-            place: ward,
             duty: Duty::Away,
             tray: Vec::new(),
             leaves_at: Time::ZERO,
@@ -127,12 +118,8 @@ impl Room {
         }
     }
 
-    fn is_inside(&self) -> bool {
+    pub fn is_inside(&self) -> bool {
         matches!(self.duty, Duty::Offering(_) | Duty::Clerk(_))
-    }
-
-    pub fn place(&self) -> Option<WardId> {
-        self.is_inside().then_some(self.place)
     }
 
     pub fn is_clerk(&self) -> bool {
@@ -169,7 +156,7 @@ impl Room {
                 let stay = leaves_at.since(turn.now).mul_f32(if turn.is_narrow() { 1.0 } else { STAY_SHARE });
                 (self.leaves_at, self.is_reluctant) =
                     ((leaves_at - waited.unwrap_or_default()).max(turn.now + stay), is_reluctant);
-                (self.may_hurry, self.place) = (waited.is_some(), self.ward);
+                self.may_hurry = waited.is_some();
                 self.stay = if is_reluctant { Duration::ZERO } else { stay };
                 self.offer(turn, Offers::default());
             }
@@ -200,7 +187,7 @@ impl Room {
     fn offer(&mut self, turn: &mut Turn, before: Offers) {
         for &order in &self.tray {
             turn.send(
-                Address::Room(self.place),
+                Address::Room(self.ward),
                 Urgency::Payment,
                 &Message::Offer {
                     order,
@@ -229,16 +216,6 @@ impl Room {
             };
         } else if offers.made >= OFFERS_MAX + offers.rivals.min(CRUSH_OFFERS_MAX) {
             self.leave_with_tray();
-        } else if offers.rivals >= CRUSH_RIVALS
-            && offers.made >= CRUSH_TRIES && !self.is_reluctant
-            && turn.dice.random_bool(MOVE_CHANCE)
-        {
-            self.place = if self.place == self.ward {
-                reading::middling_room(self.ward, 0, turn.charter)
-            } else {
-                self.ward
-            };
-            self.offer(turn, Offers::default());
         } else if offers.in_silence < if narrow::is_throng(turn) { 1 } else { SILENT_OFFERS } {
             self.offer(turn, offers);
         } else {
@@ -350,7 +327,7 @@ impl Room {
         };
         // Whoever misses the last goes on to be in two batches, so it is said twice.
         for _ in 0..=usize::from(is_last) {
-            turn.send(Address::Room(self.place), Urgency::Payment, &Message::Roll { call: call.clone() });
+            turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Roll { call: call.clone() });
         }
         desk.taken.retain(|_, namings| {
             *namings -= 1;

@@ -78,8 +78,8 @@ impl Clerk {
         self.calls.add(now, certificate, None);
     }
 
-    pub fn room(&self) -> Option<WardId> {
-        self.room.place()
+    pub fn is_in_room(&self) -> bool {
+        self.room.is_inside()
     }
 
     pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_reluctant: bool, bustle: &mut Bustle) {
