@@ -39,7 +39,7 @@ const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_millis(3200);
+const RUSH_GAP: Duration = Duration::from_secs(4);
 /// Headways are long enough that the line moves this many times faster than batches join it.
 const LINE_MARGIN: f32 = 1.6;
 /// Behind a long line a batch fills for as long as it would wait there, up to this.
