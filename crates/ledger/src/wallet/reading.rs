@@ -17,12 +17,13 @@ use crate::turn::Turn;
 /// From the call to the first receipt, which is what a handset takes to verify the certificate, and between receipts.
 const DELAY: Duration = Duration::from_millis(2200);
 const SLOT: Duration = Duration::from_millis(100);
-/// In a rush the rooms are needed for offers, so the two readings are put off for this long.
-const RUSH_DELAYS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(120)];
+/// In a rush the rooms are needed for offers, so there is one reading, and it is put off for this long.
+const RUSH_DELAY: Duration = Duration::from_secs(60);
 /// How long a payer stays in the room. Its payee may have heard only the third call.
 const STAY: Duration = Duration::from_secs(15);
+
 const GLIMPSE: Duration = Duration::from_millis(700);
-const ATTENDANCES_MAX: usize = 21;
+const ATTENDANCES_MAX: usize = 15;
 
 /// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
@@ -33,15 +34,21 @@ pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
 }
 
 /// When the payee of the order at this place reads out. It is twice, since one in four is missed.
-pub fn turns(called_at: Time, batch: &Batch, place: usize, is_rush: bool) -> [Time; 2] {
+pub fn turns(
+    called_at: Time,
+    batch: &Batch,
+    place: usize,
+    is_rush: bool,
+) -> impl Iterator<Item = Time> + use<> {
     let payee = |order: &Order| order.payment().map(|(to, _)| to);
     let first = batch.orders.iter().position(|order| payee(order) == payee(&batch.orders[place]));
     let turn = called_at + DELAY + SLOT * first.unwrap_or(place) as u32;
-    if is_rush {
-        RUSH_DELAYS.map(|delay| turn + delay)
+    let (first, again) = if is_rush {
+        (turn + RUSH_DELAY, None)
     } else {
-        [turn, turn + SLOT * batch.orders.len() as u32]
-    }
+        (turn, Some(turn + SLOT * batch.orders.len() as u32))
+    };
+    [first].into_iter().chain(again)
 }
 
 /// The readings that a payer means to attend.
@@ -63,11 +70,11 @@ impl Attendance {
     pub fn plan(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) -> Time {
         let (now, room) = (turn.now, room_for(batch, turn.charter));
         let may_be_rush = is_rush || batch.orders.len() >= FULL_ORDERS;
-        let delays = [Duration::ZERO].into_iter().chain(RUSH_DELAYS.into_iter().filter(|_| may_be_rush));
+        let delays = [Duration::ZERO].into_iter().chain(may_be_rush.then_some(RUSH_DELAY));
         let whole =
             delays.map(|delay| Reading { room, span: now + delay..now + delay + STAY, is_glimpse: false });
-        let late_turns = turns(now, batch, place, true).into_iter().filter(|_| may_be_rush);
-        let glimpses = turns(now, batch, place, false).into_iter().chain(late_turns).map(|at| Reading {
+        let late_turns = turns(now, batch, place, true).filter(|_| may_be_rush);
+        let glimpses = turns(now, batch, place, false).chain(late_turns).map(|at| Reading {
             room,
             span: at - SLOT * 2..at + GLIMPSE,
             is_glimpse: true,
@@ -75,7 +82,7 @@ impl Attendance {
         self.readings.extend(whole.chain(glimpses));
         self.readings.drain(..self.readings.len().saturating_sub(ATTENDANCES_MAX));
         self.as_of = now;
-        now + STAY + if is_rush { RUSH_DELAYS[1] } else { Duration::ZERO }
+        now + STAY + if is_rush { RUSH_DELAY } else { Duration::ZERO }
     }
 
     pub fn handle_timeout(&mut self, now: Time) {

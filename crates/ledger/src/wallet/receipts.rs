@@ -1,12 +1,13 @@
 //! A payee's word to each payer that it holds their certificate.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Urgency};
 
+use super::bustle::FULL_ORDERS;
 use super::{narrow, reading};
 use crate::message::{Message, Nonce, Paid};
 use crate::papers::{Batch, Order};
@@ -18,6 +19,12 @@ const REPEAT_GAP: Duration = Duration::from_secs(5);
 const RECEIPTS_MAX: usize = 28;
 /// A busy stallholder needs all its airtime to read out each receipt once. With less than this in hand it does no more.
 const AMPLE_RESERVE: Duration = Duration::from_secs(11);
+
+/// In a rush half the payers miss their reading. So whoever asks is answered aloud, with a *round-up* of the stall's other
+/// receipts from the rush. Each is in so many of those, within so long.
+const ROUND_UPS: u8 = 3;
+const ROUND_UP_MEMORY: Duration = Duration::from_secs(900);
+const OF_THE_RUSH_MAX: usize = 256;
 
 pub fn has_ample_airtime(turn: &Turn) -> bool {
     turn.carrier.reserve() >= AMPLE_RESERVE
@@ -42,12 +49,34 @@ pub struct Receipts {
     addressed: BTreeMap<(Order, Address), (Time, bool)>,
     /// By when, where, and whether it can be left out for want of airtime.
     to_read_out: BTreeMap<(Time, Address, bool), Vec<Order>>,
+    /// In how many round-ups each has been, and when it came.
+    of_the_rush: VecDeque<(u8, Time, Order)>,
 }
 
 impl Receipts {
     pub fn send(&mut self, now: Time, order: Order, to: Address) {
         self.addressed.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < REPEAT_GAP);
         self.addressed.entry((order, to)).or_insert((now, false));
+    }
+
+    /// For a payer who has asked.
+    pub fn answer(&mut self, now: Time, order: Order, to: Address) {
+        self.forget_rush(now);
+        self.of_the_rush.retain(|&(.., other)| other != order);
+        if self.of_the_rush.is_empty() || !matches!(to, Address::InEarshot(_)) {
+            return self.send(now, order, to);
+        }
+        self.of_the_rush.make_contiguous().sort();
+        let round_up = self.to_read_out.entry((now, Address::Nearby, false)).or_default();
+        round_up.push(order);
+        for (times, _, other) in self.of_the_rush.iter_mut().take(RECEIPTS_MAX - 1) {
+            *times += 1;
+            round_up.push(*other);
+        }
+    }
+
+    fn forget_rush(&mut self, now: Time) {
+        self.of_the_rush.retain(|&(times, at, _)| times < ROUND_UPS && now.since(at) < ROUND_UP_MEMORY);
     }
 
     /// For the order at this place of a batch whose certificate has just been called out.
@@ -58,8 +87,12 @@ impl Receipts {
             }
             return;
         }
+        self.forget_rush(turn.now);
+        if (is_rush || batch.orders.len() >= FULL_ORDERS) && self.of_the_rush.len() < OF_THE_RUSH_MAX {
+            self.of_the_rush.push_back((0, turn.now, batch.orders[place]));
+        }
         let room = Address::Room(reading::room_for(batch, turn.charter));
-        for (at, is_again) in reading::turns(turn.now, batch, place, is_rush).into_iter().zip([false, true]) {
+        for (at, is_again) in reading::turns(turn.now, batch, place, is_rush).zip([false, true]) {
             self.to_read_out.entry((at, room, is_again)).or_default().push(batch.orders[place]);
         }
     }

@@ -164,7 +164,7 @@ impl Till {
             .get(&(payer, seq))
             .and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
         match certificate.as_ref().and_then(|certificate| certificate.order_of(payer, seq)) {
-            Some((_, order)) => self.receipts.send(turn.now, *order, home),
+            Some((_, order)) => self.receipts.answer(turn.now, *order, home),
             None => turn.send(
                 home,
                 urgency_of_answer(turn, payer, self.member, home),

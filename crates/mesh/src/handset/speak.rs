@@ -123,6 +123,7 @@ impl Handset {
             (End::Pocket(..), Hop::Pocket | Hop::All) => Rank::Rest,
 
             (End::Nearby, _) if *purpose == Purpose::Certificates => Rank::Call,
+            (End::Nearby, _) if *purpose == Purpose::Acks => Rank::Rest,
             _ if *urgency == Urgency::Payment => Rank::First,
             _ => Rank::Rest,
         };
