@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use harrow_base::Dice;
-use harrow_charter::{Charter, WardId};
+use harrow_charter::{Charter, SiteId, WardId};
 use rand::Rng;
 
 use crate::wire::Pocket;
@@ -51,6 +51,11 @@ impl Channels {
     /// For a handset's frame to a relay.
     pub fn uplink(&self, dice: &mut Dice) -> u8 {
         dice.random_range(self.uplinks.clone())
+    }
+
+    /// Where a village's people listen for texts in a market. The uplinks have only the smallest wards' rooms, and no echoes.
+    pub fn corner(&self, village: SiteId) -> Option<u8> {
+        (self.rooms.start != COMMON).then(|| nth(&self.uplinks, village.0))
     }
 
     pub fn rooms(&self) -> Range<u8> {

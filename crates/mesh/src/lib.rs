@@ -134,6 +134,14 @@ impl Mesh {
         }
     }
 
+    /// Handsets only: whether a certificate may be called out for it. If not, it leaves a market's common channel now and
+    /// then to listen for texts.
+    pub fn note_trade(&mut self, now: Time, is_trading: bool) {
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.note_trade(now, is_trading);
+        }
+    }
+
     /// Whether frames were heard at all matters to a driver: `false` means that there is nothing new
     /// to poll for.
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {

@@ -239,6 +239,11 @@ impl Wallet {
         self.must_listen && !self.clerks.iter().any(Clerk::is_at_desk)
     }
 
+    /// Whether a certificate may be called out for it at any moment.
+    pub fn is_trading(&self) -> bool {
+        self.must_listen || self.purses.iter().any(|purse| purse.attempt.is_some())
+    }
+
     pub fn balance(&self, member: MemberId) -> Option<i128> {
         self.purses.iter().find(|purse| purse.member == member).map(Purse::balance)
     }

@@ -12,9 +12,9 @@ use crate::hop::{BAG_LIFE, Held, Parked, patience};
 use crate::route::{Journey, Route};
 use crate::wire::Hop;
 
-/// How often a piece is tried on a reader who should be in earshot, and on one who may be. In a crowd, that is twice.
-const NEAR_TRIES: u8 = 3;
-const BLIND_TRIES_IN_CROWD: u8 = 2;
+/// How often a piece is tried on a reader who should be in earshot, and on one who may be.
+const NEAR_TRIES: u8 = 5;
+const BLIND_TRIES: u8 = 3;
 /// A relay this short of airtime is not given a text, or an errand.
 const CHOKED_LEVELS: (u8, u8) = (10, 7);
 /// How long a piece is then kept back, and at most in all.
@@ -43,8 +43,7 @@ impl Handset {
 
     /// `is_near` is what is known of the reader. A hand-out is a try too, which its reader may still answer.
     pub(super) fn market_tries(&self, now: Time, held: &Held, is_near: Option<bool>) -> u8 {
-        let blind_tries = if self.was_in_crowd(now) { BLIND_TRIES_IN_CROWD } else { NEAR_TRIES };
-        let blind_tries = blind_tries - u8::from(self.is_for_hand(now, held));
+        let blind_tries = BLIND_TRIES - u8::from(self.is_for_hand(now, held));
         is_near.map_or(blind_tries, |is_near| if is_near { NEAR_TRIES } else { 0 })
             + u8::from(held.piece.is_handed_out)
     }

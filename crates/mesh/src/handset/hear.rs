@@ -33,7 +33,14 @@ impl Handset {
         let Ok((header, _)) = Header::parse(atlas, heard.bytes) else { return false };
         let is_room = matches!(header.speaker, Speaker::Handset { hint: Hint::ROOM, .. }) && self.is_narrow();
         if atlas.markets.contains(&header.speaker.site()) {
+            let was_in_crowd = self.was_in_crowd(now);
             self.access.heard_market(now);
+            if heard.tuning.channel == COMMON {
+                self.clock.hear(now, header, heard);
+            }
+            if !was_in_crowd && self.was_in_crowd(now) {
+                self.core.wake_at(now);
+            }
             if is_room {
                 self.hear_room(now);
             }

@@ -3,6 +3,7 @@
 
 mod access;
 mod bag;
+mod corner;
 mod echo;
 mod hand_out;
 mod hear;
@@ -23,6 +24,7 @@ use rand::Rng;
 
 use self::access::Access;
 use self::bag::Bag;
+use self::corner::{Corner, CrowdClock};
 use self::echo::Echoes;
 use self::locator::Locator;
 use self::roll::{ROLL_WAIT, Roll};
@@ -57,6 +59,10 @@ pub struct Handset {
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
     is_visiting: bool,
+    /// It may not leave the common channel for a corner.
+    is_trading: bool,
+    clock: CrowdClock,
+    visited_corner: Option<Corner>,
     spoke_in_room_at: Time,
     left_room_at: Time,
     /// What the radio was last told to listen to.
@@ -111,6 +117,9 @@ impl Handset {
             proofs: Proofs::new(secret),
             room: None,
             is_visiting: false,
+            is_trading: false,
+            clock: CrowdClock::default(),
+            visited_corner: None,
             spoke_in_room_at: Time::ZERO,
             left_room_at: Time::ZERO,
             listening: None,
@@ -154,6 +163,12 @@ impl Handset {
                 .custody
                 .waiting
                 .retain(|held| !held.piece.is_offer() || Some(held.piece.to) == room.map(End::Room));
+            self.core.wake_at(now);
+        }
+    }
+
+    pub fn note_trade(&mut self, now: Time, is_trading: bool) {
+        if core::mem::replace(&mut self.is_trading, is_trading) != is_trading {
             self.core.wake_at(now);
         }
     }

@@ -15,8 +15,8 @@ use crate::hop::{BAG_LIFE, Held};
 use crate::wire::{End, Manifest, Mark, Moment, Piece};
 
 /// How long a newcomer waits for answers, and the span over which they are spread so that one can hush the rest.
-pub const ROLL_WAIT: Duration = Duration::from_secs(7);
-const ANSWER_SPREAD: Duration = Duration::from_secs(4);
+pub const ROLL_WAIT: Duration = Duration::from_secs(23);
+const ANSWER_SPREAD: Duration = Duration::from_secs(1);
 /// A village has dozens in the market, and each that misses an answer would give it again. So one is given
 /// with this chance for each piece that it would save.
 const ANSWER_CHANCE: f64 = 0.15;

@@ -42,7 +42,8 @@ impl Handset {
         if let Some(Command::Send(frame)) = &command {
             self.echoes.spend(now, frame);
         }
-        let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).filter(|&due| due > now);
+        let corner = self.attended_corner(now).map(|corner| corner.next_change(now));
+        let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).chain(corner).filter(|&due| due > now);
         if let Some(next) =
             timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
         {
@@ -61,7 +62,10 @@ impl Handset {
             _ if now < self.answer_due => {
                 Tuning { channel: self.core.atlas.channels.answer(self.pocket()), sf: SpreadingFactor::Sf7 }
             }
-            _ => Tuning { channel: COMMON, sf: self.locator.listening_sf(now) },
+            _ => match self.attended_corner(now) {
+                Some(corner) if corner.is_open(now) => corner.tuning,
+                _ => Tuning { channel: COMMON, sf: self.locator.listening_sf(now) },
+            },
         }
     }
 
@@ -110,6 +114,7 @@ impl Handset {
         let is_text = self.is_text_in_market(now, &self.core.custody.waiting[index]);
         let is_narrow = self.is_narrow();
         let rank = match (to, route.hop) {
+            _ if is_text && route.channel.is_some() => Rank::Rest,
             (_, Hop::Pocket) if is_text => Rank::Text,
             (_, Hop::All) if is_text && piece.as_of.is_some() => Rank::Text,
 
@@ -172,9 +177,12 @@ impl Handset {
         let fresh = held.route.filter(|&(route, at)| {
             (now.since(at) < NO_WAY_PAUSE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
         });
-        held.route = fresh.or_else(|| Some((self.route(now, &mut held)?, now)));
+        held.route = fresh.or_else(|| {
+            let route = self.route(now, &mut held)?;
+            Some((self.by_corner(now, &held, route), now))
+        });
         if let Some((route, _)) = held.route
-            && (self.hold_back(now, &mut held, route) || self.hold_back_offer(now, &mut held))
+            && (self.hold_back(now, &mut held, route) || self.hold_back_offer(now, &mut held) || self.await_corner(now, &mut held, route))
         {
             self.core.wake_at(held.due);
         } else if held.route.is_none() {
@@ -225,6 +233,9 @@ impl Handset {
         let Held { piece, .. } = &self.core.custody.waiting[first];
         let (to, urgency) = (piece.to, piece.urgency);
         let is_call = super::roll::is_call(&self.core.custody.waiting[first]);
+        if piece.is_handed_out && route.channel.is_some() {
+            self.visited_corner = self.corner_for(now, &self.core.custody.waiting[first]);
+        }
         let mut draft = self.empty_draft(tuning, Hint::ALL);
         draft.body.proofs = route.hop.relays().map(|_| 0).collect();
         if !draft.add_piece(&mut self.core, first, route, allowed) {
@@ -242,7 +253,7 @@ impl Handset {
                 && held.piece.urgency >= urgency
                 && index < 4 * POCKETS_MAX;
             let is_same_way =
-                |other: Route| (other.hop, other.sf, other.echo) == (route.hop, route.sf, route.echo);
+                |other: Route| (other.hop, other.sf, other.echo, other.channel) == (route.hop, route.sf, route.echo, route.channel);
             let goes_along = is_ready && self.route_at(now, index).is_some_and(is_same_way);
             if !(goes_along && draft.add_piece(&mut self.core, index, route, allowed)) {
                 index += 1;
