@@ -7,10 +7,10 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 
 use super::Handset;
-use super::roll::{Entry, ROLL_WAIT};
+use super::roll::ROLL_WAIT;
 use crate::hop::{BAG_LIFE, Held};
 use crate::route::Journey;
-use crate::wire::{End, Manifest, Mark, Piece, Place};
+use crate::wire::{End, Entry, Manifest, Mark, Piece, Place};
 
 /// With their labels, a third of the share that a member can save up at a relay, which may have to take them all.
 const BYTES_MAX: usize = 1000;
@@ -33,6 +33,10 @@ struct Kept {
 pub struct Bag(VecDeque<Kept>);
 
 impl Bag {
+    pub fn leave_out(&mut self, brought: &[Entry]) {
+        self.0.retain(|kept| !brought.contains(&Entry::of(kept.gist, kept.journey.is_homeward)));
+    }
+
     fn put(&mut self, new: Kept) {
         self.0.retain(|kept| kept.gist != new.gist);
         self.0.push_back(new);
@@ -48,6 +52,9 @@ impl Handset {
     pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) -> bool {
         let atlas = &self.core.atlas;
         let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return false };
+        if let (None, Some(pocket), Some(market)) = (self.square(), piece.to.pocket(), atlas.nearest_market(home.spot)) {
+            piece.to = End::Pocket(pocket, market);
+        }
         let journey = Journey::of_piece(atlas, self.locator.place().spot, &piece);
         let Some(journey) = journey.filter(|journey| journey.village == atlas.village(home.spot)) else {
             return false;
@@ -70,6 +77,9 @@ impl Handset {
     /// A neighbour has left.
     pub(super) fn hear_traveller(&mut self, now: Time, word: &Piece) {
         let Some((made, manifest)) = self.core.hear_traveller(now, word) else { return };
+        if made.is_homeward {
+            self.homecoming_heard = Some(now);
+        }
         self.ways.insert(made, (now, manifest.scarcity));
         let left = word.as_of.map_or(Time::ZERO, |at| at.time(now)) - NOTICING;
         self.bag.0.retain_mut(|kept| {
@@ -103,6 +113,7 @@ impl Handset {
                 self.core.hold(now, held);
             }
         }
+        self.tell_news(now, made);
         self.call_roll(now, entries);
         manifest.emit()
     }

@@ -1,6 +1,7 @@
 //! A text in a market. It is tried on the crowd, then *handed out* to those who live where its reader does, then
 //! parked. Here the common channel and the relays are needed for payments, so it takes either only when there is room.
 
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, SiteId, Urgency};
 
@@ -10,7 +11,7 @@ use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{BAG_LIFE, Held, Parked, patience};
 use crate::route::{Journey, Route};
-use crate::wire::Hop;
+use crate::wire::{End, Entry, Hop, Place};
 
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
 const NEAR_TRIES: u8 = 5;
@@ -20,6 +21,12 @@ const CHOKED_LEVELS: (u8, u8) = (10, 7);
 /// How long a piece is then kept back, and at most in all.
 const HOLD_BACK: Duration = Duration::from_secs(240);
 const HOLD_BACK_MAX: Duration = Duration::from_secs(4 * 3600);
+/// A neighbour who hears this well, and misses every try, is not at home.
+const SURE_CHANCE: f32 = 0.7;
+const TRADE_MEMORY: Duration = Duration::from_secs(60);
+const TRAVEL_MEMORY: Duration = Duration::from_secs(5 * 3600);
+/// While a market trades, a parked piece is handed out again this often.
+const TRADE_PARKING: Duration = Duration::from_secs(900);
 
 impl Handset {
     /// The market whose crowd this handset is in, or lives beside.
@@ -48,12 +55,62 @@ impl Handset {
             + u8::from(held.piece.is_handed_out)
     }
 
+    /// The journey that would bring a text to a neighbour who does not answer on a market day.
+    fn way_to_market(&self, now: Time, held: &Held) -> Option<Journey> {
+        let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
+        let End::Pocket(_, place) = held.piece.to else { return None };
+        let is_away = self.relay_handed_out.is_some_and(|at| now.since(at) < BAG_LIFE)
+            && (held.piece.port, held.urgency) == (Port::Post, Urgency::Text)
+            && self.square().is_none()
+            && atlas.chance(here, place.spot, Sf7) > SURE_CHANCE
+            && place.sf == Sf7;
+        Journey::between(atlas, here, atlas.nearest_market(here)?.spot).filter(|_| is_away)
+    }
+
+    fn is_trade_on(&self, now: Time) -> bool {
+        self.trade_heard.is_some_and(|at| now.since(at) < TRADE_MEMORY) && self.was_in_crowd(now)
+    }
+
+    fn is_homeward_travel_on(&self, now: Time) -> bool {
+        self.homecoming_heard.is_some_and(|at| now.since(at) < TRAVEL_MEMORY)
+    }
+
     fn is_for_hand(&self, now: Time, held: &Held) -> bool {
         // Before anyone has been heard to go home, the relays are tried if they can be.
-        let is_travel_on = self.ways.keys().any(|journey| journey.is_homeward);
-        let is_worth_it =
-            |it: Scarcity| Parked::is_worth_it(it) && (is_travel_on || it.level() >= CHOKED_LEVELS.0);
-        held.piece.is_handed_out || self.way_home(now, held).is_some_and(|(_, it)| is_worth_it(it))
+        let is_worth_it = |it: Scarcity| {
+            self.is_trade_on(now) || Parked::is_worth_it(it) && (self.is_homeward_travel_on(now) || it.level() >= CHOKED_LEVELS.0)
+        };
+        held.piece.is_handed_out
+            || self.way_home(now, held).is_some_and(|(_, it)| is_worth_it(it))
+            || self.way_to_market(now, held).is_some()
+    }
+
+    /// Word of a move costs the relays about as much as the texts that it guides. So none is sent by one who comes to a
+    /// market in trade, nor when it goes home again. `told` is the place whose relays would have had it.
+    pub(super) fn keeps_move_quiet(&mut self, now: Time, told: Place) -> bool {
+        let (atlas, here) = (&self.core.atlas, self.locator.place());
+        let home = self.end().home(atlas);
+        if atlas.markets.contains(&here.spot) && Some(told) == home {
+            self.is_untold = !self.is_told_of_market && self.is_trade_on(now);
+            self.is_told_of_market = !self.is_untold;
+            self.is_untold
+        } else {
+            self.is_told_of_market = false;
+            core::mem::take(&mut self.is_untold) && Some(here) == home && atlas.markets.contains(&told.spot)
+        }
+    }
+
+    /// Someone has told the news, or answered a roll. Whether a piece that was parked for them can now be sent.
+    pub(super) fn welcome(&mut self, now: Time, speaker: End, entries: &[Entry]) -> bool {
+        if entries.iter().any(|entry| entry.is_homeward()) {
+            self.homecoming_heard = Some(now);
+        }
+        let mut any = false;
+        for held in self.core.custody.waiting.iter_mut().filter(|held| held.parked.is_some() && held.piece.to.pocket() == speaker.pocket()) {
+            held.unpark(now);
+            any = true;
+        }
+        any
     }
 
     /// For a piece that has had its tries.
@@ -64,7 +121,11 @@ impl Handset {
     /// For one that has been handed out too.
     pub(super) fn park(&self, now: Time, held: &mut Held) {
         let way = self.way_home(now, held).filter(|_| held.piece.is_handed_out);
-        held.parked = way.map(|(journey, scarcity)| Parked::new(&self.core.atlas, now, journey, scarcity));
+        held.parked = match (way, self.way_to_market(now, held)) {
+            (Some((journey, _)), _) if self.is_trade_on(now) => Some(Parked { journey, until: now + TRADE_PARKING }),
+            (Some((journey, scarcity)), _) => Some(Parked::new(&self.core.atlas, now, journey, scarcity)),
+            (_, journey) => journey.filter(|_| held.piece.is_handed_out).map(|journey| Parked { journey, until: now + BAG_LIFE }),
+        };
     }
 
     /// Puts off a piece that must give way. Whether it did.
@@ -94,6 +155,7 @@ impl Handset {
 
     fn is_choked(&self, now: Time, held: &Held, relay: RelayId) -> bool {
         let level = if held.urgency == Urgency::Text { CHOKED_LEVELS.0 } else { CHOKED_LEVELS.1 };
-        self.core.neighbours.scarcity_of(now, relay).level() >= level && now.since(held.since) < HOLD_BACK_MAX
+        let is_on_its_way = held.piece.is_handed_out && self.is_trade_on(now) && self.is_homeward_travel_on(now);
+        (is_on_its_way || self.core.neighbours.scarcity_of(now, relay).level() >= level) && now.since(held.since) < HOLD_BACK_MAX
     }
 }

@@ -55,6 +55,13 @@ pub struct Handset {
     roll: Roll,
     /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
     ways: BTreeMap<Journey, (Time, Scarcity)>,
+    /// When a relay was last heard to hand a piece out, a payment to be called out, and news of a homeward journey.
+    relay_handed_out: Option<Time>,
+    trade_heard: Option<Time>,
+    homecoming_heard: Option<Time>,
+    /// It came to a market in trade, and the relays were never told.
+    is_untold: bool,
+    is_told_of_market: bool,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -113,6 +120,11 @@ impl Handset {
             bag: Bag::default(),
             roll: Roll::default(),
             ways: BTreeMap::new(),
+            relay_handed_out: None,
+            trade_heard: None,
+            homecoming_heard: None,
+            is_untold: false,
+            is_told_of_market: false,
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
@@ -212,6 +224,9 @@ impl Handset {
     fn tell_move(&mut self, now: Time, place: Place) {
         if let Name::Household(_) = self.name {
             let brought = self.unpack(now, place);
+            if self.keeps_move_quiet(now, place) {
+                return;
+            }
             let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
             word.as_of = Some(Moment::of(now));
             self.core.custody.waiting.retain(|held| held.piece.to != word.to || held.is_for_earshot);

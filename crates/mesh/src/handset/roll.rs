@@ -1,6 +1,7 @@
 //! Word of a traveller takes minutes to come back, so the next ones bring the same pieces. A newcomer therefore
 //! *calls the roll* of what it has, and whoever knows of any that were brought before says so. The same answer goes
-//! to one who hands a piece out again, having missed the word.
+//! to one who hands a piece out again, having missed the word. The newcomer also tells the *news*: what it knows to have
+//! been brought to the place that it has left.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -12,40 +13,25 @@ use rand::Rng;
 use super::Handset;
 use crate::Port;
 use crate::hop::{BAG_LIFE, Held};
-use crate::wire::{End, Manifest, Mark, Moment, Piece};
+use crate::route::Journey;
+use crate::wire::{End, Entry, Manifest, Moment, Piece};
 
 /// How long a newcomer waits for answers, and the span over which they are spread so that one can hush the rest.
 pub const ROLL_WAIT: Duration = Duration::from_secs(23);
-const ANSWER_SPREAD: Duration = Duration::from_secs(1);
+const ANSWER_SPREAD: Duration = Duration::from_secs(4);
 /// A village has dozens in the market, and each that misses an answer would give it again. So one is given
 /// with this chance for each piece that it would save.
 const ANSWER_CHANCE: f64 = 0.15;
 /// About an hour's pieces for a large village.
-const BROUGHT_MAX: usize = 96;
-/// Fewer cost less to send again than to ask about.
-const CALLED_MIN: usize = 3;
-
-/// Names a piece and the way that it went. It is longer than a mark, since it is held against many.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Entry([u8; 2]);
-
-impl Entry {
-    pub fn of(gist: u64, is_homeward: bool) -> Self {
-        Self((gist as u16 ^ u16::from(is_homeward) << 15).to_le_bytes())
-    }
-
-    fn mark(self) -> Mark {
-        Mark::of(u16::from_le_bytes(self.0).into())
-    }
-
-    fn emit(entries: &[Self]) -> Vec<u8> {
-        entries.iter().flat_map(|entry| entry.0).collect()
-    }
-
-    fn parse(bytes: &[u8]) -> Vec<Self> {
-        bytes.as_chunks().0.iter().copied().map(Self).collect()
-    }
-}
+const BROUGHT_MAX: usize = 128;
+/// Fewer cost less to send again than to ask about twice.
+const RECALLED_MIN: usize = 3;
+/// A call that nobody answers may have been lost. It is made so many times, this far apart.
+const CALLS: u8 = 3;
+const CALL_GAP: Duration = Duration::from_secs(15);
+/// From a call until its pieces count as brought. Sooner, and a second call would be answered with the first.
+const CALLING: Duration = Duration::from_secs(70);
+const NEWS_MAX: usize = 40;
 
 #[derive(Default)]
 pub struct Roll {
@@ -71,14 +57,28 @@ pub fn is_call(held: &Held) -> bool {
 
 impl Handset {
     pub(super) fn call_roll(&mut self, now: Time, entries: Vec<Entry>) {
-        if entries.len() >= CALLED_MIN {
+        if !entries.is_empty() {
             self.say_roll(now, now, Some(Moment::of(now)), &entries);
         }
-        entries.into_iter().for_each(|entry| self.roll.note(entry, now + 2 * ROLL_WAIT));
+        entries.into_iter().for_each(|entry| self.roll.note(entry, now + CALLING));
+    }
+
+    /// At home it is said even if there is none, so that the village knows who is back.
+    pub(super) fn tell_news(&mut self, now: Time, made: Journey) {
+        let known = self.roll.brought.iter().map(|&(entry, _)| entry);
+        let news: Vec<_> = known.filter(|entry| entry.is_homeward() != made.is_homeward).take(NEWS_MAX).collect();
+        if made.is_homeward || !news.is_empty() {
+            self.say_roll(now, now, None, &news);
+        }
     }
 
     /// The call is on the air. What was brought, and the word that lists it, wait for the answers.
-    pub(super) fn await_roll(&mut self, now: Time) {
+    pub(super) fn await_roll(&mut self, now: Time, mut call: Held) {
+        call.sendings += 1;
+        if call.sendings < CALLS && Entry::parse(&call.piece.bytes).len() >= RECALLED_MIN {
+            call.put_off(now + CALL_GAP);
+            self.core.hold(now, call);
+        }
         self.roll.answers_due = now + ROLL_WAIT;
         for held in self.core.custody.waiting.iter_mut().filter(|held| !held.own && !held.is_for_earshot) {
             held.put_off(held.due.max(now + ROLL_WAIT));
@@ -107,13 +107,18 @@ impl Handset {
     pub(super) fn hear_roll(&mut self, now: Time, roll: &Piece) -> bool {
         let entries = Entry::parse(&roll.bytes);
         if roll.as_of.is_some() {
-            entries.iter().for_each(|&entry| self.roll.note(entry, now + 2 * ROLL_WAIT));
+            entries.iter().for_each(|&entry| self.roll.note(entry, now + CALLING));
             return self.echoes.may_give() && self.answer_roll(now, entries);
         }
-        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
+        entries.iter().for_each(|&entry| self.roll.note(entry, now));
+        self.bag.leave_out(&entries);
+        let is_in_market = self.square().is_some();
         let is_to_own_call = now < self.roll.answers_due;
         self.core.custody.let_go(|held| {
-            let entry = Entry::of(held.gist, held.piece.is_handed_out || !is_in_market);
+            if is_call(held) {
+                return Entry::parse(&held.piece.bytes).iter().any(|entry| entries.contains(entry)) && held.sendings > 0;
+            }
+            let entry = Entry::of(held.gist, held.piece.is_handed_out == is_in_market);
             (held.piece.is_handed_out || !held.own && is_to_own_call) && entries.contains(&entry)
         });
         self.core.custody.waiting.retain_mut(|held| {
@@ -131,6 +136,6 @@ impl Handset {
             }
             !held.piece.bytes.is_empty()
         });
-        false
+        self.welcome(now, roll.from, &entries)
     }
 }

@@ -232,7 +232,7 @@ impl Handset {
     ) -> Option<Command> {
         let Held { piece, .. } = &self.core.custody.waiting[first];
         let (to, urgency) = (piece.to, piece.urgency);
-        let is_call = super::roll::is_call(&self.core.custody.waiting[first]);
+        let call = Some(&self.core.custody.waiting[first]).filter(|held| super::roll::is_call(held)).cloned();
         if piece.is_handed_out && route.channel.is_some() {
             self.visited_corner = self.corner_for(now, &self.core.custody.waiting[first]);
         }
@@ -265,7 +265,7 @@ impl Handset {
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
             _ if self.asks_crowd(route) => Hint::ALL,
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
-            (Hop::All, None) if is_call => (self.end().home(&self.core.atlas))
+            (Hop::All, None) if matches!(to, End::Around(_)) => (self.end().home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             _ if matches!(to, End::Room(_)) && self.is_narrow() => Hint::ROOM,
             (Hop::Pocket, _) if is_for_one && is_hand_out => (to.home(&self.core.atlas))
@@ -285,8 +285,8 @@ impl Handset {
         if let End::Room(_) = to {
             self.spoke_in_room_at = now + draft.airtime(&self.core.atlas);
         }
-        if is_call {
-            self.await_roll(now);
+        if let Some(call) = call {
+            self.await_roll(now, call);
         }
         let (command, receipt) = draft.send(&mut self.core, now);
         if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {

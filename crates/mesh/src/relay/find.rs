@@ -16,8 +16,8 @@ const TEXT_AGE: Duration = Duration::from_secs(600);
 const LATE_TEXT_AGE: Duration = Duration::from_secs(4000);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
-/// On a market day it has more likely left, and its word is on the way.
-const MARKET_DAY_PAUSES_S: [u64; 7] = [2, 45, 600, 900, 1200, 2400, 3600];
+/// On a market day it has more likely left, and is heard when it comes home.
+const MARKET_DAY_PAUSES_S: [u64; 7] = [3, 30, 2400, 2400, 2400, 3600, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [500, 1500, 4000, 6000, 10_000, 20_000];
 /// A handset that is a little wrong about its spot may hear only the relay that keeps it. So after this many
 /// misses any other relay lets the piece go round it.
@@ -27,6 +27,9 @@ const MISSES_TO_MOVE_ON: u8 = 4;
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
+
+/// One who was only overheard at a market may go home without a word. Texts follow it there for this long.
+const UNTOLD_LIFE: Duration = Duration::from_secs(900);
 
 impl Relay {
     /// Any piece that is heard says where its sender was.
@@ -45,6 +48,9 @@ impl Relay {
             self.core.shares.hear_arrival(now);
         }
         self.learn(now, pocket, place, as_of);
+        if piece.is_word() {
+            self.whereabouts.learn_told(pocket, place);
+        }
         if let End::Around(left) = piece.to
             && left.spot != place.spot
             && piece.from.home(&self.core.atlas) != Some(left)
@@ -61,7 +67,8 @@ impl Relay {
         for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.to.pocket() == Some(pocket))
         {
             held.route = None;
-            if held.parked.is_some() && held.piece.to != End::Pocket(pocket, place) {
+            let is_home = held.piece.to.home(&self.core.atlas) == Some(place);
+            if held.parked.is_some() && (is_home || held.piece.to != End::Pocket(pocket, place)) {
                 held.unpark(now);
                 any = true;
             }
@@ -80,6 +87,12 @@ impl Relay {
     pub(super) fn redirect(&self, now: Time, held: &mut Held) {
         let End::Pocket(pocket, place) = held.piece.to else { return };
         let Some((known, as_of)) = self.whereabouts.find(&self.core.atlas, now, pocket) else { return };
+        let may_have_gone_home = self.core.atlas.markets.contains(&known.spot)
+            && !self.whereabouts.is_told(pocket)
+            && now.since(as_of) > UNTOLD_LIFE;
+        if may_have_gone_home && held.urgency != Urgency::Payment {
+            return;
+        }
         let believed = match held.piece.as_of {
             Some(moment) => moment.time(now),
             None if held.pocket_misses >= 2 => Time::ZERO,
@@ -101,6 +114,10 @@ impl Relay {
     /// The handset did not answer. Whether the piece is still worth keeping.
     pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
         let End::Pocket(pocket, place) = held.piece.to else { return false };
+        let is_market_day = self.is_market_day(now) && !self.core.atlas.markets.contains(&place.spot);
+        if is_market_day && held.piece.urgency != Urgency::Payment {
+            self.miss_on_market_day(now, held);
+        }
         let misses = usize::from(held.pocket_misses);
         held.pocket_misses += 1;
         let pause = match held.piece.urgency {
@@ -108,7 +125,7 @@ impl Relay {
                 MARKET_ANSWER_PAUSES_MS.get(misses).copied().map(Duration::from_millis)
             }
             Urgency::Payment => PAYMENT_PAUSES_MS.get(misses).copied().map(Duration::from_millis),
-            _ if self.travel.is_on(now) => MARKET_DAY_PAUSES_S.get(misses).copied().map(Duration::from_secs),
+            _ if is_market_day => MARKET_DAY_PAUSES_S.get(misses).copied().map(Duration::from_secs),
             _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
         };
         let Some(pause) = pause else { return false };
@@ -133,7 +150,7 @@ impl Relay {
             if place.spot != home.spot {
                 // Home is where word of its next move will go.
                 turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);
-            } else if let (true, Some(market)) = (is_stranger, market) {
+            } else if let (true, Some(market)) = (is_stranger && !is_market_day, market) {
                 // Word of its move may have been lost on the way, or when this relay restarted.
                 turn(held, End::Pocket(pocket, market), now - TEXT_AGE * 6);
             }

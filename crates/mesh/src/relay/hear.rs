@@ -73,7 +73,10 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
-        for (_, piece) in &mut frame.body.pieces {
+        for (hop, piece) in &mut frame.body.pieces {
+            if *hop == Hop::All && piece.is_word() {
+                self.hear_news(now, piece);
+            }
             self.hear_traveller(now, piece, !matches!(frame.speaker, Speaker::Relay { .. }));
         }
         if is_fresh {

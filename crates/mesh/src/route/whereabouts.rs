@@ -19,6 +19,8 @@ struct Known {
     as_of: Time,
     /// Where it was before.
     left: Option<SiteId>,
+    /// It sent word of coming here, and so will send word when it leaves.
+    is_told: bool,
 }
 
 pub struct Whereabouts {
@@ -41,7 +43,8 @@ impl Whereabouts {
             before.and_then(
                 |known| if known.place.spot == place.spot { known.left } else { Some(known.place.spot) },
             );
-        self.known.insert(pocket, Known { place, as_of, left });
+        let is_told = before.is_some_and(|known| known.is_told && known.place.spot == place.spot);
+        self.known.insert(pocket, Known { place, as_of, left, is_told });
         if self.known.len() > self.capacity {
             let oldest = self.known.iter().min_by_key(|(_, known)| known.as_of).map(|(&pocket, _)| pocket);
             oldest.map(|oldest| self.known.remove(&oldest));
@@ -51,6 +54,14 @@ impl Whereabouts {
 
     pub fn learn_left(&mut self, pocket: Pocket, spot: SiteId) {
         self.known.entry(pocket).and_modify(|known| known.left = Some(spot));
+    }
+
+    pub fn learn_told(&mut self, pocket: Pocket, place: Place) {
+        self.known.entry(pocket).and_modify(|known| known.is_told |= known.place == place);
+    }
+
+    pub fn is_told(&self, pocket: Pocket) -> bool {
+        self.known.get(&pocket).is_some_and(|known| known.is_told)
     }
 
     pub fn has_left(&self, pocket: Pocket, spot: SiteId) -> bool {

@@ -3,6 +3,7 @@
 mod body;
 mod echo;
 mod end;
+mod entry;
 mod header;
 mod manifest;
 mod outage;
@@ -12,6 +13,7 @@ mod seal;
 pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;
 pub use end::{End, Place, Pocket};
+pub use entry::Entry;
 use harrow_base::bits::{Malformed, width};
 use harrow_charter::{Charter, HandsetId, SiteId};
 pub use header::{Header, Hint, Speaker, TICK, Who};
