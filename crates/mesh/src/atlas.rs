@@ -51,6 +51,8 @@ pub struct Atlas {
     groups: Vec<Vec<SiteId>>,
     /// For each site, the first site of its village.
     villages: Vec<SiteId>,
+    /// Those first sites, in order.
+    village_names: Vec<SiteId>,
     /// For each relay, the villages of which most hear it.
     parishes: Vec<Vec<SiteId>>,
     /// For each spot, the relay that it hears best.
@@ -80,6 +82,7 @@ impl Atlas {
             crowds: Crowds::new(&charter, &groups),
             groups,
             villages: sites().map(first_of_village).collect(),
+            village_names: sites().filter(|&site| first_of_village(site) == site).collect(),
             parishes: Vec::new(),
             keepers: Vec::new(),
             listening: Vec::new(),
@@ -173,6 +176,10 @@ impl Atlas {
     /// A village is named by its first site.
     pub(crate) fn village(&self, site: SiteId) -> SiteId {
         self.villages[site.index()]
+    }
+
+    pub(crate) fn village_rank(&self, site: SiteId) -> u16 {
+        self.village_names.partition_point(|&name| name < self.village(site)) as u16
     }
 
     pub(crate) fn parish(&self, relay: RelayId) -> &[SiteId] {

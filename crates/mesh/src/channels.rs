@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use harrow_base::Dice;
-use harrow_charter::{Charter, SiteId, WardId};
+use harrow_charter::{Charter, WardId};
 use rand::Rng;
 
 use crate::wire::Pocket;
@@ -54,8 +54,10 @@ impl Channels {
     }
 
     /// Where a village's people listen for texts in a market. The uplinks have only the smallest wards' rooms, and no echoes.
-    pub fn corner(&self, village: SiteId) -> Option<u8> {
-        (self.rooms.start != COMMON).then(|| nth(&self.uplinks, village.0))
+    /// The channel, and the village's turn among those that share it.
+    pub fn corner(&self, village_rank: u16) -> Option<(u8, u16)> {
+        let turn = village_rank / self.uplinks.len() as u16;
+        (self.rooms.start != COMMON).then(|| (nth(&self.uplinks, village_rank), turn))
     }
 
     pub fn rooms(&self) -> Range<u8> {

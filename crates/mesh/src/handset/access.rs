@@ -30,6 +30,8 @@ pub enum Rank {
     Reminder,
     /// A text in a market.
     Text,
+    /// One in a corner.
+    Corner,
 }
 
 /// At this load most frames collide, and so go uncounted. A lull just after it is no sign that there is room.
@@ -43,6 +45,8 @@ const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
 const TEXT_BACKOFF: Duration = Duration::from_secs(1);
 const TEXT_DOUBLINGS_MAX: u8 = 5;
 
+/// In a corner a frame is acked on its own channel. Two looks this far apart cannot both fall between the two.
+const ACK_GAP: Duration = Duration::from_millis(35);
 /// The same for a reminder.
 const REMINDER_CLEARS: u8 = 2;
 /// Slots for payments, for a channel full of long frames. 15 to 50 did as well as each other.
@@ -53,6 +57,7 @@ impl Rank {
         match self {
             Self::Text => TEXT_CLEARS,
             Self::Reminder => REMINDER_CLEARS,
+            Self::Corner => 2,
             _ => 1,
         }
     }
@@ -69,6 +74,8 @@ pub struct Access {
     long_load: f32,
     /// Texts keep off a market's channel until then.
     pub texts_from: Time,
+    /// And out of its corners, whose channels a rush needs.
+    pub rush_until: Time,
     pub turnstile: Turnstile,
     /// Clear answers in a row for a text, and how often in a row one has been turned away.
     clears: u8,
@@ -111,7 +118,8 @@ impl Access {
         self.load = self.load(now) + share;
         (self.last_end, self.heard_on) = (now, Some(heard.tuning));
         if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
-            self.texts_from = self.texts_from.max(now + RUSH_MEMORY);
+            self.rush_until = now + RUSH_MEMORY;
+            self.texts_from = self.texts_from.max(self.rush_until);
         }
         if self.awaits_gap {
             self.not_before = now;
@@ -151,7 +159,9 @@ impl Access {
             Rank::Answer => (0, 1),
             Rank::Call | Rank::First => (1, slots),
             Rank::Offer => (1, 3),
-            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => (1 + slots, 6),
+            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text | Rank::Corner => {
+                (1 + slots, 6)
+            }
         };
         let (gap, end) = (Self::SLOT * first, Self::SLOT * (first + count));
         // On a crowded channel, the only safe time to start is in a slot after a frame.
@@ -183,7 +193,12 @@ impl Access {
             },
             (Answer::Clear, Some((_, rank))) if self.clears + 1 < rank.clears() => {
                 self.clears += 1;
-                self.not_before = now + TEXT_SENSE_GAP + core.jitter(TEXT_SENSE_GAP);
+                self.not_before = now
+                    + if rank == Rank::Corner {
+                        ACK_GAP
+                    } else {
+                        TEXT_SENSE_GAP + core.jitter(TEXT_SENSE_GAP)
+                    };
             }
             (Answer::Clear, Some((tuning, Rank::Text))) => {
                 (self.clear, self.clears, self.text_refusals) = (Some((tuning, now)), 0, 0);
@@ -203,6 +218,7 @@ impl Access {
                     Rank::Offer | Rank::NarrowOffer => {
                         Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX))
                     }
+                    Rank::Corner => Self::BACKOFF * 3,
                     Rank::Answer | Rank::Call | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }

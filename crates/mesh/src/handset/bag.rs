@@ -52,7 +52,9 @@ impl Handset {
     pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) -> bool {
         let atlas = &self.core.atlas;
         let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return false };
-        if let (None, Some(pocket), Some(market)) = (self.square(), piece.to.pocket(), atlas.nearest_market(home.spot)) {
+        if let (None, Some(pocket), Some(market)) =
+            (self.square(), piece.to.pocket(), atlas.nearest_market(home.spot))
+        {
             piece.to = End::Pocket(pocket, market);
         }
         let journey = Journey::of_piece(atlas, self.locator.place().spot, &piece);

@@ -4,7 +4,6 @@
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Duration, Time};
-use harrow_charter::SiteId;
 
 use super::Handset;
 use crate::hop::Held;
@@ -12,14 +11,14 @@ use crate::route::Route;
 use crate::wire::{End, Header, Hop, TICK};
 
 /// How often a corner opens, and for how long.
-pub const PERIOD: Duration = Duration::from_secs(20);
-const OPEN: Duration = Duration::from_millis(1800);
+const PERIOD: Duration = Duration::from_secs(24);
+const OPEN: Duration = Duration::from_millis(2400);
 /// Nothing is begun this near either end, since clocks differ and a frame takes time.
 const MARGINS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(400));
 /// Those who have waited for a corner begin within this.
-const SPREAD: Duration = Duration::from_millis(800);
-/// A prime, so that villages' corners open far apart.
-const STAGGER_MS: u64 = 7919;
+const SPREAD: Duration = Duration::from_millis(1400);
+/// From one corner's opening to the next on its channel.
+const TURN_MS: u64 = 2000;
 /// How many frames the crowd's time is a mean of.
 const CLOCK_FRAMES: u16 = 256;
 /// A clock that is further out than this is broken, or lies.
@@ -38,13 +37,14 @@ impl CrowdClock {
         let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
         let ahead_s = header.ticks(now) as f64 * TICK.as_secs_f64() - began.as_secs_f64();
         self.frames = (self.frames + 1).min(CLOCK_FRAMES);
-        self.ahead_s += ((ahead_s as f32).clamp(-SKEW_MAX_S, SKEW_MAX_S) - self.ahead_s) / f32::from(self.frames);
+        self.ahead_s +=
+            ((ahead_s as f32).clamp(-SKEW_MAX_S, SKEW_MAX_S) - self.ahead_s) / f32::from(self.frames);
     }
 
-    /// When a village's corner opened, if it is open, and otherwise when it will.
-    fn opening(&self, now: Time, village: SiteId) -> Time {
+    /// When the corner with this turn opened, if it is open, and otherwise when it will.
+    fn opening(&self, now: Time, turn: u16) -> Time {
         let period_ms = PERIOD.as_millis() as u64;
-        let phase_ms = u64::from(village.0) * STAGGER_MS + ((SKEW_MAX_S + self.ahead_s) * 1000.0) as u64;
+        let phase_ms = u64::from(turn) * TURN_MS + ((SKEW_MAX_S + self.ahead_s) * 1000.0) as u64;
         let opened = now - Duration::from_millis((now.as_micros() / 1000 + phase_ms) % period_ms);
         if now.since(opened) < OPEN { opened } else { opened + PERIOD }
     }
@@ -72,9 +72,9 @@ impl Handset {
     fn corner_of(&self, now: Time, end: End) -> Option<Corner> {
         let atlas = &self.core.atlas;
         let village = atlas.village(end.home(atlas)?.spot);
-        let channel = atlas.channels.corner(village)?;
+        let (channel, turn) = atlas.channels.corner(atlas.village_rank(village))?;
         let has_one = self.was_in_crowd(now) && atlas.village(self.square()?) != village;
-        has_one.then(|| Corner { tuning: Tuning { channel, sf: Sf7 }, opens: self.clock.opening(now, village) })
+        has_one.then(|| Corner { tuning: Tuning { channel, sf: Sf7 }, opens: self.clock.opening(now, turn) })
     }
 
     /// The corner to listen at: its own village's, or one where it has just handed a piece out and may be answered.

@@ -14,7 +14,7 @@ use crate::route::{Journey, Route};
 use crate::wire::{End, Entry, Hop, Place};
 
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
-const NEAR_TRIES: u8 = 5;
+const NEAR_TRIES: u8 = 4;
 const BLIND_TRIES: u8 = 3;
 /// A relay this short of airtime is not given a text, or an errand.
 const CHOKED_LEVELS: (u8, u8) = (10, 7);
@@ -25,8 +25,8 @@ const HOLD_BACK_MAX: Duration = Duration::from_secs(4 * 3600);
 const SURE_CHANCE: f32 = 0.7;
 const TRADE_MEMORY: Duration = Duration::from_secs(60);
 const TRAVEL_MEMORY: Duration = Duration::from_secs(5 * 3600);
-/// While a market trades, a parked piece is handed out again this often.
-const TRADE_PARKING: Duration = Duration::from_secs(900);
+/// While a market trades, a parked piece is handed out again after this, and then whenever its age has doubled.
+const TRADE_PARKING: Duration = Duration::from_secs(600);
 
 impl Handset {
     /// The market whose crowd this handset is in, or lives beside.
@@ -50,8 +50,9 @@ impl Handset {
 
     /// `is_near` is what is known of the reader. A hand-out is a try too, which its reader may still answer.
     pub(super) fn market_tries(&self, now: Time, held: &Held, is_near: Option<bool>) -> u8 {
-        let blind_tries = BLIND_TRIES - u8::from(self.is_for_hand(now, held));
-        is_near.map_or(blind_tries, |is_near| if is_near { NEAR_TRIES } else { 0 })
+        let is_errand = held.urgency == Urgency::Errand;
+        let blind_tries = if is_errand { 1 } else { BLIND_TRIES - u8::from(self.is_for_hand(now, held)) };
+        is_near.map_or(blind_tries, |is_near| if is_near { NEAR_TRIES - u8::from(is_errand) } else { 0 })
             + u8::from(held.piece.is_handed_out)
     }
 
@@ -78,7 +79,9 @@ impl Handset {
     fn is_for_hand(&self, now: Time, held: &Held) -> bool {
         // Before anyone has been heard to go home, the relays are tried if they can be.
         let is_worth_it = |it: Scarcity| {
-            self.is_trade_on(now) || Parked::is_worth_it(it) && (self.is_homeward_travel_on(now) || it.level() >= CHOKED_LEVELS.0)
+            self.is_trade_on(now)
+                || Parked::is_worth_it(it)
+                    && (self.is_homeward_travel_on(now) || it.level() >= CHOKED_LEVELS.0)
         };
         held.piece.is_handed_out
             || self.way_home(now, held).is_some_and(|(_, it)| is_worth_it(it))
@@ -106,7 +109,13 @@ impl Handset {
             self.homecoming_heard = Some(now);
         }
         let mut any = false;
-        for held in self.core.custody.waiting.iter_mut().filter(|held| held.parked.is_some() && held.piece.to.pocket() == speaker.pocket()) {
+        for held in self
+            .core
+            .custody
+            .waiting
+            .iter_mut()
+            .filter(|held| held.parked.is_some() && held.piece.to.pocket() == speaker.pocket())
+        {
             held.unpark(now);
             any = true;
         }
@@ -122,9 +131,13 @@ impl Handset {
     pub(super) fn park(&self, now: Time, held: &mut Held) {
         let way = self.way_home(now, held).filter(|_| held.piece.is_handed_out);
         held.parked = match (way, self.way_to_market(now, held)) {
-            (Some((journey, _)), _) if self.is_trade_on(now) => Some(Parked { journey, until: now + TRADE_PARKING }),
+            (Some((journey, _)), _) if self.is_trade_on(now) => {
+                Some(Parked { journey, until: now + TRADE_PARKING.max(now.since(held.since)) })
+            }
             (Some((journey, scarcity)), _) => Some(Parked::new(&self.core.atlas, now, journey, scarcity)),
-            (_, journey) => journey.filter(|_| held.piece.is_handed_out).map(|journey| Parked { journey, until: now + BAG_LIFE }),
+            (_, journey) => journey
+                .filter(|_| held.piece.is_handed_out)
+                .map(|journey| Parked { journey, until: now + BAG_LIFE }),
         };
     }
 
@@ -135,8 +148,9 @@ impl Handset {
         }
         let awaits_roll =
             !held.own && !held.is_for_earshot && self.core.custody.waiting.iter().any(roll::is_call);
+        let from = if route.channel.is_some() { self.access.rush_until } else { self.access.texts_from };
         let pause = match route.hop {
-            _ if now < self.access.texts_from => self.access.texts_from.since(now) * 3 / 2 + patience::SLACK,
+            _ if now < from => from.since(now) * 3 / 2 + patience::SLACK,
             _ if awaits_roll => ROLL_WAIT,
             Hop::Relay { near, .. } if !held.piece.is_word() && self.is_choked(now, held, near) => {
                 if held.parked.take().is_some() {
@@ -155,7 +169,9 @@ impl Handset {
 
     fn is_choked(&self, now: Time, held: &Held, relay: RelayId) -> bool {
         let level = if held.urgency == Urgency::Text { CHOKED_LEVELS.0 } else { CHOKED_LEVELS.1 };
-        let is_on_its_way = held.piece.is_handed_out && self.is_trade_on(now) && self.is_homeward_travel_on(now);
-        (is_on_its_way || self.core.neighbours.scarcity_of(now, relay).level() >= level) && now.since(held.since) < HOLD_BACK_MAX
+        let is_on_its_way =
+            held.piece.is_handed_out && self.is_trade_on(now) && self.is_homeward_travel_on(now);
+        (is_on_its_way || self.core.neighbours.scarcity_of(now, relay).level() >= level)
+            && now.since(held.since) < HOLD_BACK_MAX
     }
 }

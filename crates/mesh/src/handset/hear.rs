@@ -23,6 +23,8 @@ const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
 const OWED_MAX: usize = 16;
 /// How old a sender's place is taken to be when its piece has come through the relays.
 const RELAYED_AGE: Duration = Duration::from_secs(60);
+/// And when it was brought to a market by hand.
+const BROUGHT_AGE: Duration = Duration::from_secs(600);
 
 impl Handset {
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
@@ -157,7 +159,11 @@ impl Handset {
                     if let End::Pocket(sender, place) = piece.from {
                         match speaker {
                             Who::Relay(_) => self.contacts.learn(sender, place, now - RELAYED_AGE),
-                            Who::Pocket(other) => other == sender && self.contacts.learn(sender, place, now),
+                            Who::Pocket(other) if other == sender => self.contacts.learn(sender, place, now),
+                            Who::Pocket(_) => {
+                                self.square().is_some()
+                                    && self.contacts.learn(sender, place, now - BROUGHT_AGE)
+                            }
                         };
                     }
                     if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
@@ -209,6 +215,9 @@ impl Handset {
             Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
         if let Who::Pocket(speaker) = speaker {
             owed.hint = Hint::of(speaker);
+            if heard.tuning.channel != COMMON {
+                owed.tuning = heard.tuning;
+            }
         } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
             self.owed.push(owed);
             // In a market the rooms keep SF7 busy, and a ward's answer is the dearest frame to send again.

@@ -17,7 +17,7 @@ use crate::route::Journey;
 use crate::wire::{End, Entry, Manifest, Moment, Piece};
 
 /// How long a newcomer waits for answers, and the span over which they are spread so that one can hush the rest.
-pub const ROLL_WAIT: Duration = Duration::from_secs(23);
+pub const ROLL_WAIT: Duration = Duration::from_secs(27);
 const ANSWER_SPREAD: Duration = Duration::from_secs(4);
 /// A village has dozens in the market, and each that misses an answer would give it again. So one is given
 /// with this chance for each piece that it would save.
@@ -30,7 +30,7 @@ const RECALLED_MIN: usize = 3;
 const CALLS: u8 = 3;
 const CALL_GAP: Duration = Duration::from_secs(15);
 /// From a call until its pieces count as brought. Sooner, and a second call would be answered with the first.
-const CALLING: Duration = Duration::from_secs(70);
+const CALLING: Duration = Duration::from_secs(85);
 const NEWS_MAX: usize = 40;
 
 #[derive(Default)]
@@ -66,7 +66,8 @@ impl Handset {
     /// At home it is said even if there is none, so that the village knows who is back.
     pub(super) fn tell_news(&mut self, now: Time, made: Journey) {
         let known = self.roll.brought.iter().map(|&(entry, _)| entry);
-        let news: Vec<_> = known.filter(|entry| entry.is_homeward() != made.is_homeward).take(NEWS_MAX).collect();
+        let news: Vec<_> =
+            known.filter(|entry| entry.is_homeward() != made.is_homeward).take(NEWS_MAX).collect();
         if made.is_homeward || !news.is_empty() {
             self.say_roll(now, now, None, &news);
         }
@@ -116,7 +117,8 @@ impl Handset {
         let is_to_own_call = now < self.roll.answers_due;
         self.core.custody.let_go(|held| {
             if is_call(held) {
-                return Entry::parse(&held.piece.bytes).iter().any(|entry| entries.contains(entry)) && held.sendings > 0;
+                return Entry::parse(&held.piece.bytes).iter().any(|entry| entries.contains(entry))
+                    && held.sendings > 0;
             }
             let entry = Entry::of(held.gist, held.piece.is_handed_out == is_in_market);
             (held.piece.is_handed_out || !held.own && is_to_own_call) && entries.contains(&entry)

@@ -43,7 +43,13 @@ impl Handset {
             self.echoes.spend(now, frame);
         }
         let corner = self.attended_corner(now).map(|corner| corner.next_change(now));
-        let timers = self.owed.iter().map(|owed| owed.due).chain([self.answer_due]).chain(corner).filter(|&due| due > now);
+        let timers = self
+            .owed
+            .iter()
+            .map(|owed| owed.due)
+            .chain([self.answer_due])
+            .chain(corner)
+            .filter(|&due| due > now);
         if let Some(next) =
             timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
         {
@@ -114,7 +120,7 @@ impl Handset {
         let is_text = self.is_text_in_market(now, &self.core.custody.waiting[index]);
         let is_narrow = self.is_narrow();
         let rank = match (to, route.hop) {
-            _ if is_text && route.channel.is_some() => Rank::Rest,
+            _ if is_text && route.channel.is_some() => Rank::Corner,
             (_, Hop::Pocket) if is_text => Rank::Text,
             (_, Hop::All) if is_text && piece.as_of.is_some() => Rank::Text,
 
@@ -182,7 +188,9 @@ impl Handset {
             Some((self.by_corner(now, &held, route), now))
         });
         if let Some((route, _)) = held.route
-            && (self.hold_back(now, &mut held, route) || self.hold_back_offer(now, &mut held) || self.await_corner(now, &mut held, route))
+            && (self.hold_back(now, &mut held, route)
+                || self.hold_back_offer(now, &mut held)
+                || self.await_corner(now, &mut held, route))
         {
             self.core.wake_at(held.due);
         } else if held.route.is_none() {
@@ -252,8 +260,10 @@ impl Handset {
                 && (route.hop != Hop::All || held.is_for_earshot)
                 && held.piece.urgency >= urgency
                 && index < 4 * POCKETS_MAX;
-            let is_same_way =
-                |other: Route| (other.hop, other.sf, other.echo, other.channel) == (route.hop, route.sf, route.echo, route.channel);
+            let is_same_way = |other: Route| {
+                (other.hop, other.sf, other.echo, other.channel)
+                    == (route.hop, route.sf, route.echo, route.channel)
+            };
             let goes_along = is_ready && self.route_at(now, index).is_some_and(is_same_way);
             if !(goes_along && draft.add_piece(&mut self.core, index, route, allowed)) {
                 index += 1;
@@ -297,7 +307,7 @@ impl Handset {
         let channel = if let Hop::Relay { .. } = route.hop {
             self.core.atlas.channels.prompt_ack(receipt.0)
         } else {
-            self.core.atlas.channels.ack(receipt.0)
+            route.channel.unwrap_or(self.core.atlas.channels.ack(receipt.0))
         };
         self.ack_tuning = Some(Tuning { channel, sf: route.ack_sf });
         Some(command)

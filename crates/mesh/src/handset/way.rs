@@ -108,7 +108,9 @@ impl Handset {
         match self.market() {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
             Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),
-            _ if is_near => Some((place, if is_payment { 3 } else { 5 + u8::from(held.piece.is_handed_out) })),
+            _ if is_near => {
+                Some((place, if is_payment { 3 } else { 5 + u8::from(held.piece.is_handed_out) }))
+            }
             Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
             None => None,
         }

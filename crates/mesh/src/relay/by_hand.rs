@@ -29,7 +29,8 @@ pub struct Travel(BTreeMap<Journey, (Time, Scarcity)>);
 
 impl Relay {
     pub(super) fn is_market_day(&self, now: Time) -> bool {
-        self.core.shares.is_market_on(now) || self.travel.0.values().any(|&(at, _)| now.since(at) < MARKET_DAY_MEMORY)
+        self.core.shares.is_market_on(now)
+            || self.travel.0.values().any(|&(at, _)| now.since(at) < MARKET_DAY_MEMORY)
     }
 
     /// A homecomer's news of what was brought to the market.
@@ -37,23 +38,31 @@ impl Relay {
         let (End::Around(place), None) = (roll.to, roll.as_of) else { return };
         let entries = Entry::parse(&roll.bytes);
         let market = self.core.atlas.nearest_market(place.spot);
-        let Some(made) = market.and_then(|it| Journey::between(&self.core.atlas, it.spot, place.spot)) else { return };
+        let Some(made) = market.and_then(|it| Journey::between(&self.core.atlas, it.spot, place.spot)) else {
+            return;
+        };
         if entries.iter().any(|entry| !entry.is_homeward()) {
             self.travel.0.entry(made).or_default().0 = now;
-            self.core.custody.let_go(|held| held.piece.is_handed_out && entries.contains(&Entry::of(held.gist, false)));
+            self.core
+                .custody
+                .let_go(|held| held.piece.is_handed_out && entries.contains(&Entry::of(held.gist, false)));
         }
     }
 
     /// A reader who misses two tries is most likely at the market, and so is one who has missed another piece.
     pub(super) fn miss_on_market_day(&mut self, now: Time, held: &mut Held) {
         let End::Pocket(pocket, place) = held.piece.to else { return };
-        let is_missed = |other: &Held| other.piece.to.pocket() == Some(pocket) && other.pocket_misses > MISSES_TO_BE_AWAY;
-        if held.pocket_misses == 0 && (held.piece.is_handed_out || self.core.custody.waiting.iter().any(is_missed)) {
+        let is_missed =
+            |other: &Held| other.piece.to.pocket() == Some(pocket) && other.pocket_misses > MISSES_TO_BE_AWAY;
+        if held.pocket_misses == 0
+            && (held.piece.is_handed_out || self.core.custody.waiting.iter().any(is_missed))
+        {
             held.pocket_misses = MISSES_TO_BE_AWAY;
         }
         let is_text = (held.piece.port, held.urgency) == (Port::Post, Urgency::Text);
         if is_text && !held.piece.is_handed_out && held.pocket_misses >= MISSES_TO_BE_AWAY - 1 {
-            (held.piece.is_handed_out, held.pocket_misses) = (true, held.pocket_misses.max(MISSES_TO_BE_AWAY));
+            (held.piece.is_handed_out, held.pocket_misses) =
+                (true, held.pocket_misses.max(MISSES_TO_BE_AWAY));
             let mut copy = Held { is_for_earshot: true, sendings: 0, ..held.clone() };
             copy.piece.to = End::Pocket(pocket, self.core.atlas.nearest_market(place.spot).unwrap_or(place));
             copy.put_off(now);
@@ -90,9 +99,13 @@ impl Relay {
         let mut journeys =
             atlas.parish(self.id).iter().filter_map(|&it| Journey::of_piece(atlas, it, &held.piece));
         let ways = journeys.clone().filter_map(|journey| Some((journey, *self.travel.0.get(&journey)?)));
-        let way = ways.max_by_key(|&(_, way)| way).filter(|&(_, (at, scarcity))| now.since(at) < TRAVEL_GAP_MAX && Parked::is_worth_it(scarcity));
+        let way = ways
+            .max_by_key(|&(_, way)| way)
+            .filter(|&(_, (at, scarcity))| now.since(at) < TRAVEL_GAP_MAX && Parked::is_worth_it(scarcity));
         let in_trade = journeys.next().filter(|_| self.core.shares.is_market_on(now));
-        let way = in_trade.map(|journey| (journey, Scarcity::from_level(Scarcity::BACKLOG_LONG))).or(way.map(|(journey, (_, it))| (journey, it)));
+        let way = in_trade
+            .map(|journey| (journey, Scarcity::from_level(Scarcity::BACKLOG_LONG)))
+            .or(way.map(|(journey, (_, it))| (journey, it)));
         if let Some((journey, scarcity)) = way
             && !held.piece.is_handed_out
             && !atlas.markets.iter().any(|&market| atlas.chance(self.id, market, Sf7) > 0.5)
