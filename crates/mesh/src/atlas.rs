@@ -21,8 +21,8 @@ const SILENT_DB: f32 = -28.0;
 /// A spot listens at the lowest spreading factor at which some relay reaches it this often.
 const LISTENING_CHANCE_MIN: f32 = 0.6;
 
-/// A village is in a relay's parish if this share of its handsets hear a frame.
-const PARISH_SHARE: f32 = 0.6;
+/// A village is in a relay's parish if this share of its handsets hear a frame, and in a spot's if this.
+const PARISH_SHARES: (f32, f32) = (0.6, 0.45);
 
 const NEIGHBOUR_CHANCE: f32 = 0.5;
 /// A long link that happens to be good would put its near end below all its neighbours, and leave
@@ -53,7 +53,7 @@ pub struct Atlas {
     villages: Vec<SiteId>,
     /// Those first sites, in order.
     village_names: Vec<SiteId>,
-    /// For each relay, the villages of which most hear it.
+    /// For each site, the villages of which most hear it.
     parishes: Vec<Vec<SiteId>>,
     /// For each spot, the relay that it hears best.
     keepers: Vec<Option<RelayId>>,
@@ -97,7 +97,7 @@ impl Atlas {
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
         atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
-        atlas.parishes = atlas.relays().map(|relay| atlas.find_parish(relay)).collect();
+        atlas.parishes = sites().map(|site| atlas.find_parish(site)).collect();
         atlas
     }
 
@@ -182,8 +182,8 @@ impl Atlas {
         self.village_names.partition_point(|&name| name < self.village(site)) as u16
     }
 
-    pub(crate) fn parish(&self, relay: RelayId) -> &[SiteId] {
-        &self.parishes[relay.index()]
+    pub(crate) fn parish(&self, site: impl Into<SiteId>) -> &[SiteId] {
+        &self.parishes[site.into().index()]
     }
 
     pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {
@@ -251,11 +251,12 @@ impl Atlas {
         self.relays().filter(|&from| from != relay).filter_map(way).collect()
     }
 
-    fn find_parish(&self, relay: RelayId) -> Vec<SiteId> {
+    fn find_parish(&self, site: SiteId) -> Vec<SiteId> {
+        let share = if self.relay_at(site).is_some() { PARISH_SHARES.0 } else { PARISH_SHARES.1 };
         let mut villages: BTreeMap<SiteId, f32> = BTreeMap::new();
         for handset in &self.charter.handsets {
-            let chance = self.chance(relay, handset.home, SpreadingFactor::Sf7);
-            *villages.entry(self.village(handset.home)).or_default() += chance - PARISH_SHARE;
+            let chance = self.chance(site, handset.home, SpreadingFactor::Sf7);
+            *villages.entry(self.village(handset.home)).or_default() += chance - share;
         }
         villages.into_iter().filter(|&(_, above)| above > 0.0).map(|(village, _)| village).collect()
     }

@@ -135,10 +135,10 @@ impl Mesh {
     }
 
     /// Handsets only: whether a certificate may be called out for it. If not, it leaves a market's common channel now and
-    /// then to listen for texts.
-    pub fn note_trade(&mut self, now: Time, is_trading: bool) {
+    /// then to listen for texts. In a rush, texts give way altogether.
+    pub fn note_trade(&mut self, now: Time, is_trading: bool, is_rush: bool) {
         if let Kind::Handset(handset) = &mut self.0 {
-            handset.note_trade(now, is_trading);
+            handset.note_trade(now, is_trading, is_rush);
         }
     }
 

@@ -162,7 +162,7 @@ impl Handset {
         }
         self.brief_reader(now);
         self.chassis.mesh.enter_room(now, self.wallet.room(), self.wallet.is_visiting());
-        self.chassis.mesh.note_trade(now, self.wallet.is_trading());
+        self.chassis.mesh.note_trade(now, self.wallet.is_trading(), self.wallet.is_rush(now));
     }
 }
 

@@ -244,6 +244,10 @@ impl Wallet {
         self.must_listen || self.purses.iter().any(|purse| purse.attempt.is_some())
     }
 
+    pub fn is_rush(&self, now: Time) -> bool {
+        self.bustle.is_rush(now)
+    }
+
     pub fn balance(&self, member: MemberId) -> Option<i128> {
         self.purses.iter().find(|purse| purse.member == member).map(Purse::balance)
     }

@@ -35,7 +35,7 @@ pub enum Rank {
 }
 
 /// At this load most frames collide, and so go uncounted. A lull just after it is no sign that there is room.
-const RUSH_LOAD: f32 = 0.48;
+const RUSH_LOAD: f32 = 0.42;
 const RUSH_MEMORY: Duration = Duration::from_secs(60);
 /// A jammed channel delivers few frames, and so looks idle to one who counts them. A text must instead find it clear so
 /// many times, at least this far apart.
@@ -118,13 +118,17 @@ impl Access {
         self.load = self.load(now) + share;
         (self.last_end, self.heard_on) = (now, Some(heard.tuning));
         if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
-            self.rush_until = now + RUSH_MEMORY;
-            self.texts_from = self.texts_from.max(self.rush_until);
+            self.hear_rush(now);
         }
         if self.awaits_gap {
             self.not_before = now;
         }
         core::mem::take(&mut self.awaits_gap)
+    }
+
+    pub fn hear_rush(&mut self, now: Time) {
+        self.rush_until = now + RUSH_MEMORY;
+        self.texts_from = self.texts_from.max(self.rush_until);
     }
 
     /// The last frame came from a market.

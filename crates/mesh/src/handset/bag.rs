@@ -52,12 +52,17 @@ impl Handset {
     pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) -> bool {
         let atlas = &self.core.atlas;
         let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return false };
-        if let (None, Some(pocket), Some(market)) =
-            (self.square(), piece.to.pocket(), atlas.nearest_market(home.spot))
-        {
-            piece.to = End::Pocket(pocket, market);
-        }
-        let journey = Journey::of_piece(atlas, self.locator.place().spot, &piece);
+        let here = self.locator.place().spot;
+        let journey = match (self.square(), piece.to, atlas.nearest_market(here)) {
+            (None, End::Pocket(pocket, place), Some(market)) => {
+                // A neighbour has been tried at home, and so is most likely at the market.
+                if atlas.village(place.spot) == atlas.village(here) {
+                    piece.to = End::Pocket(pocket, market);
+                }
+                Journey::between(atlas, here, market.spot)
+            }
+            _ => Journey::of_piece(atlas, here, &piece),
+        };
         let Some(journey) = journey.filter(|journey| journey.village == atlas.village(home.spot)) else {
             return false;
         };

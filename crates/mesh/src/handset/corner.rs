@@ -81,7 +81,9 @@ impl Handset {
     pub(super) fn attended_corner(&self, now: Time) -> Option<Corner> {
         let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
         let own = || self.corner_of(now, self.end()).filter(|_| is_in_market);
-        (!self.is_trading).then(|| self.visited_corner.filter(|it| it.is_open(now)).or_else(own)).flatten()
+        (!self.is_trading && now >= self.access.rush_until)
+            .then(|| self.visited_corner.filter(|it| it.is_open(now)).or_else(own))
+            .flatten()
     }
 
     /// Where a piece is said, if not on the common channel. Every second try is made there, for a reader who is trading.

@@ -56,16 +56,21 @@ impl Handset {
             + u8::from(held.piece.is_handed_out)
     }
 
-    /// The journey that would bring a text to a neighbour who does not answer on a market day.
-    fn way_to_market(&self, now: Time, held: &Held) -> Option<Journey> {
+    /// The journey that would bring a text on a market day to a neighbour who does not answer, or to someone far away.
+    pub(super) fn way_to_market(&self, now: Time, held: &Held) -> Option<Journey> {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         let End::Pocket(_, place) = held.piece.to else { return None };
-        let is_away = self.relay_handed_out.is_some_and(|at| now.since(at) < BAG_LIFE)
+        let may_hand_out = self.relay_handed_out.is_some_and(|at| now.since(at) < BAG_LIFE)
             && (held.piece.port, held.urgency) == (Port::Post, Urgency::Text)
             && self.square().is_none()
-            && atlas.chance(here, place.spot, Sf7) > SURE_CHANCE
-            && place.sf == Sf7;
-        Journey::between(atlas, here, atlas.nearest_market(here)?.spot).filter(|_| is_away)
+            && atlas.parish(here).contains(&atlas.village(here));
+        if !may_hand_out {
+            None
+        } else if place.sf == Sf7 && atlas.chance(here, place.spot, Sf7) > SURE_CHANCE {
+            Journey::between(atlas, here, atlas.nearest_market(here)?.spot)
+        } else {
+            Journey::by_way_of_market(atlas, here, &held.piece).filter(|_| held.own)
+        }
     }
 
     fn is_trade_on(&self, now: Time) -> bool {

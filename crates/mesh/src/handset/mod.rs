@@ -179,7 +179,10 @@ impl Handset {
         }
     }
 
-    pub fn note_trade(&mut self, now: Time, is_trading: bool) {
+    pub fn note_trade(&mut self, now: Time, is_trading: bool, is_rush: bool) {
+        if is_rush {
+            self.access.hear_rush(now);
+        }
         if core::mem::replace(&mut self.is_trading, is_trading) != is_trading {
             self.core.wake_at(now);
         }

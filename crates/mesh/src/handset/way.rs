@@ -112,7 +112,10 @@ impl Handset {
                 Some((place, if is_payment { 3 } else { 5 + u8::from(held.piece.is_handed_out) }))
             }
             Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
-            None => None,
+            None => {
+                let here = self.locator.place();
+                self.way_to_market(now, held).map(|_| (here, u8::from(held.piece.is_handed_out)))
+            }
         }
     }
 

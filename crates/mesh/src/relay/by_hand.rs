@@ -102,7 +102,13 @@ impl Relay {
         let way = ways
             .max_by_key(|&(_, way)| way)
             .filter(|&(_, (at, scarcity))| now.since(at) < TRAVEL_GAP_MAX && Parked::is_worth_it(scarcity));
-        let in_trade = journeys.next().filter(|_| self.core.shares.is_market_on(now));
+        let is_from_village =
+            matches!(held.piece.from, End::Pocket(_, from) if !atlas.is_in_square(from.spot));
+        let by_market = || {
+            let villages = atlas.parish(self.id).iter().filter(|_| is_from_village);
+            villages.filter_map(|&it| Journey::by_way_of_market(atlas, it, &held.piece)).next()
+        };
+        let in_trade = journeys.next().or_else(by_market).filter(|_| self.core.shares.is_market_on(now));
         let way = in_trade
             .map(|journey| (journey, Scarcity::from_level(Scarcity::BACKLOG_LONG)))
             .or(way.map(|(journey, (_, it))| (journey, it)));

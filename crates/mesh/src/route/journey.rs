@@ -5,6 +5,9 @@ use harrow_charter::{SiteId, Urgency};
 use crate::wire::{End, Piece};
 use crate::{Atlas, Port};
 
+/// While a market trades, the relays carry texts no further than this.
+const NEAR_KM: f64 = 5.5;
+
 /// A way that people go, between a village and its market.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Journey {
@@ -33,6 +36,18 @@ impl Journey {
         };
         let is_text = piece.port == Port::Post && piece.urgency != Urgency::Payment;
         Self::between(atlas, here, to).filter(|_| is_text)
+    }
+
+    /// The journey from `here` to its market, where a text for someone far away can change hands.
+    pub fn by_way_of_market(atlas: &Atlas, here: SiteId, piece: &Piece) -> Option<Self> {
+        let (End::Pocket(_, place), Some(market)) = (piece.to, atlas.nearest_market(here)) else {
+            return None;
+        };
+        let is_far =
+            atlas.markets.contains(&place.spot) || atlas.charter().survey.km(here, place.spot) > NEAR_KM;
+        let is_text = (piece.port, piece.urgency) == (Port::Post, Urgency::Text);
+        let is_worth_it = is_text && is_far && atlas.nearest_market(place.spot) == Some(market);
+        Self::between(atlas, here, market.spot).filter(|_| is_worth_it)
     }
 
     pub fn km(self, atlas: &Atlas) -> f32 {
