@@ -24,7 +24,7 @@ const PROBE_DOUBLINGS_MAX: u32 = 2;
 /// for such texts were half of all traffic by the evening of a market day, so they are put off, but not for ever.
 const SCARCITY_QUEUEING: f32 = 0.65;
 pub const PROBE_PUT_OFF: Duration = Duration::from_secs(600);
-pub const PROBE_PUT_OFFS_MAX: u32 = 36;
+pub const PROBE_PUT_OFFS_MAX: u32 = 84;
 
 /// How long a missing text may trail the parcel that revealed it before it is reported. It outlasts one retry
 /// on a hop.

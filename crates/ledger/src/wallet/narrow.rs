@@ -33,7 +33,8 @@ pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a
 /// batch costs the relays round the market 2.3 s, and with a second one 1.4 s.
-const SINGLE_GAPS: (Duration, Duration) = (Duration::from_secs(22), Duration::from_secs(10));
+const SINGLE_GAP: Duration = Duration::from_secs(22);
+const SINGLE_GAP_PER_STRAIN: Duration = Duration::from_secs(10);
 const GAPS: (Duration, Duration) = (Duration::from_secs(14), Duration::from_secs(7));
 /// A payment is turned away while the line of batches is longer than this, and this share of its own wait. In a longer
 /// line, more clerks go home with their batches.
@@ -56,7 +57,7 @@ const HOME_STRAIN_MAX: f32 = 0.1;
 const HOME_SCARCITY_MAX: f32 = 1.3;
 const HOME_LOOK: Duration = Duration::from_secs(1800);
 /// For so long after a market the relays are catching up, and its certificates and receipts travel as texts.
-const AFTERMATH: Duration = Duration::from_secs(24 * 3600);
+const AFTERMATH: Duration = Duration::from_secs(48 * 3600);
 
 /// The last that a handset heard of a narrow market's line.
 #[derive(Clone, Copy)]
@@ -71,7 +72,8 @@ pub fn is_throng(turn: &Turn) -> bool {
 }
 
 pub fn batch_gap(turn: &Turn) -> Duration {
-    let (least, per_strain) = if turn.charter.band.channels > 1 { GAPS } else { SINGLE_GAPS };
+    let (least, per_strain) =
+        if turn.charter.band.channels > 1 { GAPS } else { (SINGLE_GAP, SINGLE_GAP_PER_STRAIN) };
     least + per_strain.mul_f32(turn.carrier.strain())
 }
 

@@ -39,7 +39,8 @@ pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charte
 /// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
 /// a frame of its own at each of twenty hops would cost as much as the certificate.
 pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: Address) -> Urgency {
-    let is_near = matches!(asker, Address::InEarshot(_)) || turn.charter.share_market(payer, payee);
+    let is_near = matches!(asker, Address::InEarshot(_))
+        || turn.charter.share_market(payer, payee) && !(turn.is_narrow() && turn.is_queueing());
     if is_near { Urgency::Payment } else { Urgency::Text }
 }
 

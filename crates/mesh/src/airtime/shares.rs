@@ -10,6 +10,8 @@ use crate::hop::Held;
 /// The share of the burst that texts leave for payments, where there is no trade and where it is brisk.
 /// A reserve is airtime that is never used, so keeping the larger one always cost texts a fifth.
 const RESERVE_SHARES: (f32, f32) = (0.17, 0.55);
+/// On a narrow band, payments that were taken home from a market keep trade brisk all night.
+const NARROW_RESERVE_SHARE: f32 = 0.25;
 /// Trade is brisk once this many payment frames have been heard lately.
 const BRISK_FRAMES: f32 = 25.0;
 const TRADE_MEMORY: Duration = Duration::from_secs(900);
@@ -53,6 +55,7 @@ const LATELY_SHARE: f32 = 0.2;
 pub struct Shares {
     duty: Duty,
     rush_share: f32,
+    brisk_reserve_share: f32,
     text_credit: (Time, Duration),
     trade: (Time, f32),
     /// Until when a market is taken to be on.
@@ -90,6 +93,7 @@ impl Shares {
         Self {
             duty: Duty::new(band, start, now),
             rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { RUSH_SHARE },
+            brisk_reserve_share: if band.is_narrow() { NARROW_RESERVE_SHARE } else { RESERVE_SHARES.1 },
             text_credit: (now, TEXT_CREDIT_MAX),
             trade: (now, 0.0),
             market_until: Time::ZERO,
@@ -202,7 +206,7 @@ impl Shares {
             return BYSTANDER_RESERVE_SHARE
                 + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
-        let (least, most) = RESERVE_SHARES;
+        let (least, most) = (RESERVE_SHARES.0, self.brisk_reserve_share);
         least + (most - least) * (self.trade(now) / BRISK_FRAMES).min(1.0)
     }
 
