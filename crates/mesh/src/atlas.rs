@@ -24,6 +24,9 @@ const LISTENING_CHANCE_MIN: f32 = 0.6;
 /// A village is in a relay's parish if this share of its handsets hear a frame, and in a spot's if this.
 const PARISH_SHARES: (f32, f32) = (0.6, 0.45);
 
+/// In the mean village. With a dozen, texts that waited for travellers were still waiting when the day ended.
+const TRAVELLING_HANDSETS: usize = 60;
+
 const NEIGHBOUR_CHANCE: f32 = 0.5;
 /// A long link that happens to be good would put its near end below all its neighbours, and leave
 /// pieces there with no other way on. So a hop falls at least this much for each kilometre.
@@ -176,6 +179,11 @@ impl Atlas {
     /// A village is named by its first site.
     pub(crate) fn village(&self, site: SiteId) -> SiteId {
         self.villages[site.index()]
+    }
+
+    /// Whether villages are so large that on a market day someone comes or goes every few minutes.
+    pub(crate) fn has_travellers(&self) -> bool {
+        self.charter.handsets.len() >= TRAVELLING_HANDSETS * self.village_names.len()
     }
 
     pub(crate) fn village_rank(&self, site: SiteId) -> u16 {

@@ -85,7 +85,7 @@ impl Handset {
     pub(super) fn hear_traveller(&mut self, now: Time, word: &Piece) {
         let Some((made, manifest)) = self.core.hear_traveller(now, word) else { return };
         if made.is_homeward {
-            self.homecoming_heard = Some(now);
+            self.day.homecoming_heard = Some(now);
         }
         self.ways.insert(made, (now, manifest.scarcity));
         let left = word.as_of.map_or(Time::ZERO, |at| at.time(now)) - NOTICING;

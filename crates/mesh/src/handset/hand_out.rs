@@ -1,7 +1,6 @@
 //! A text in a market. It is tried on the crowd, then *handed out* to those who live where its reader does, then
 //! parked. Here the common channel and the relays are needed for payments, so it takes either only when there is room.
 
-use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, SiteId, Urgency};
 
@@ -11,7 +10,7 @@ use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{BAG_LIFE, Held, Parked, patience};
 use crate::route::{Journey, Route};
-use crate::wire::{End, Entry, Hop, Place};
+use crate::wire::Hop;
 
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
 const NEAR_TRIES: u8 = 4;
@@ -21,10 +20,6 @@ const CHOKED_LEVELS: (u8, u8) = (10, 7);
 /// How long a piece is then kept back, and at most in all.
 const HOLD_BACK: Duration = Duration::from_secs(240);
 const HOLD_BACK_MAX: Duration = Duration::from_secs(4 * 3600);
-/// A neighbour who hears this well, and misses every try, is not at home.
-const SURE_CHANCE: f32 = 0.7;
-const TRADE_MEMORY: Duration = Duration::from_secs(60);
-const TRAVEL_MEMORY: Duration = Duration::from_secs(5 * 3600);
 /// While a market trades, a parked piece is handed out again after this, and then whenever its age has doubled.
 const TRADE_PARKING: Duration = Duration::from_secs(600);
 
@@ -56,31 +51,6 @@ impl Handset {
             + u8::from(held.piece.is_handed_out)
     }
 
-    /// The journey that would bring a text on a market day to a neighbour who does not answer, or to someone far away.
-    pub(super) fn way_to_market(&self, now: Time, held: &Held) -> Option<Journey> {
-        let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
-        let End::Pocket(_, place) = held.piece.to else { return None };
-        let may_hand_out = self.relay_handed_out.is_some_and(|at| now.since(at) < BAG_LIFE)
-            && (held.piece.port, held.urgency) == (Port::Post, Urgency::Text)
-            && self.square().is_none()
-            && atlas.parish(here).contains(&atlas.village(here));
-        if !may_hand_out {
-            None
-        } else if place.sf == Sf7 && atlas.chance(here, place.spot, Sf7) > SURE_CHANCE {
-            Journey::between(atlas, here, atlas.nearest_market(here)?.spot)
-        } else {
-            Journey::by_way_of_market(atlas, here, &held.piece).filter(|_| held.own)
-        }
-    }
-
-    fn is_trade_on(&self, now: Time) -> bool {
-        self.trade_heard.is_some_and(|at| now.since(at) < TRADE_MEMORY) && self.was_in_crowd(now)
-    }
-
-    fn is_homeward_travel_on(&self, now: Time) -> bool {
-        self.homecoming_heard.is_some_and(|at| now.since(at) < TRAVEL_MEMORY)
-    }
-
     fn is_for_hand(&self, now: Time, held: &Held) -> bool {
         // Before anyone has been heard to go home, the relays are tried if they can be.
         let is_worth_it = |it: Scarcity| {
@@ -91,40 +61,6 @@ impl Handset {
         held.piece.is_handed_out
             || self.way_home(now, held).is_some_and(|(_, it)| is_worth_it(it))
             || self.way_to_market(now, held).is_some()
-    }
-
-    /// Word of a move costs the relays about as much as the texts that it guides. So none is sent by one who comes to a
-    /// market in trade, nor when it goes home again. `told` is the place whose relays would have had it.
-    pub(super) fn keeps_move_quiet(&mut self, now: Time, told: Place) -> bool {
-        let (atlas, here) = (&self.core.atlas, self.locator.place());
-        let home = self.end().home(atlas);
-        if atlas.markets.contains(&here.spot) && Some(told) == home {
-            self.is_untold = !self.is_told_of_market && self.is_trade_on(now);
-            self.is_told_of_market = !self.is_untold;
-            self.is_untold
-        } else {
-            self.is_told_of_market = false;
-            core::mem::take(&mut self.is_untold) && Some(here) == home && atlas.markets.contains(&told.spot)
-        }
-    }
-
-    /// Someone has told the news, or answered a roll. Whether a piece that was parked for them can now be sent.
-    pub(super) fn welcome(&mut self, now: Time, speaker: End, entries: &[Entry]) -> bool {
-        if entries.iter().any(|entry| entry.is_homeward()) {
-            self.homecoming_heard = Some(now);
-        }
-        let mut any = false;
-        for held in self
-            .core
-            .custody
-            .waiting
-            .iter_mut()
-            .filter(|held| held.parked.is_some() && held.piece.to.pocket() == speaker.pocket())
-        {
-            held.unpark(now);
-            any = true;
-        }
-        any
     }
 
     /// For a piece that has had its tries.

@@ -193,14 +193,14 @@ impl Handset {
                     _ => self.core.arrive(now, piece),
                 },
                 (Hop::All, End::Pocket(..)) if is_relay => {
-                    self.relay_handed_out = Some(now);
+                    self.day.hand_out_heard = Some(now);
                     has_answer |= self.hear_hand_out(now, piece);
                 }
                 (Hop::All, End::Around(_)) if is_relay => self.hear_traveller(now, &piece),
                 (Hop::All, End::Around(_)) => has_answer |= self.hear_roll(now, &piece),
                 (Hop::All, End::Nearby) if !is_relay => {
                     if piece.urgency == Urgency::Payment {
-                        self.trade_heard = Some(now);
+                        self.day.trade_heard = Some(now);
                     }
                     self.core.arrive(now, piece);
                 }

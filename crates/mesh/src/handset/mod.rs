@@ -8,6 +8,7 @@ mod echo;
 mod hand_out;
 mod hear;
 mod locator;
+mod market_day;
 mod narrow;
 mod roll;
 mod speak;
@@ -27,6 +28,7 @@ use self::bag::Bag;
 use self::corner::{Corner, CrowdClock};
 use self::echo::Echoes;
 use self::locator::Locator;
+use self::market_day::MarketDay;
 use self::roll::{ROLL_WAIT, Roll};
 use self::speak::Owed;
 use crate::Port;
@@ -55,13 +57,7 @@ pub struct Handset {
     roll: Roll,
     /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
     ways: BTreeMap<Journey, (Time, Scarcity)>,
-    /// When a relay was last heard to hand a piece out, a payment to be called out, and news of a homeward journey.
-    relay_handed_out: Option<Time>,
-    trade_heard: Option<Time>,
-    homecoming_heard: Option<Time>,
-    /// It came to a market in trade, and the relays were never told.
-    is_untold: bool,
-    is_told_of_market: bool,
+    day: MarketDay,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -120,11 +116,7 @@ impl Handset {
             bag: Bag::default(),
             roll: Roll::default(),
             ways: BTreeMap::new(),
-            relay_handed_out: None,
-            trade_heard: None,
-            homecoming_heard: None,
-            is_untold: false,
-            is_told_of_market: false,
+            day: MarketDay::default(),
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,

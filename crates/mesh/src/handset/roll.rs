@@ -138,6 +138,9 @@ impl Handset {
             }
             !held.piece.bytes.is_empty()
         });
-        self.welcome(now, roll.from, &entries)
+        if entries.iter().any(|entry| entry.is_homeward()) {
+            self.day.homecoming_heard = Some(now);
+        }
+        self.welcome(now, roll.from)
     }
 }

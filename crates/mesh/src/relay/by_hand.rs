@@ -8,7 +8,6 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Held, Parked};
 use crate::route::Journey;
@@ -16,8 +15,6 @@ use crate::wire::{End, Entry, Manifest, Piece};
 
 /// A journey that nobody has made for this long is not waited for.
 const TRAVEL_GAP_MAX: Duration = Duration::from_secs(3600);
-const MARKET_DAY_MEMORY: Duration = Duration::from_secs(5400);
-const MISSES_TO_BE_AWAY: u8 = 2;
 /// How long a mark is not passed on again.
 const LISTED_MEMORY: Duration = Duration::from_secs(900);
 /// An errand is not handed out. It waits for its reader to come home, as most do within this.
@@ -27,12 +24,13 @@ const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 #[derive(Default)]
 pub struct Travel(BTreeMap<Journey, (Time, Scarcity)>);
 
-impl Relay {
-    pub(super) fn is_market_day(&self, now: Time) -> bool {
-        self.core.shares.is_market_on(now)
-            || self.travel.0.values().any(|&(at, _)| now.since(at) < MARKET_DAY_MEMORY)
+impl Travel {
+    pub fn last_heard(&self) -> Option<Time> {
+        self.0.values().map(|&(at, _)| at).max()
     }
+}
 
+impl Relay {
     /// A homecomer's news of what was brought to the market.
     pub(super) fn hear_news(&mut self, now: Time, roll: &Piece) {
         let (End::Around(place), None) = (roll.to, roll.as_of) else { return };
@@ -46,27 +44,6 @@ impl Relay {
             self.core
                 .custody
                 .let_go(|held| held.piece.is_handed_out && entries.contains(&Entry::of(held.gist, false)));
-        }
-    }
-
-    /// A reader who misses two tries is most likely at the market, and so is one who has missed another piece.
-    pub(super) fn miss_on_market_day(&mut self, now: Time, held: &mut Held) {
-        let End::Pocket(pocket, place) = held.piece.to else { return };
-        let is_missed =
-            |other: &Held| other.piece.to.pocket() == Some(pocket) && other.pocket_misses > MISSES_TO_BE_AWAY;
-        if held.pocket_misses == 0
-            && (held.piece.is_handed_out || self.core.custody.waiting.iter().any(is_missed))
-        {
-            held.pocket_misses = MISSES_TO_BE_AWAY;
-        }
-        let is_text = (held.piece.port, held.urgency) == (Port::Post, Urgency::Text);
-        if is_text && !held.piece.is_handed_out && held.pocket_misses >= MISSES_TO_BE_AWAY - 1 {
-            (held.piece.is_handed_out, held.pocket_misses) =
-                (true, held.pocket_misses.max(MISSES_TO_BE_AWAY));
-            let mut copy = Held { is_for_earshot: true, sendings: 0, ..held.clone() };
-            copy.piece.to = End::Pocket(pocket, self.core.atlas.nearest_market(place.spot).unwrap_or(place));
-            copy.put_off(now);
-            self.core.hold(now, copy);
         }
     }
 
@@ -92,47 +69,51 @@ impl Relay {
             .let_go(|held| held.gist == gist && held.urgency == Urgency::Errand && held.parked.is_some());
     }
 
-    /// Says a piece for the market to a village that is on its way there, and parks it.
+    /// Says a piece to a village that is on its way to market, and parks it.
     pub(super) fn hand_out(&mut self, now: Time, held: &mut Held) {
         self.redirect(now, held);
         let atlas = &self.core.atlas;
-        let mut journeys =
-            atlas.parish(self.id).iter().filter_map(|&it| Journey::of_piece(atlas, it, &held.piece));
-        let ways = journeys.clone().filter_map(|journey| Some((journey, *self.travel.0.get(&journey)?)));
-        let way = ways
-            .max_by_key(|&(_, way)| way)
-            .filter(|&(_, (at, scarcity))| now.since(at) < TRAVEL_GAP_MAX && Parked::is_worth_it(scarcity));
-        let is_from_village =
-            matches!(held.piece.from, End::Pocket(_, from) if !atlas.is_in_square(from.spot));
-        let by_market = || {
-            let villages = atlas.parish(self.id).iter().filter(|_| is_from_village);
-            villages.filter_map(|&it| Journey::by_way_of_market(atlas, it, &held.piece)).next()
-        };
-        let in_trade = journeys.next().or_else(by_market).filter(|_| self.core.shares.is_market_on(now));
-        let way = in_trade
-            .map(|journey| (journey, Scarcity::from_level(Scarcity::BACKLOG_LONG)))
-            .or(way.map(|(journey, (_, it))| (journey, it)));
-        if let Some((journey, scarcity)) = way
-            && !held.piece.is_handed_out
-            && !atlas.markets.iter().any(|&market| atlas.chance(self.id, market, Sf7) > 0.5)
+        if held.piece.is_handed_out
+            || atlas.markets.iter().any(|&market| atlas.chance(self.id, market, Sf7) > 0.5)
         {
-            let parked = Parked::new(atlas, held.due, journey, scarcity);
-            let for_market = held.piece.to;
-            // It will have gone home by then, or be missed there.
-            if let (Some(pocket), Some(home)) = (for_market.pocket(), for_market.home(atlas))
-                && in_trade.is_some()
-                && !self.whereabouts.is_told(pocket)
-            {
-                (held.piece.to, held.piece.as_of) = (End::Pocket(pocket, home), None);
-            }
-            if held.urgency == Urgency::Errand {
-                held.parked = Some(Parked { until: now + ERRAND_PARKING, ..parked });
-                return;
-            }
+            return;
+        }
+        let in_trade = self.journey_in_trade(now, &held.piece);
+        let jammed = in_trade.map(|journey| (journey, Scarcity::from_level(Scarcity::BACKLOG_LONG)));
+        let Some((journey, scarcity)) = jammed.or_else(|| self.journey_by_word(now, &held.piece)) else {
+            return;
+        };
+        let (parked, to) = (Parked::new(atlas, held.due, journey, scarcity), held.piece.to);
+        // When its parking ends, a reader who sent no word is best looked for at home.
+        if let (Some(pocket), Some(home)) = (to.pocket(), to.home(atlas))
+            && in_trade.is_some()
+            && !self.whereabouts.is_told(pocket)
+        {
+            (held.piece.to, held.piece.as_of) = (End::Pocket(pocket, home), None);
+        }
+        if held.urgency == Urgency::Errand {
+            held.parked = Some(Parked { until: now + ERRAND_PARKING, ..parked });
+        } else {
             (held.piece.is_handed_out, held.parked) = (true, Some(parked));
             held.handicap = self.handicap(&held.piece);
-            let piece = Piece { to: for_market, ..held.piece.clone() };
-            self.core.hold(now, Held { piece, is_for_earshot: true, parked: None, ..held.clone() });
+            self.say_to_village(now, held, to);
         }
+    }
+
+    pub(super) fn say_to_village(&mut self, now: Time, held: &Held, to: End) {
+        let piece = Piece { to, ..held.piece.clone() };
+        self.core.hold(
+            now,
+            Held { piece, is_for_earshot: true, parked: None, sendings: 0, route: None, ..held.clone() },
+        );
+    }
+
+    /// A journey that would bring the piece, and that word has lately come of by way of busy relays.
+    fn journey_by_word(&self, now: Time, piece: &Piece) -> Option<(Journey, Scarcity)> {
+        let atlas = &self.core.atlas;
+        let journeys = atlas.parish(self.id).iter().filter_map(|&it| Journey::of_piece(atlas, it, piece));
+        let ways = journeys.filter_map(|journey| Some((journey, *self.travel.0.get(&journey)?)));
+        let (journey, (at, scarcity)) = ways.max_by_key(|&(_, way)| way)?;
+        (now.since(at) < TRAVEL_GAP_MAX && Parked::is_worth_it(scarcity)).then_some((journey, scarcity))
     }
 }

@@ -28,9 +28,6 @@ const MISSES_TO_MOVE_ON: u8 = 4;
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
 
-/// One who was only overheard at a market may go home without a word. Texts follow it there for this long.
-const UNTOLD_LIFE: Duration = Duration::from_secs(900);
-
 impl Relay {
     /// Any piece that is heard says where its sender was.
     pub(super) fn learn_from(&mut self, now: Time, piece: &Piece) {
@@ -87,10 +84,7 @@ impl Relay {
     pub(super) fn redirect(&self, now: Time, held: &mut Held) {
         let End::Pocket(pocket, place) = held.piece.to else { return };
         let Some((known, as_of)) = self.whereabouts.find(&self.core.atlas, now, pocket) else { return };
-        let may_have_gone_home = self.core.atlas.markets.contains(&known.spot)
-            && !self.whereabouts.is_told(pocket)
-            && now.since(as_of) > UNTOLD_LIFE;
-        if may_have_gone_home && held.urgency != Urgency::Payment {
+        if held.urgency != Urgency::Payment && self.may_have_gone_home(now, pocket, known, as_of) {
             return;
         }
         let believed = match held.piece.as_of {

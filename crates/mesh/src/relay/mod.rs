@@ -12,6 +12,7 @@ mod fairness;
 mod find;
 mod hear;
 mod market;
+mod market_day;
 mod posers;
 mod rivals;
 mod speak;
