@@ -9,7 +9,7 @@ use harrow_base::Time;
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, Pace, RESEND, STRANDED};
+use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, PROBE_WAIT_MAX, Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Notice};
@@ -25,6 +25,7 @@ pub struct Outgoing {
     probe_due: Option<Time>,
     /// Probes since the recipient was last heard from.
     probes: u32,
+    probed_at: Time,
     /// How often the next probe has been put off.
     put_offs: u32,
 }
@@ -58,6 +59,7 @@ impl Outgoing {
             flights: VecDeque::new(),
             probe_due: None,
             probes: 0,
+            probed_at: Time::ZERO,
             put_offs: 0,
         }
     }
@@ -156,13 +158,19 @@ impl Outgoing {
         self.probe_due.take_if(|due| *due <= now)?;
         let unacked = self.unacked()?;
         let is_holding_up = self.sent().position < self.written();
+        if self.probes > 0 && now < self.probed_at + self.pace.probe_wait(self.probes) {
+            self.probe_due = Some(now + PROBE_PUT_OFF);
+            return None;
+        }
         if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
         {
             (self.probe_due, self.put_offs) = (Some(now + PROBE_PUT_OFF), self.put_offs + 1);
             return None;
         }
         (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
-        self.probe_due = Some(now + self.pace.probe_wait(self.probes));
+        // A longer wait is cut short if the relays have come to rest by then.
+        (self.probed_at, self.probe_due) =
+            (now, Some(now + self.pace.probe_wait(self.probes).min(PROBE_WAIT_MAX)));
         let is_overdue = now.since(self.outbox[self.acked as usize].at) >= OVERDUE;
         let pressing = is_overdue || is_holding_up;
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };

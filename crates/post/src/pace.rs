@@ -15,8 +15,8 @@ const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 3000);
 const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
 /// Each wait for a probe is this many times the last, up to the most.
 const PROBE_FACTOR: u32 = 3;
-const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
-/// After this many unanswered probes, the most doubles with each, this many times.
+pub const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
+/// After this many unanswered probes past busy relays, the most doubles with each, this many times.
 const BRISK_PROBES: u32 = 1;
 const PROBE_DOUBLINGS_MAX: u32 = 2;
 
@@ -98,8 +98,11 @@ impl Pace {
 
     /// From a text to the first probe, and from each probe to the next.
     pub fn probe_wait(self, probes: u32) -> Duration {
-        let doublings =
-            if self.first_probe > IDLE.first_probe { probes.saturating_sub(BRISK_PROBES) } else { 0 };
+        let doublings = if self.first_probe >= BUSY_FARTHER.first_probe {
+            probes.saturating_sub(BRISK_PROBES)
+        } else {
+            0
+        };
         let most = PROBE_WAIT_MAX * (1 << doublings.min(PROBE_DOUBLINGS_MAX));
         self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes)).min(most)
     }
