@@ -14,6 +14,8 @@ const QUEUE_LIFE: Duration = Duration::from_secs(60);
 /// With less airtime than this a relay carries nothing at a payment's urgency that is for one payer alone.
 const SINGLES_RESERVE: Duration = Duration::from_secs(5);
 
+const LOUD_CHANCE: f32 = 0.85;
+
 impl Relay {
     /// Says whether the piece is worth carrying at all.
     pub(super) fn sort_for_market(&self, now: Time, held: &mut Held) -> bool {
@@ -44,6 +46,11 @@ impl Relay {
             && matches!(piece.from, End::Relay(_))
             && self.is_at_market(piece.to)
             && self.core.shares.is_market_on(now)
+    }
+
+    /// Whether a miss there is no reason to let another relay try.
+    pub(super) fn is_loud_at(&self, end: End) -> bool {
+        matches!(end, End::Pocket(_, place) if self.core.atlas.chance(self.id, place.spot, place.sf) > LOUD_CHANCE)
     }
 
     fn is_at_market(&self, end: End) -> bool {
