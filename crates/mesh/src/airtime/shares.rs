@@ -49,6 +49,9 @@ const ACK_RESERVE: Duration = Duration::from_millis(200);
 /// And on a handset, for two. A ward's answer that goes unacked is sent three more times by a relay that can least afford it.
 const HANDSET_ACK_RESERVE: Duration = Duration::from_millis(85);
 const ANSWER_RESERVE: Duration = Duration::from_millis(600);
+/// What asides leave on a relay that trade keeps busy, so that batches, tours and seals never wait for airtime.
+/// It halved the mean wait in a storm: `journal/market-storms.md`.
+const ASIDE_RESERVE: Duration = Duration::from_secs(5);
 /// The pace of this last share of the window tells early that a relay is getting busy.
 const LATELY_SHARE: f32 = 0.2;
 
@@ -74,13 +77,19 @@ pub struct Shares {
 pub struct Allowance {
     pub headroom: Duration,
     by_urgency: [Duration; 3],
+    /// How busy trade keeps this radio, from 0 to 1.
+    busy: f32,
 }
 
 impl Allowance {
     /// What a ward has answered has cost far more than what is on its way there, so it has the last of the airtime.
     pub fn for_piece(self, held: &Held) -> Duration {
-        let left = if held.is_fresh_payment() { ANSWER_RESERVE } else { Duration::ZERO };
-        self.of(held.urgency).saturating_sub(left)
+        let for_answers = if held.is_fresh_payment() { ANSWER_RESERVE } else { Duration::ZERO };
+        let allowed = self.of(held.urgency).saturating_sub(for_answers);
+        if !held.is_aside {
+            return allowed;
+        }
+        allowed.saturating_sub(ASIDE_RESERVE.mul_f32(self.busy)).max(self.of(Urgency::Errand))
     }
 
     pub fn of(self, urgency: Urgency) -> Duration {
@@ -117,6 +126,7 @@ impl Shares {
         Allowance {
             headroom,
             by_urgency: [headroom.saturating_sub(turn + ACK_RESERVE), text, spare(ERRAND_RESERVE_SHARE)],
+            busy: (self.paying(now) / PAYING_PACE_FULL).min(1.0),
         }
     }
 

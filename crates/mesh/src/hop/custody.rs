@@ -35,6 +35,8 @@ pub struct Held {
     pub audience: Option<WardId>,
     /// It is said once to whoever is in earshot, and not acked.
     pub is_for_earshot: bool,
+    /// It serves one payment, and gives way to what serves many or is half done.
+    pub is_aside: bool,
     pub parked: Option<Parked>,
     /// It queues as if it had come this much later.
     pub handicap: Duration,
@@ -64,6 +66,7 @@ impl Held {
             own: false,
             audience: None,
             is_for_earshot: false,
+            is_aside: false,
             parked: None,
             handicap: Duration::ZERO,
             urgency: piece.urgency,
@@ -81,15 +84,23 @@ impl Held {
 
     /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
     /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
-    /// which a witness catches up, since the rest may be in vain until it has.
-    fn rank(&self) -> (Urgency, bool, bool, Time) {
+    /// which a witness catches up, since the rest may be in vain until it has. The ledger's pieces pass the post's:
+    /// they are asked for again, so hours in a queue would multiply them.
+    fn rank(&self) -> (Urgency, bool, bool, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
             || self.is_for_earshot && self.piece.is_handed_out
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
         let is_brief = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
             && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
-        (self.urgency, !is_brief, !goes_ahead, self.since + self.handicap)
+        (
+            self.urgency,
+            self.is_aside,
+            !is_brief,
+            !goes_ahead,
+            self.piece.port == Port::Post,
+            self.since + self.handicap,
+        )
     }
 
     /// Whether its route is that of an early sending, which may well have got there. Trying the same relay

@@ -55,7 +55,9 @@ impl Relay {
             }
             return true;
         }
-        if is_trade {
+        // Certificates and receipts on their way to payees and payers may go on all night, and need no reserve.
+        let is_of_ward = |piece: &Piece| piece.from.pocket().and(piece.to.pocket()).is_none();
+        if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment && is_of_ward(piece)) {
             self.core.shares.hear_trade(now);
         }
         let is_from_market = |piece: &Piece| matches!(piece.from, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
@@ -63,7 +65,7 @@ impl Relay {
             self.core.shares.hear_full_batch(now);
         }
         if self.core.atlas.is_in_square(frame.speaker.site()) {
-            self.ears.hear(now, last_end, heard, &frame);
+            self.ears.hear(now, heard, &frame);
         }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
@@ -105,7 +107,7 @@ impl Relay {
             self.beacons.hailed(now, heard.tuning.sf, heard.snr_db);
             self.core.wake_at(now);
         } else if let End::Pocket(pocket, place) = frame.body.speakers_end(frame.speaker)
-            && (link.is_some() || frame.body.echo.is_some())
+            && (link.is_some() || is_copy)
         {
             self.learn(now, pocket, place, now);
         }

@@ -55,10 +55,8 @@ const SENDINGS_MAX: u8 = 40;
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
 const ERRAND_WAIT_FACTOR: u32 = 8;
-/// A text queues as if it had come this much later than it did, so that the ledger's receipts pass a backlog.
+/// A text queues as if it had come this much later than it did, so that acks which have waited their time pass a backlog.
 const TEXT_HANDICAP: Duration = Duration::from_secs(1200);
-/// On a narrow band a market leaves a backlog of many hours, and what the ledger sent twice in that time would add to it.
-const NARROW_TEXT_HANDICAP: Duration = Duration::from_secs(12 * 3600);
 /// And later again the further it goes, since one far text takes the airtime of several near ones,
 const HANDICAP_PER_KM: Duration = Duration::from_secs(200);
 const HANDICAP_KM_MAX: f64 = 15.0;
@@ -189,9 +187,10 @@ impl Relay {
     fn take(&mut self, now: Time, mut held: Held) {
         if self.is_end_of(held.piece.to) {
             return self.core.arrive(now, held.piece);
-        } else if self.spent.contains(now, &held.piece) || !self.sort_for_market(now, &mut held) {
+        } else if self.spent.contains(now, &held.piece) {
             return;
         }
+        self.sort_for_market(now, &mut held);
         held.due = now + self.company_wait(held.urgency);
         if held.piece.port == Port::Post {
             self.hand_out(now, &mut held);
@@ -206,9 +205,7 @@ impl Relay {
         };
         let km = self.core.atlas.charter().survey.km(from.spot, to.spot);
         let by_hand = if piece.is_handed_out { HANDED_OUT_HANDICAP } else { Duration::ZERO };
-        let least =
-            if self.core.atlas.charter().band.is_narrow() { NARROW_TEXT_HANDICAP } else { TEXT_HANDICAP };
-        least + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX)) + by_hand
+        TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX)) + by_hand
     }
 
     fn company_wait(&mut self, urgency: Urgency) -> Duration {
