@@ -21,9 +21,12 @@ const DRY_SEATS: usize = 2;
 /// It begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`
 /// has the trials behind all of these.
 const REST: Duration = Duration::from_secs(45);
-/// When airtime comes back, it goes on so for a while with shorter rests, or every lobby would empty at once.
+/// When airtime comes back, it goes on so with shorter rests, for this long and until its backlog has gone. Otherwise
+/// every lobby would empty at once.
 const CAREFUL_SPELL: Duration = Duration::from_secs(300);
 const SHORT_REST: Duration = Duration::from_secs(20);
+/// Seats that have airtime finish a tour within this.
+const SHORT_SILENCE: Duration = Duration::from_secs(30);
 /// A tour that has not been heard of for this long is lost.
 const TOUR_SILENCE: Duration = Duration::from_secs(300);
 /// Where a market's worth of orders is waiting behind it, it is more likely that its seal went unheard.
@@ -91,8 +94,16 @@ impl Lobby {
         self.under_way.remove(&batch);
     }
 
-    fn has_rested(&self, now: Time, rest: Duration, orders_waiting: usize) -> bool {
-        let silence = if orders_waiting >= CROWDED_ORDERS { CROWDED_SILENCE } else { TOUR_SILENCE };
+    fn is_careful(&self, now: Time) -> bool {
+        now < self.careful_until || self.waiting.values().any(|&came| now.since(came) > REST)
+    }
+
+    fn has_rested(&self, now: Time, is_dry: bool, orders_waiting: usize) -> bool {
+        let (rest, silence) = match is_dry {
+            false => (SHORT_REST, SHORT_SILENCE),
+            true if orders_waiting >= CROWDED_ORDERS => (REST, CROWDED_SILENCE),
+            true => (REST, TOUR_SILENCE),
+        };
         self.under_way.values().all(|&heard| now.since(heard) >= silence)
             && now.since(self.stirred_at.max(self.began_at)) >= rest
             || now.since(self.began_at) >= REST_MAX
@@ -121,11 +132,10 @@ impl Witness {
         if is_dry {
             self.lobby.careful_until = turn.now + CAREFUL_SPELL;
         }
-        let rest = if is_dry { REST } else { SHORT_REST };
         let batches = self.lobby.waiting.keys().filter_map(|&batch| self.hearsay.submission(batch));
         let orders = batches.map(|(it, _)| it.batch.orders.len()).sum();
-        if turn.now < self.lobby.careful_until
-            && (!self.lobby.has_rested(turn.now, rest, orders) || turn.is_dry())
+        if self.lobby.is_careful(turn.now)
+            && (!self.lobby.has_rested(turn.now, is_dry, orders) || turn.is_dry())
         {
             return;
         }
@@ -143,7 +153,9 @@ impl Witness {
             Some((if is_oldests_turn { 0 } else { size }, Reverse(*came)))
         };
         self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());
-        if let Some((&batch, _)) = self.lobby.waiting.iter().max_by_key(|&it| rank(it)) {
+        let is_free = |batch| self.means.may_overdraw(turn.now) || self.can_afford(turn, batch);
+        let free = self.lobby.waiting.iter().filter(|(batch, _)| is_free(**batch));
+        if let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) {
             self.lobby.waiting.remove(&batch);
             (self.lobby.began_at, self.lobby.departures) = (turn.now, self.lobby.departures.wrapping_add(1));
             self.set_out(turn, batch);

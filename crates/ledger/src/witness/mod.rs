@@ -11,6 +11,7 @@ mod hearsay;
 mod inquiry;
 mod lobby;
 pub(crate) mod locks;
+mod means;
 mod nudges;
 mod statements;
 mod supplies;
@@ -34,6 +35,7 @@ use self::guests::Guests;
 use self::hearsay::Hearsay;
 use self::lobby::Lobby;
 use self::locks::{Locks, Paper};
+use self::means::Means;
 use self::nudges::Nudges;
 use self::supplies::Supplies;
 use self::telling::Told;
@@ -58,6 +60,7 @@ pub struct Witness {
     told: Told,
     guests: Guests,
     lobby: Lobby,
+    means: Means,
     trips: Trips,
     absences: Absences,
     catch_up: CatchUp,
@@ -92,6 +95,7 @@ impl Witness {
             told: Told::default(),
             guests: Guests::default(),
             lobby: Lobby::default(),
+            means: Means::default(),
             trips: Trips::new(turn.charter, ward),
             absences: Absences::default(),
             catch_up: CatchUp::new(turn, start),

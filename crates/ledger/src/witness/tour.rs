@@ -109,6 +109,7 @@ impl Witness {
         }
         step.tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
         self.guests.hear_step(&step);
+        self.note_means(turn, &step);
         if self.hearsay.certificate(batch, &self.books).is_none() {
             self.lobby.hear_of_tour(turn.now, batch);
         }
@@ -174,8 +175,6 @@ impl Witness {
             return self.guests.admit(guest);
         }
         let Guest { from, mut step, .. } = guest;
-        // By a seat that could not get the batch. It gains no vote here, and must go on all the same.
-        let is_handed_back = step.trip.visited.contains(self.seat) && step.takers.is_empty();
         if !step.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
             (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
         }
@@ -194,7 +193,8 @@ impl Witness {
         }
         step.trip = step.trip.past(self.seat);
         step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
-        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) || is_handed_back {
+        self.note_means(turn, &step);
+        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) {
             self.pass_tour(turn, step);
         }
     }
