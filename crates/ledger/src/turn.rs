@@ -16,6 +16,8 @@ use crate::wallet::Notice;
 const QUEUEING: f32 = 0.85;
 /// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
 const QUEUE_FACTOR: u32 = 4;
+/// From this scarcity they have more waiting than they can soon send.
+const BACKLOGGED: f32 = 1.0;
 /// What has gone unanswered is left for this share of its silence, up to a limit.
 const REST_SHARE: f32 = 0.5;
 const REST_MAX: Duration = Duration::from_secs(640);
@@ -84,6 +86,10 @@ impl Turn<'_> {
 
     pub fn is_queueing(&self) -> bool {
         self.carrier.scarcity() >= QUEUEING
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.carrier.scarcity() >= BACKLOGGED
     }
 
     /// Whether this node has too little airtime in hand to send a full frame, as after a start.

@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, SEATS, Urgency};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::Heard;
 use super::bustle::Bustle;
@@ -241,8 +242,11 @@ impl Purse {
         if objections.contains(&Objection::Settled) && is_repeated {
             self.ask_if_closed(turn);
         }
-        if objections.contains(&Objection::Funds) {
-            self.evidence.doubt(turn);
+        let votes = heard.certificate.tally.votes.iter();
+        let doubters =
+            votes.filter(|(_, objections)| objections.get(&(place as u8)) == Some(&Objection::Funds));
+        if let Some((&seat, _)) = doubters.choose(turn.dice) {
+            self.evidence.doubt(turn, turn.charter.ward(self.ward).seats[seat]);
             self.prove_funds(turn);
         }
         // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.

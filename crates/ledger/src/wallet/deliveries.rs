@@ -30,6 +30,8 @@ const PROMPT_SPELL: Duration = Duration::from_secs(1800);
 /// A handset that has just started earns a try within this many of the shortest waits.
 const PUT_OFFS_MAX: u32 = 8;
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
+/// Behind a backlog it is tried after half its silence, up to this. A storm leaves thousands of payers asking.
+const BACKLOG_AGAIN_MAX: Duration = Duration::from_secs(10_800);
 /// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
 /// relays. In a throng it is fewer still.
 const TRIES_PER_SEARCH: u32 = 2;
@@ -126,14 +128,18 @@ impl Delivery {
 
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.was_called(turn, bustle);
-        let is_overdue = self.tries >= PROMPT_TRIES || self.silence(turn.now) >= PROMPT_SPELL;
+        let is_overdue = self.tries >= PROMPT_TRIES
+            || self.silence(turn.now) >= PROMPT_SPELL
+            || turn.is_backlogged() && self.searches > 0 && !is_near;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);
         turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        let wait = if is_overdue {
+        let wait = if is_overdue && turn.is_backlogged() {
+            (self.silence(turn.now) / 2).clamp(SLOW_AGAIN, BACKLOG_AGAIN_MAX)
+        } else if is_overdue {
             SLOW_AGAIN
         } else if narrow::is_throng(turn) {
             narrow::ASK_GAP

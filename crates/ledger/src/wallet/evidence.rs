@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_charter::{Address, MemberId, RelayId, Urgency, WardId};
 
 use super::drawer::{Drawer, Held};
 use super::till::Till;
@@ -71,6 +71,8 @@ pub struct Evidence {
     shown_at: Time,
     /// How often something has been shown again since a payment last went through.
     doubts: u32,
+    /// A witness that has since said that it has not seen the money.
+    doubter: Option<RelayId>,
 }
 
 impl Evidence {
@@ -113,8 +115,10 @@ impl Evidence {
             self.before = core::mem::replace(&mut self.shown, shown);
             self.shown_at = turn.now;
         }
+        // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
+        let to = self.doubter.map_or(Address::Ward(home), Address::Relay);
         for record in records {
-            turn.send(Address::Ward(home), Urgency::Payment, &Message::Show { record });
+            turn.send(to, Urgency::Payment, &Message::Show { record });
         }
         true
     }
@@ -131,7 +135,8 @@ impl Evidence {
     }
 
     /// The witnesses have not seen the money. First the last showing is taken back, and then all of them.
-    pub fn doubt(&mut self, turn: &Turn) {
+    pub fn doubt(&mut self, turn: &Turn, doubter: RelayId) {
+        self.doubter = Some(doubter);
         if turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts)) {
             (self.shown, self.doubts) = (core::mem::take(&mut self.before), self.doubts + 1);
         }
@@ -139,6 +144,6 @@ impl Evidence {
 
     /// The witnesses have voted for a payment.
     pub fn trust(&mut self) {
-        self.doubts = 0;
+        (self.doubts, self.doubter) = (0, None);
     }
 }

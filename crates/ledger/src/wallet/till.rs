@@ -27,6 +27,8 @@ const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
+/// Between wards a question can queue for hours at relays that neither end hears, and each that is asked is answered.
+const ASK_AGAIN_AFAR: Backoff = Backoff::secs(1200, 5 * 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
 /// How often a question that no payment waits for is put off because relays are queueing.
 const PUT_OFFS_MAX: u32 = 30;
@@ -264,9 +266,13 @@ impl Till {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;
             };
-            // An errand would only lie in a queue, beside the same one from last time.
-            if !question.is_urgent && turn.is_queueing() && question.put_offs < PUT_OFFS_MAX {
-                let (due, put_offs) = (turn.after_about(FIRST_ASK * 2), question.put_offs + 1);
+            // It would only lie in a queue, beside the same one from last time.
+            let is_first = question.tries + drawer.inexact == 0;
+            let is_busy = if is_first { turn.is_queueing() } else { turn.is_backlogged() };
+            if !question.is_urgent && is_busy && question.put_offs < PUT_OFFS_MAX {
+                // It waits out a market, however long.
+                let put_offs = question.put_offs + u32::from(!turn.carrier.is_in_crowd());
+                let due = turn.after_about(FIRST_ASK * 2);
                 drawer.question = Some(Question { due, put_offs, ..question });
                 continue;
             }
@@ -274,9 +280,10 @@ impl Till {
             let Question { challenge, is_urgent, tries, .. } = question;
             // The nearest seat may be the trouble, so later tries go to one picked by chance.
             let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
-            let to = if tries + drawer.inexact == 0 { Address::Ward(ward) } else { Address::Relay(any_seat) };
+            let to = if is_first { Address::Ward(ward) } else { Address::Relay(any_seat) };
+            let again = if turn.charter.wards.len() > 1 { ASK_AGAIN_AFAR } else { ASK_AGAIN };
             let (urgency, again) =
-                if is_urgent { (Urgency::Payment, ASK_AGAIN_URGENTLY) } else { (Urgency::Errand, ASK_AGAIN) };
+                if is_urgent { (Urgency::Payment, ASK_AGAIN_URGENTLY) } else { (Urgency::Text, again) };
             turn.send(
                 to,
                 urgency,
@@ -285,7 +292,8 @@ impl Till {
             let queued =
                 turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)).min(ASK_AGAIN_URGENTLY.longest);
             let wait = again.after(tries).max(queued);
-            drawer.question = Some(Question { due: turn.after_about(wait), tries: tries + 1, ..question });
+            let due = turn.after_about(wait);
+            drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, ..question });
         }
     }
 

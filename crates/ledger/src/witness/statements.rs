@@ -14,6 +14,8 @@ use crate::turn::Turn;
 const REDRAFTS_MAX: u32 = 3;
 /// No longer than a handset waits before it asks again.
 const ERRAND_SPELL: Duration = Duration::from_secs(600);
+/// Behind a backlog, a question that is asked again has most likely been answered, and the answer is in a queue.
+const BACKLOG_SPELL: Duration = Duration::from_secs(4 * 3600);
 /// What a lying witness adds to a member's takings.
 const INFLATION: i128 = 1_000_000;
 
@@ -97,7 +99,8 @@ impl Witness {
         let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
         // Errands that were asked an hour apart can leave their queue together. They count as one lap.
-        let spell = (turn.now.as_secs() / ERRAND_SPELL.as_secs() % u64::from(Trip::LAPS)) as u8;
+        let spell = if turn.is_backlogged() { BACKLOG_SPELL } else { ERRAND_SPELL };
+        let spell = (turn.now.as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
         let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
         if self.trips.is_ahead(turn.now, Reference([a, b, c]), trip, signatures) {
             self.pass_statement(turn, statement, errand);
@@ -106,7 +109,7 @@ impl Witness {
 
     pub(super) fn pass_statement(&mut self, turn: &mut Turn, statement: Statement, errand: Errand) {
         let Errand { asker, trip, redrafts, is_urgent } = errand;
-        let urgency = if is_urgent { Urgency::Payment } else { Urgency::Errand };
+        let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
         let stops = QUORUM.saturating_sub(statement.endorsement.count());
         let may_finish = redrafts <= REDRAFTS_MAX && stops <= self.stops_left(turn, trip.visited);
         if statement.has_quorum() {

@@ -15,7 +15,7 @@ use crate::message::{Step, Trip};
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
 
-const REMEMBERED_MAX: usize = 256;
+const REMEMBERED_MAX: usize = 1024;
 /// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.

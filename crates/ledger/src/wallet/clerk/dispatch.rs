@@ -38,6 +38,8 @@ const ANY_SEAT_CHANCE: f64 = 0.33;
 const DOUBLINGS_MAX: u32 = 2;
 /// How long a batch is remembered after that, in case its seal comes late.
 const SEAL_WAIT: Duration = Duration::from_secs(3600);
+/// With batches kept further apart than this, a lost one was most likely dropped by a dry relay, and must not add to its queue.
+const HEAD_OF_LINE_GAP_MAX: Duration = Duration::from_secs(10);
 const SENT_MAX: usize = 8;
 
 pub(super) struct Sent {
@@ -98,7 +100,10 @@ impl Sent {
 
         if self.away.is_some() {
             return Some(now + GLANCE);
-        } else if self.sendings == 1 && !bustle.lane(ticket.ward).is_silent(now) {
+        } else if self.sendings == 1
+            && gap <= HEAD_OF_LINE_GAP_MAX
+            && !bustle.lane(ticket.ward).is_silent(now)
+        {
             // A batch that was lost once has had its wait, but those who come after must allow for it.
             bustle.line.join(now, gap);
             return None;
