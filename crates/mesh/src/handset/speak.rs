@@ -278,6 +278,7 @@ impl Handset {
             (Hop::All, None) if matches!(to, End::Around(_)) => (self.end().home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             _ if matches!(to, End::Room(_)) && self.is_narrow() => Hint::ROOM,
+            (Hop::Pocket, _) if is_hand_out && self.square().is_none() => Hint::ALL,
             (Hop::Pocket, _) if is_for_one && is_hand_out => (to.home(&self.core.atlas))
                 .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),

@@ -25,8 +25,9 @@ const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 pub struct Travel(BTreeMap<Journey, (Time, Scarcity)>);
 
 impl Travel {
-    pub fn last_heard(&self) -> Option<Time> {
-        self.0.values().map(|&(at, _)| at).max()
+    /// When each journey was last heard of.
+    pub fn journeys(&self) -> impl Iterator<Item = (Journey, Time)> {
+        self.0.iter().map(|(&journey, &(at, _))| (journey, at))
     }
 }
 

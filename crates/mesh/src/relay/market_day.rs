@@ -11,15 +11,21 @@ use crate::route::Journey;
 use crate::wire::{End, Piece, Place, Pocket};
 
 /// From the last early comer's word to the first homecomer's news is about an hour.
-const MEMORY: Duration = Duration::from_secs(5400);
+const OUTWARD_MEMORY: Duration = Duration::from_secs(5400);
+const HOMEWARD_MEMORY: Duration = Duration::from_secs(2400);
 const MISSES_TO_BE_AWAY: u8 = 2;
 /// One who was only overheard at a market may go home without a word. Texts follow it there for this long.
 const UNTOLD_LIFE: Duration = Duration::from_secs(900);
 
 impl Relay {
     pub(super) fn is_market_day(&self, now: Time) -> bool {
-        let is_travel_on = self.travel.last_heard().is_some_and(|at| now.since(at) < MEMORY);
-        self.core.atlas.has_travellers() && (self.core.shares.is_market_on(now) || is_travel_on)
+        let atlas = &self.core.atlas;
+        // A handset in the market town takes itself to have moved to the square on any day.
+        let is_from_town = |it: Journey| atlas.markets.iter().any(|&market| atlas.village(market) == it.village);
+        let is_travel_on = self.travel.journeys().any(|(journey, at)| {
+            now.since(at) < if journey.is_homeward { HOMEWARD_MEMORY } else { OUTWARD_MEMORY } && !is_from_town(journey)
+        });
+        atlas.has_travellers() && (self.core.shares.is_market_on(now) || is_travel_on)
     }
 
     /// For a handset that was last known to be at this place, and when.
