@@ -20,6 +20,9 @@ const RECORDS_MAX: usize = 4;
 /// again for this long.
 const IN_TRANSIT: Backoff = Backoff::secs(30, 240);
 
+/// Every so many doubts are of all that was ever shown. An earlier showing may have been lost, and not missed until now.
+const DOUBTS_OF_ALL: u32 = 3;
+
 /// What the member's witnesses are believed to have seen of one ward's payments.
 #[derive(Clone, Default)]
 struct Shown {
@@ -134,11 +137,14 @@ impl Evidence {
         }
     }
 
-    /// The witnesses have not seen the money. First the last showing is taken back, and then all of them.
+    /// The witnesses have not seen the money. First the last showing is taken back, and in the end all of them.
     pub fn doubt(&mut self, turn: &Turn, doubter: RelayId) {
         self.doubter = Some(doubter);
         if turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts)) {
-            (self.shown, self.doubts) = (core::mem::take(&mut self.before), self.doubts + 1);
+            let before = core::mem::take(&mut self.before);
+            self.shown =
+                if self.doubts % DOUBTS_OF_ALL == DOUBTS_OF_ALL - 1 { BTreeMap::new() } else { before };
+            self.doubts += 1;
         }
     }
 
