@@ -66,6 +66,8 @@ impl Conversation {
             Apart::SameHandset
         } else if village(pair.own) == village(pair.peer) {
             Apart::SameVillage
+        } else if charter.band.is_narrow() {
+            Apart::FartherOnNarrowBand
         } else {
             Apart::Farther
         };

@@ -149,7 +149,7 @@ impl Incoming {
         self.store_in_order(now, effects);
         let Some(listening) = &mut self.listening else { return };
         if listening.wanted() != 0 && !had_gap {
-            listening.report_by((now + REORDER_WAIT).max(self.next_report));
+            listening.report_by((now + self.pace.reorder_wait).max(self.next_report));
         }
     }
 

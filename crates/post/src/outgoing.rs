@@ -9,7 +9,7 @@ use harrow_base::Time;
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, PROBE_WAIT_MAX, Pace, RESEND, STRANDED};
+use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Notice};
@@ -25,7 +25,6 @@ pub struct Outgoing {
     probe_due: Option<Time>,
     /// Probes since the recipient was last heard from.
     probes: u32,
-    probed_at: Time,
     /// How often the next probe has been put off.
     put_offs: u32,
 }
@@ -59,7 +58,6 @@ impl Outgoing {
             flights: VecDeque::new(),
             probe_due: None,
             probes: 0,
-            probed_at: Time::ZERO,
             put_offs: 0,
         }
     }
@@ -86,7 +84,7 @@ impl Outgoing {
         self.outbox.push(written);
         self.fill_window(now);
         if self.written() == self.sent().position + 1 {
-            self.probe_by(now + self.pace.probe_wait(0));
+            self.probe_by(now + self.pace.first_probe_wait());
         }
     }
 
@@ -106,7 +104,7 @@ impl Outgoing {
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
         self.probes = 0;
-        self.probe_due = (!self.is_settled()).then(|| now + self.pace.probe_wait(0));
+        self.probe_due = (!self.is_settled()).then(|| now + self.pace.first_probe_wait());
     }
 
     pub fn handle_report(&mut self, now: Time, position: u64, wanted: u8, effects: &mut Effects) {
@@ -122,14 +120,14 @@ impl Outgoing {
             }
         }
         if wanted != 0 {
-            self.probe_by(now + self.pace.probe_wait(0));
+            self.probe_by(now + self.pace.first_probe_wait());
         }
     }
 
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
-        self.probe_by(now + self.pace.probe_wait(0));
+        self.probe_by(now + self.pace.first_probe_wait());
         let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
         Some(Message::Proof { nonce, lineage, unacked })
     }
@@ -143,7 +141,7 @@ impl Outgoing {
 
     pub fn poll_departure(&mut self, now: Time) -> Option<Departure<'_>> {
         let place = self.flights.iter().position(|flight| flight.due.is_some_and(|due| due <= now))?;
-        self.probe_by(now + self.pace.probe_wait(0));
+        self.probe_by(now + self.pace.first_probe_wait());
         let (flight, position) = (&mut self.flights[place], self.acked + place as u64);
         flight.due = None;
         Some(Departure {
@@ -158,21 +156,15 @@ impl Outgoing {
         self.probe_due.take_if(|due| *due <= now)?;
         let unacked = self.unacked()?;
         let is_holding_up = self.sent().position < self.written();
-        if self.probes > 0 && now < self.probed_at + self.pace.probe_wait(self.probes) {
-            self.probe_due = Some(now + PROBE_PUT_OFF);
-            return None;
-        }
         if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
         {
             (self.probe_due, self.put_offs) = (Some(now + PROBE_PUT_OFF), self.put_offs + 1);
             return None;
         }
         (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
-        // A longer wait is cut short if the relays have come to rest by then.
-        (self.probed_at, self.probe_due) =
-            (now, Some(now + self.pace.probe_wait(self.probes).min(PROBE_WAIT_MAX)));
-        let is_overdue = now.since(self.outbox[self.acked as usize].at) >= OVERDUE;
-        let pressing = is_overdue || is_holding_up;
+        let age = now.since(self.outbox[self.acked as usize].at);
+        self.probe_due = Some(now + self.pace.probe_wait(self.probes, age));
+        let pressing = age >= OVERDUE || is_holding_up;
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
         Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
     }

@@ -13,12 +13,15 @@ const IDLE: Pace = Pace::from_secs(30, 200);
 const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 3000);
 /// Against 120 s and 200 s, waits like these cut the relays' airtime on a busy evening by 37%.
 const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
+/// On a narrow band a market leaves queues of many hours, which need not be in earshot. Probes, their answers and second
+/// copies of texts that were still on their way took more of that night's airtime than the texts did.
+const NARROW_FARTHER: Pace = Pace::from_secs(1200, 6 * 3600);
+const NARROW_REORDER_WAIT: Duration = Duration::from_secs(3 * 3600);
 /// Each wait for a probe is this many times the last, up to the most.
 const PROBE_FACTOR: u32 = 3;
-pub const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
-/// After this many unanswered probes past busy relays, the most doubles with each, this many times.
-const BRISK_PROBES: u32 = 1;
-const PROBE_DOUBLINGS_MAX: u32 = 2;
+const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
+/// Past busy relays it is also at least half the text's age, up to this.
+const OLD_PROBE_WAIT_MAX: Duration = Duration::from_secs(12_000);
 
 /// Above this scarcity the relays are queueing, and an unacknowledged text is far likelier slow than lost. Probes
 /// for such texts were half of all traffic by the evening of a market day, so they are put off, but not for ever.
@@ -61,6 +64,7 @@ pub enum Apart {
     SameHandset,
     SameVillage,
     Farther,
+    FartherOnNarrowBand,
 }
 
 /// The waits of one conversation that depend on what airtime is worth just now.
@@ -69,6 +73,7 @@ pub struct Pace {
     /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
     pub ack_hold: Duration,
     first_probe: Duration,
+    pub reorder_wait: Duration,
     pub is_queueing: bool,
 }
 
@@ -77,6 +82,7 @@ impl Pace {
         Self {
             ack_hold: Duration::from_secs(ack_hold),
             first_probe: Duration::from_secs(first_probe),
+            reorder_wait: REORDER_WAIT,
             is_queueing: false,
         }
     }
@@ -86,24 +92,28 @@ impl Pace {
             Apart::SameHandset => return Self { ack_hold: Duration::ZERO, ..IDLE },
             Apart::SameVillage => BUSY_IN_VILLAGE,
             Apart::Farther => BUSY_FARTHER,
+            Apart::FartherOnNarrowBand => NARROW_FARTHER,
         };
         let percent = ((100.0 * scarcity / SCARCITY_FULL) as u32).min(100);
         let between = |idle: Duration, busy: Duration| idle + (busy - idle) * percent / 100;
+        let is_queueing = scarcity > SCARCITY_QUEUEING;
+        let is_jammed = is_queueing && apart == Apart::FartherOnNarrowBand;
         Self {
             ack_hold: between(IDLE.ack_hold, busy.ack_hold),
             first_probe: between(IDLE.first_probe, busy.first_probe),
-            is_queueing: scarcity > SCARCITY_QUEUEING,
+            reorder_wait: if is_jammed { NARROW_REORDER_WAIT } else { REORDER_WAIT },
+            is_queueing,
         }
     }
 
-    /// From a text to the first probe, and from each probe to the next.
-    pub fn probe_wait(self, probes: u32) -> Duration {
-        let doublings = if self.first_probe >= BUSY_FARTHER.first_probe {
-            probes.saturating_sub(BRISK_PROBES)
-        } else {
-            0
-        };
-        let most = PROBE_WAIT_MAX * (1 << doublings.min(PROBE_DOUBLINGS_MAX));
-        self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes)).min(most)
+    pub fn first_probe_wait(self) -> Duration {
+        self.first_probe
+    }
+
+    /// After so many unanswered probes for a text of this age.
+    pub fn probe_wait(self, probes: u32, age: Duration) -> Duration {
+        let by_age = if self.first_probe > IDLE.first_probe { age / 2 } else { Duration::ZERO };
+        let by_probes = self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes));
+        by_probes.min(PROBE_WAIT_MAX).max(by_age.min(OLD_PROBE_WAIT_MAX))
     }
 }

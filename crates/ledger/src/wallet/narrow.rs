@@ -33,8 +33,8 @@ pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a
 /// batch costs the relays round the market 2.3 s, and with a second one 1.4 s.
-const SINGLE_GAP: Duration = Duration::from_secs(22);
-const SINGLE_GAP_PER_STRAIN: Duration = Duration::from_secs(10);
+const SINGLE_GAP: Duration = Duration::from_secs(19);
+const SINGLE_GAP_PER_STRAIN: Duration = Duration::from_secs(4);
 const GAPS: (Duration, Duration) = (Duration::from_secs(14), Duration::from_secs(7));
 /// A payment is turned away while the line of batches is longer than this, and this share of its own wait. In a longer
 /// line, more clerks go home with their batches.
@@ -43,7 +43,7 @@ const AGE_SHARE: f32 = 0.05;
 /// One that spends takings needs evidence, which costs the relays as much as a batch. Its payer has a stall and will stay,
 /// while shoppers go home. So it waits for the line to be all but gone and the relays at ease.
 const TAKINGS_LINE_MAX: Duration = Duration::from_secs(10);
-const TAKINGS_STRAIN_MAX: f32 = 0.1;
+const TAKINGS_STRAIN_MAX: f32 = 1.0;
 /// About how soon a payment that was turned away tries again.
 const LOOK: Duration = Duration::from_secs(150);
 

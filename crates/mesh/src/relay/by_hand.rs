@@ -101,7 +101,11 @@ impl Relay {
         }
     }
 
+    /// On a narrow band the square has no room for what travellers would bring, and the piece only waits.
     pub(super) fn say_to_village(&mut self, now: Time, held: &Held, to: End) {
+        if self.core.atlas.charter().band.is_narrow() {
+            return;
+        }
         let piece = Piece { to, ..held.piece.clone() };
         self.core.hold(
             now,

@@ -21,9 +21,11 @@ impl Relay {
     pub(super) fn is_market_day(&self, now: Time) -> bool {
         let atlas = &self.core.atlas;
         // A handset in the market town takes itself to have moved to the square on any day.
-        let is_from_town = |it: Journey| atlas.markets.iter().any(|&market| atlas.village(market) == it.village);
+        let is_from_town =
+            |it: Journey| atlas.markets.iter().any(|&market| atlas.village(market) == it.village);
         let is_travel_on = self.travel.journeys().any(|(journey, at)| {
-            now.since(at) < if journey.is_homeward { HOMEWARD_MEMORY } else { OUTWARD_MEMORY } && !is_from_town(journey)
+            now.since(at) < if journey.is_homeward { HOMEWARD_MEMORY } else { OUTWARD_MEMORY }
+                && !is_from_town(journey)
         });
         atlas.has_travellers() && (self.core.shares.is_market_on(now) || is_travel_on)
     }
