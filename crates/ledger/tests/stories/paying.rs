@@ -51,6 +51,25 @@ fn a_member_with_no_credit_spends_what_another_ward_has_just_paid() {
 }
 
 #[test]
+fn evidence_that_was_lost_for_an_earlier_payment_is_shown_again_for_a_later_one() {
+    let mut exchange = Exchange::new();
+    for sum in [500, 300] {
+        exchange.pay(ANN, VENDOR, sum);
+        exchange.wait_s(200);
+    }
+    exchange.lose(|from, _, message| from == handset(VENDOR) && matches!(message, Message::Show { .. }));
+    let first = exchange.pay(VENDOR, BEN, 500);
+    exchange.release(VENDOR, first);
+    exchange.wait_s(20);
+    assert_eq!(exchange.outcome(first), Some(Released));
+
+    exchange.heal();
+    let second = exchange.pay(VENDOR, BEN, 800);
+    exchange.wait_s(900);
+    assert_eq!(exchange.outcome(second), Some(Completed));
+}
+
+#[test]
 fn many_small_takings_are_proved_by_one_statement() {
     let mut exchange = Exchange::new();
     for _ in 0..8 {

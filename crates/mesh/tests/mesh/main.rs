@@ -3,6 +3,7 @@ mod duty;
 mod echo;
 mod faults;
 mod market;
+mod market_day;
 mod stories;
 mod valley;
 mod wire;
