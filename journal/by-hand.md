@@ -84,7 +84,9 @@ Before, 13,637 were never delivered, though the payments' own path has changed a
 The first whole days hung at about 12:10: a text over four hours old skipped its backoff, and sensed a busy channel again at the same instant.
 Every trial before had stopped at 11:00.
 
-## What binds, and what to try
+## What bound then
+
+The first two were taken up in `corners.md`.
 
 - **The common channel in the square.** Payments fill a quarter to two fifths of it, and texts want another quarter. Idle shoppers could listen
   elsewhere for part of each minute, but the pacing of batches rests on what they overhear.
