@@ -5,11 +5,11 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, Pace, RESEND, STRANDED};
+use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, PROBE_WAIT_MAX, Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Notice};
@@ -23,6 +23,8 @@ pub struct Outgoing {
     /// The texts from `acked` on that are inside the window.
     flights: VecDeque<Flight>,
     probe_due: Option<Time>,
+    /// It waits until then if the relays stay busy.
+    busy_probe_due: Time,
     /// Probes since the recipient was last heard from.
     probes: u32,
     /// How often the next probe has been put off.
@@ -57,6 +59,7 @@ impl Outgoing {
             acked: 0,
             flights: VecDeque::new(),
             probe_due: None,
+            busy_probe_due: Time::ZERO,
             probes: 0,
             put_offs: 0,
         }
@@ -84,7 +87,7 @@ impl Outgoing {
         self.outbox.push(written);
         self.fill_window(now);
         if self.written() == self.sent().position + 1 {
-            self.probe_by(now + self.pace.first_probe_wait());
+            self.probe_soon(now);
         }
     }
 
@@ -103,8 +106,8 @@ impl Outgoing {
         self.acked = position;
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
-        self.probes = 0;
-        self.probe_due = (!self.is_settled()).then(|| now + self.pace.first_probe_wait());
+        self.probe_due = None;
+        self.probe_soon(now);
     }
 
     pub fn handle_report(&mut self, now: Time, position: u64, wanted: u8, effects: &mut Effects) {
@@ -120,14 +123,14 @@ impl Outgoing {
             }
         }
         if wanted != 0 {
-            self.probe_by(now + self.pace.first_probe_wait());
+            self.probe_soon(now);
         }
     }
 
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
-        self.probe_by(now + self.pace.first_probe_wait());
+        self.probe_soon(now);
         let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
         Some(Message::Proof { nonce, lineage, unacked })
     }
@@ -141,7 +144,7 @@ impl Outgoing {
 
     pub fn poll_departure(&mut self, now: Time) -> Option<Departure<'_>> {
         let place = self.flights.iter().position(|flight| flight.due.is_some_and(|due| due <= now))?;
-        self.probe_by(now + self.pace.first_probe_wait());
+        self.probe_soon(now);
         let (flight, position) = (&mut self.flights[place], self.acked + place as u64);
         flight.due = None;
         Some(Departure {
@@ -155,6 +158,10 @@ impl Outgoing {
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
         self.probe_due.take_if(|due| *due <= now)?;
         let unacked = self.unacked()?;
+        if self.pace.is_busy && now < self.busy_probe_due {
+            self.probe_due = Some(self.busy_probe_due.min(now + PROBE_WAIT_MAX / 2));
+            return None;
+        }
         let is_holding_up = self.sent().position < self.written();
         if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
         {
@@ -163,7 +170,7 @@ impl Outgoing {
         }
         (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
         let age = now.since(self.outbox[self.acked as usize].at);
-        self.probe_due = Some(now + self.pace.probe_wait(self.probes, age));
+        self.probe_after(now, self.pace.probe_wait(self.probes, age));
         let pressing = age >= OVERDUE || is_holding_up;
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
         Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
@@ -178,10 +185,17 @@ impl Outgoing {
     }
 
     /// It only ever brings a probe forward, so that no replay can put one off.
-    fn probe_by(&mut self, due: Time) {
-        if !self.is_settled() && self.probe_due.is_none_or(|later| due < later) {
-            self.probe_due = Some(due);
-            self.probes = 0;
+    fn probe_soon(&mut self, now: Time) {
+        let wait = self.pace.first_probe_wait();
+        let is_sooner = |due: Time| now + wait < due.max(self.busy_probe_due);
+        if !self.is_settled() && self.probe_due.is_none_or(is_sooner) {
+            let due = self.probe_due;
+            self.probe_after(now, wait);
+            (self.probe_due, self.probes) = (self.probe_due.into_iter().chain(due).min(), 0);
         }
+    }
+
+    fn probe_after(&mut self, now: Time, wait: Duration) {
+        (self.probe_due, self.busy_probe_due) = (Some(now + wait.min(PROBE_WAIT_MAX)), now + wait);
     }
 }

@@ -19,7 +19,7 @@ const NARROW_FARTHER: Pace = Pace::from_secs(1200, 6 * 3600);
 const NARROW_REORDER_WAIT: Duration = Duration::from_secs(3 * 3600);
 /// Each wait for a probe is this many times the last, up to the most.
 const PROBE_FACTOR: u32 = 3;
-const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
+pub const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
 /// Past busy relays it is also at least half the text's age, up to this.
 const OLD_PROBE_WAIT_MAX: Duration = Duration::from_secs(12_000);
 
@@ -74,6 +74,8 @@ pub struct Pace {
     pub ack_hold: Duration,
     first_probe: Duration,
     pub reorder_wait: Duration,
+    /// Once the relays are not, a wait beyond the most is cut short.
+    pub is_busy: bool,
     pub is_queueing: bool,
 }
 
@@ -83,6 +85,7 @@ impl Pace {
             ack_hold: Duration::from_secs(ack_hold),
             first_probe: Duration::from_secs(first_probe),
             reorder_wait: REORDER_WAIT,
+            is_busy: false,
             is_queueing: false,
         }
     }
@@ -102,6 +105,7 @@ impl Pace {
             ack_hold: between(IDLE.ack_hold, busy.ack_hold),
             first_probe: between(IDLE.first_probe, busy.first_probe),
             reorder_wait: if is_jammed { NARROW_REORDER_WAIT } else { REORDER_WAIT },
+            is_busy: scarcity > SCARCITY_FULL / 2.0,
             is_queueing,
         }
     }
@@ -112,8 +116,7 @@ impl Pace {
 
     /// After so many unanswered probes for a text of this age.
     pub fn probe_wait(self, probes: u32, age: Duration) -> Duration {
-        let by_age = if self.first_probe > IDLE.first_probe { age / 2 } else { Duration::ZERO };
         let by_probes = self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes));
-        by_probes.min(PROBE_WAIT_MAX).max(by_age.min(OLD_PROBE_WAIT_MAX))
+        by_probes.min(PROBE_WAIT_MAX).max((age / 2).min(OLD_PROBE_WAIT_MAX))
     }
 }

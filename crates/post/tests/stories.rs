@@ -49,6 +49,23 @@ fn when_airtime_is_scarce_an_ack_that_must_go_far_waits_longest_and_draws_no_pro
 }
 
 #[test]
+fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() {
+    let mut valley = Valley::new(0);
+    valley.post(ANN).handle_scarcity(0.5);
+    valley.write(ANN, BOB, "Lost on the way");
+    valley.wait(8 * HOUR);
+    assert!(valley.take_air().len() <= 8);
+    while valley.take_air().is_empty() {
+        valley.wait(MINUTE);
+    }
+    assert!(valley.run(HOUR).is_empty());
+
+    valley.post(ANN).handle_scarcity(0.0);
+    valley.run(30 * MINUTE);
+    assert_eq!(valley.inbox(BOB), ["Lost on the way"]);
+}
+
+#[test]
 fn members_of_one_household_have_their_own_texts() {
     let mut valley = Valley::new(0);
     valley.write(ANN, DAN, "For Dan");

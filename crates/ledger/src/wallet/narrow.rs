@@ -33,7 +33,7 @@ pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a
 /// batch costs the relays round the market 2.3 s, and with a second one 1.4 s.
-const SINGLE_GAP: Duration = Duration::from_secs(19);
+const SINGLE_GAP: Duration = Duration::from_secs(20);
 const SINGLE_GAP_PER_STRAIN: Duration = Duration::from_secs(4);
 const GAPS: (Duration, Duration) = (Duration::from_secs(14), Duration::from_secs(7));
 /// A payment is turned away while the line of batches is longer than this, and this share of its own wait. In a longer
