@@ -10,7 +10,6 @@ mod seating;
 mod ways;
 
 use alloc::collections::BTreeMap;
-use alloc::vec;
 use alloc::vec::Vec;
 
 use fixedbitset::FixedBitSet;
@@ -24,13 +23,6 @@ use ways::Ways;
 const CHOICES_MIN: usize = 14;
 /// A relay on the very edge of the reach is left out, so that nobody's rounding can put it outside.
 const EDGE_KM: f64 = 1e-9;
-
-/// In a rush a larger ward than this overfills its room, and tires its seats before the others'. The cost grows with the
-/// square of the excess.
-const ROOMY_MEMBERS: usize = 600;
-const CROWDING_BYTES: f32 = 0.002;
-/// How often each home is placed afresh.
-const FILLINGS: usize = 6;
 
 /// A spot where members live.
 struct Home {
@@ -90,40 +82,23 @@ fn nearest_market(survey: &Survey, markets: &[Vec<SiteId>], home: SiteId) -> Opt
     (0..markets.len()).min_by(|a, b| km(a).total_cmp(&km(b)))
 }
 
-/// Gives each home to the ward that serves it most cheaply, among those that may, and then moves homes out of wards
-/// that are crowded.
+/// Gives each home to the ward that serves it most cheaply, among those that may.
 fn fill(seating: &Seating, chosen: &[Seats], homes: &[Home], market: Option<SiteId>) -> Vec<Ward> {
-    let (mut given, mut sizes) = (vec![None; homes.len()], vec![0; chosen.len()]);
-    for _ in 0..FILLINGS {
-        for (home, given) in homes.iter().zip(&mut given) {
-            let members = home.members.len();
-            given.inspect(|&ward: &usize| sizes[ward] -= members);
-            let cost = |&ward: &usize| {
-                let crowding = crowding(sizes[ward] + members) - crowding(sizes[ward]);
-                seating.home_cost(&chosen[ward], home) + market.map_or(0.0, |_| crowding)
-            };
-            let fitting = (0..chosen.len()).filter(|&ward| home.admits(&chosen[ward]));
-            let best = fitting.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("every home is covered");
-            (*given, sizes[best]) = (Some(best), sizes[best] + members);
-        }
-    }
     let mut wards: Vec<_> = chosen
         .iter()
         .map(|seats| Ward { seats: seating.nearest_first(seats), members: Vec::new(), market })
         .collect();
-    for (home, ward) in homes.iter().zip(given.into_iter().flatten()) {
-        wards[ward].members.extend(&home.members);
+    for home in homes {
+        let cost = |ward: &usize| seating.home_cost(&chosen[*ward], home);
+        let fitting = (0..chosen.len()).filter(|&ward| home.admits(&chosen[ward]));
+        let best = fitting.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("every home is covered");
+        wards[best].members.extend(&home.members);
     }
     wards.retain(|ward| !ward.members.is_empty());
     for ward in &mut wards {
         ward.members.sort();
     }
     wards
-}
-
-fn crowding(members: usize) -> f32 {
-    let over = members.saturating_sub(ROOMY_MEMBERS) as f32;
-    CROWDING_BYTES * over * over
 }
 
 impl Home {
