@@ -12,9 +12,14 @@ use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, FULL_ORDERS};
 
 /// The pauses between the calls. One call misses about one hearer in ten, and in a rush one in three. So a full batch has
-/// a fourth, and only a rush a fifth.
-const GAPS: [Duration; 4] =
-    [Duration::from_millis(1500), Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(15)];
+/// a fourth, and only a rush a fifth and a sixth.
+const GAPS: [Duration; 5] = [
+    Duration::from_millis(1500),
+    Duration::from_secs(4),
+    Duration::from_secs(10),
+    Duration::from_secs(15),
+    Duration::from_secs(25),
+];
 
 /// For so long it is called again if a payer asks, in case its payees missed it too,
 const MEMORY: Duration = Duration::from_secs(600);
@@ -67,7 +72,7 @@ impl Calls {
             let spared = if bustle.is_rush(now) {
                 0
             } else {
-                1 + usize::from(certificate.batch.orders.len() < FULL_ORDERS)
+                2 + usize::from(certificate.batch.orders.len() < FULL_ORDERS)
             };
             let spare = call.spare.filter(|_| call.times <= GAPS.len());
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare });
