@@ -5,6 +5,7 @@ use alloc::collections::BTreeMap;
 use core::cmp::Reverse;
 
 use harrow_base::{Duration, Time};
+use rand::Rng;
 
 use super::Witness;
 use crate::papers::{Order, Reference};
@@ -12,6 +13,8 @@ use crate::turn::Turn;
 
 const WAITING_MAX: usize = 64;
 const LOOK: Duration = Duration::from_secs(4);
+/// Every seat finds the ward free at the same moment. So a batch that has had to wait leaves at one look in so many.
+const LOOKS_PER_LOT: u32 = 6;
 /// Enough to call out a batch twice and take a step.
 const RESERVE_MIN: Duration = Duration::from_millis(1500);
 /// The price of a relay that has all but nothing left.
@@ -153,8 +156,12 @@ impl Witness {
             Some((if is_oldests_turn { 0 } else { size }, Reverse(*came)))
         };
         self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());
-        let is_free = |batch| self.means.may_overdraw(turn.now) || self.can_afford(turn, batch);
-        let free = self.lobby.waiting.iter().filter(|(batch, _)| is_free(**batch));
+        let has_lot = turn.dice.random_ratio(1, LOOKS_PER_LOT);
+        let is_free = |&(&batch, &came): &(&Reference, &Time)| {
+            let is_its_turn = has_lot || turn.now.since(came) < LOOK * 2 || self.is_paced(turn, batch);
+            is_its_turn && (self.means.may_overdraw(turn.now) || self.can_afford(turn, batch))
+        };
+        let free = self.lobby.waiting.iter().filter(is_free);
         if let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) {
             self.lobby.waiting.remove(&batch);
             (self.lobby.began_at, self.lobby.departures) = (turn.now, self.lobby.departures.wrapping_add(1));

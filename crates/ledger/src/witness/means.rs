@@ -49,11 +49,15 @@ impl Witness {
     }
 
     pub(super) fn can_afford(&self, turn: &Turn, batch: Reference) -> bool {
+        let spare = turn.carrier.reserve().min(self.means.spare(turn.now));
+        spare >= SPARE_MIN || !turn.is_queueing() || self.is_paced(turn, batch)
+    }
+
+    pub(super) fn is_paced(&self, turn: &Turn, batch: Reference) -> bool {
         let market = turn.charter.ward(self.ward).market;
-        let is_paced = self.hearsay.submission(batch).is_some_and(|(submission, clerk)| {
+        self.hearsay.submission(batch).is_some_and(|(submission, clerk)| {
             submission.batch.is_from_market()
                 && matches!(*clerk, Address::HandsetAt { near, .. } if Some(near) == market)
-        });
-        is_paced || !turn.is_queueing() || turn.carrier.reserve().min(self.means.spare(turn.now)) >= SPARE_MIN
+        })
     }
 }

@@ -192,7 +192,9 @@ impl Witness {
             submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
         step.trip = step.trip.past(self.seat);
-        step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
+        if self.is_awake() {
+            step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
+        }
         self.note_means(turn, &step);
         if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) {
             self.pass_tour(turn, step);
@@ -272,7 +274,9 @@ impl Witness {
         };
         self.hearsay.note_tour(turn, batch, Seats::default());
         self.lobby.hear_of_tour(turn.now, batch);
-        step.takers = self.trips.takers(self.seat, &ranked);
+        // A seat that cannot vote would take the step out of the hands of a slower one that can.
+        let may_take = |&seat: &Seat| seat == next || !self.catch_up.is_waking(turn.now, seat);
+        step.takers = self.trips.takers(self.seat, &ranked.into_iter().filter(may_take).collect::<Vec<_>>());
         step.is_being_called = self.hearsay.was_called_since(batch, turn.now - HOLD);
         if step.takers.is_empty() {
             self.entrust_step(turn, next, step);
