@@ -63,6 +63,8 @@ struct Delivery {
     /// The tries that troubled the relays.
     searches: u32,
     first_search_at: Option<Time>,
+    /// Whether a try has met queues. Those in another ward can last for hours after the relays in earshot have come to rest.
+    may_queue_afar: bool,
     /// How often a try was put off for want of airtime.
     put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
@@ -128,6 +130,7 @@ impl Delivery {
 
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.was_called(turn, bustle);
+        self.may_queue_afar |= turn.is_queueing() && turn.charter.wards.len() > 1;
         let is_overdue = self.tries >= PROMPT_TRIES
             || self.silence(turn.now) >= PROMPT_SPELL
             || turn.is_backlogged() && self.searches > 0 && !is_near;
@@ -137,7 +140,7 @@ impl Delivery {
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);
         turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        let wait = if is_overdue && turn.is_backlogged() {
+        let wait = if is_overdue && (turn.is_backlogged() || self.may_queue_afar) {
             (self.silence(turn.now) / 2).clamp(SLOW_AGAIN, BACKLOG_AGAIN_MAX)
         } else if is_overdue {
             SLOW_AGAIN
@@ -225,6 +228,7 @@ impl Deliveries {
                     tries: 0,
                     searches: 0,
                     first_search_at: None,
+                    may_queue_afar: false,
                     put_offs: 0,
                     has_asked: false,
                 },
