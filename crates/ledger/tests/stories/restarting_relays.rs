@@ -174,6 +174,23 @@ fn a_ward_that_has_next_to_no_airtime_begins_no_tour_while_one_is_held_up_and_lo
 }
 
 #[test]
+fn a_ward_that_is_short_of_airtime_rests_after_a_lone_order_and_still_comes_to_the_next() {
+    let mut exchange = Exchange::new();
+    (exchange.reserve, exchange.market) = (Duration::from_secs(2), Some(1.3));
+    let first = exchange.witnesses(ANN)[0];
+    for payer in [ANN, BEN] {
+        exchange.switch_off(handset(payer));
+        let submission = submission(&exchange, order(payer, 0, VENDOR, 100), payer);
+        exchange.say(handset(payer), first, Message::Submit { submission });
+    }
+    let sealed = |exchange: &Exchange| certificates(&exchange.disks[&first]).unwrap().len();
+    exchange.wait_s(180);
+    assert_eq!(sealed(&exchange), 1);
+    exchange.wait_s(300);
+    assert_eq!(sealed(&exchange), 2);
+}
+
+#[test]
 fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);

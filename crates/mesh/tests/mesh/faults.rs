@@ -177,6 +177,22 @@ fn texts_still_move_through_a_relay_that_payments_would_drain() {
 }
 
 #[test]
+fn what_one_handset_sends_another_leaves_the_relays_airtime_for_a_wards_answer() {
+    let mut valley = Valley::new(1);
+    for number in 0..90u16 {
+        valley.send(ANN, address(EVE), Payment, &number.to_le_bytes().repeat(50));
+        valley.send(ALF, address(ELI), Payment, &number.to_le_bytes().repeat(50));
+        valley.run(10);
+    }
+    for number in 0..4 {
+        valley.send(1, address(6), Payment, &[number; 150]);
+    }
+    valley.run(40);
+    assert!((0..4).all(|number| valley.has(6, &[number; 150])));
+    assert!(!valley.has(EVE, &89u16.to_le_bytes().repeat(50)));
+}
+
+#[test]
 fn a_handset_is_found_where_all_that_it_hears_could_have_been_heard_at_home() {
     let mut survey = survey();
     let link = |to| Link { to, snr_db: -4.0, loss: 0.06 };

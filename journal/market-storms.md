@@ -1,0 +1,70 @@
+# Faults under a market's load
+
+**Problem.** A plain market day leaves the relays round the market next to nothing for an hour after the rush. So any fault tips it over:
+batches queue, shoppers go home unpaid, and each payment then costs several times as much. Three cases were used.
+
+- *storm*: `market-day-storm`.
+- *outage*: `market-day` with the relay that sends most and two witnesses of the centre ward off from just before the rush until the close.
+- *hour*: `market-hour` with 60 faults in its rush.
+
+A *mean* below is the storm's mean wait to 10:08, with each wait capped at 5,000 s. Two draws of the radio's luck differ by half, so only large
+differences count. Most options were tried as settings of one build, and were not committed one by one.
+
+## Relays that are gone
+
+In the outage, clerks named the three dead relays as takers all day. A clerk waits for no ack, and most who name a relay are too far off to hear it.
+Relays in the west went on planning by way of them too, and sent batches for the east through three relays of the ring to a dead end.
+
+| | outcome |
+|---|---|
+| Each relay doubts the takers that it hears others name | Only close neighbours ever found out |
+| A seat is absent after three steps that it did not take | Suspected of false alarms on plain days: p99 756 and 607 s against 226 and 165. One of two came back without it. Not kept |
+| **Close neighbours say so, and hearers pass it on** (f158cfe) | Most clerks had stopped naming them within two minutes. It costs a bit a frame, and 11 more while there is word |
+| Clerks choose what to go round as well | Never made a difference. Not kept |
+
+That did not save the day: the east was then short of airtime, and carried about half of its trade.
+
+## What gives way
+
+| | mean, by draw |
+|---|---|
+| A short relay demotes small pieces between handsets, and drops a whole certificate on its way into the square | p50 494 s, and 1,524 unpaid at 10:50 |
+| Without the drop | p50 390 s, and 1,195. Mean 830, 638 |
+| And a clerk who has gone home sends its batch twice more (not kept) | 757 |
+| Or a lost batch goes to the back of a slow line (kept) | 606 |
+| Or **what serves one payer waits, as an aside, until the relay has 5 s** | 329, 439 |
+| A ward's certificates for the square are asides too (not kept) | 396 |
+| Asides, the back of the line and two more sendings; with no doubling of the clerk's wait; with batches kept 150 s (not kept) | 620; 315; 388 |
+| Asides and the back of the line, on three draws | 565, 465, 357 |
+| **And a village's tour begins only while its voters have 3 s** (df26d22) | 481, 317, 403 |
+
+The drop looked thrifty, since such a certificate is nearly always to be had in the square. But when it is not, fifteen payers of one lost seal ask for it
+for an hour, and fill batches with settled orders.
+
+A day on which a ward's answers to a *village* were asides too had collapsed by 11:00, with over 150 answers a ward in half an hour. That was taken out, without proof that it was the cause.
+
+## Dry wards
+
+Among dry seats a tour cost about 3 s, against 1.4. Five or six ran at once, each step queued, and each call was made three times. On the ordeal's replay, eight draws:
+
+| | p50 | p99 |
+|---|---|---|
+| Before | 9,164 s | 16,374 s |
+| Lobbies empty one tour at a time when airtime returns (twelve had begun in 15 s) | 8,872 | 17,160 |
+| A careful ward asks after a tour once (not kept) | 9,256 | 16,688 |
+| Voters must have 2.5, 3.5 or 4.7 s | 8,142 to 8,272 | 15,545 to 16,333 |
+| Seats draw lots, since all found the ward free at the same moment | 8,095 | 15,523 |
+
+Each mends something that a trace showed, and together they gain a tenth. The ward is simply short of airtime there.
+
+## The night after
+
+We took the day's collapse for the whole trouble, until a storm was played to its end. The relays were still spent 22 hours after the close. Queues were hours deep,
+and everything in them was asked for again every 10 to 60 minutes. 1,178 statements were needed, and over 3,900 were drawn up.
+
+| the whole storm, one run each, in order | unpaid | texts lost | p50 |
+|---|---|---|---|
+| Asides, before word of gone relays | 1,200 | 10,874 | 363 s |
+| The ledger's pieces pass the texts, and receipts are asked for hourly. No asides | 1,588 | 18,754 | 955 s |
+| Asides | 5 | 9,115 | 144 s |
+| Statements wait out a backlog, answers share frames with texts, and receipts keep no reserve up (df26d22) | 0 | 539 | 222 s |
