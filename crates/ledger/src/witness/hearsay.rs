@@ -3,6 +3,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cell::OnceCell;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM};
@@ -21,7 +22,11 @@ const ASKS_MAX: u32 = 3;
 const BATCHES_MAX: usize = 128;
 
 #[derive(Default)]
-pub struct Hearsay(BTreeMap<Reference, Rumour>);
+pub struct Hearsay {
+    rumours: BTreeMap<Reference, Rumour>,
+    /// The first `ask_at`, until a rumour changes. It is asked for after every frame.
+    due: OnceCell<Option<Time>>,
+}
 
 /// What is known of a batch that was heard of lately.
 #[derive(Default)]
@@ -43,15 +48,15 @@ struct Rumour {
 
 impl Hearsay {
     pub fn due(&self) -> Option<Time> {
-        self.0.values().filter_map(|rumour| rumour.ask_at).min()
+        *self.due.get_or_init(|| self.rumours.values().filter_map(|rumour| rumour.ask_at).min())
     }
 
     pub fn submission(&self, batch: Reference) -> Option<&(Submission, Address)> {
-        self.0.get(&batch)?.submission.as_ref()
+        self.rumours.get(&batch)?.submission.as_ref()
     }
 
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
-        match books.record(self.0.get(&batch)?.sealed.as_ref()?)? {
+        match books.record(self.rumours.get(&batch)?.sealed.as_ref()?)? {
             Record::Certificate(certificate) => Some(certificate),
             Record::Statement(_) => None,
         }
@@ -59,12 +64,12 @@ impl Hearsay {
 
     /// How the batch's tour ended, if that is known.
     pub fn seal<'a>(&'a self, batch: Reference, books: &'a Books) -> Option<&'a Tally> {
-        self.certificate(batch, books).map(|it| &it.tally).or(self.0.get(&batch)?.fruitless.as_ref())
+        self.certificate(batch, books).map(|it| &it.tally).or(self.rumours.get(&batch)?.fruitless.as_ref())
     }
 
     /// Whether any peer was heard to tour this batch since `time`.
     pub fn is_touring_since(&self, batch: Reference, time: Time) -> bool {
-        self.0.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)
+        self.rumours.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)
     }
 
     pub fn note_call(&mut self, now: Time, batch: Reference) {
@@ -72,15 +77,16 @@ impl Hearsay {
     }
 
     pub fn was_called_since(&self, batch: Reference, time: Time) -> bool {
-        self.0.get(&batch).is_some_and(|rumour| rumour.called_at >= Some(time))
+        self.rumours.get(&batch).is_some_and(|rumour| rumour.called_at >= Some(time))
     }
 
     /// The answer to a peer's question may do for this witness too.
     pub fn hear_want(&mut self, turn: &mut Turn, want: Want) {
         if let Want::Seal(batch) | Want::Batch(batch) = want
-            && let Some(ask_at) = self.0.get_mut(&batch).and_then(|rumour| rumour.ask_at.as_mut())
+            && let Some(ask_at) = self.rumours.get_mut(&batch).and_then(|rumour| rumour.ask_at.as_mut())
         {
             *ask_at = turn.after_about(PATIENCE.first).max(*ask_at);
+            self.due.take();
         }
     }
 
@@ -101,11 +107,12 @@ impl Hearsay {
     }
 
     fn rumour(&mut self, now: Time, batch: Reference) -> &mut Rumour {
-        if self.0.len() >= BATCHES_MAX && !self.0.contains_key(&batch) {
-            let oldest = self.0.iter().min_by_key(|(_, rumour)| rumour.at).map(|(batch, _)| *batch);
-            oldest.map(|batch| self.0.remove(&batch));
+        self.due.take();
+        if self.rumours.len() >= BATCHES_MAX && !self.rumours.contains_key(&batch) {
+            let oldest = self.rumours.iter().min_by_key(|(_, rumour)| rumour.at).map(|(batch, _)| *batch);
+            oldest.map(|batch| self.rumours.remove(&batch));
         }
-        self.0.entry(batch).or_insert_with(|| Rumour { at: now, ..Rumour::default() })
+        self.rumours.entry(batch).or_insert_with(|| Rumour { at: now, ..Rumour::default() })
     }
 }
 
@@ -154,7 +161,7 @@ impl Witness {
         let is_due = |rumour: &Rumour| rumour.ask_at.is_some_and(|at| at <= turn.now);
         let due: Vec<_> = self
             .hearsay
-            .0
+            .rumours
             .iter()
             .filter(|(_, it)| is_due(it))
             .map(|(batch, it)| (*batch, it.involved))
