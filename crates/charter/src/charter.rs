@@ -59,7 +59,7 @@ pub struct Ward {
     pub seats: [RelayId; SEATS],
     /// In the order of their numbers.
     pub members: Vec<MemberId>,
-    /// The first spot of the market that is nearest their homes, if the exchange has any.
+    /// The first spot of the market that they are taken to use, if the exchange has any.
     pub market: Option<SiteId>,
 }
 

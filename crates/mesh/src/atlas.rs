@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
+use harrow_charter::{Charter, HandsetId, Link, Member, RelayId, SiteId};
 
 use crate::channels::Channels;
 use crate::crowds::Crowds;
@@ -56,6 +56,8 @@ pub struct Atlas {
     villages: Vec<SiteId>,
     /// Those first sites, in order.
     village_names: Vec<SiteId>,
+    /// For each village that has members, the market that they are taken to use.
+    village_markets: BTreeMap<SiteId, SiteId>,
     /// For each site, the villages of which most hear it.
     parishes: Vec<Vec<SiteId>>,
     /// For each spot, the relay that it hears best.
@@ -86,6 +88,7 @@ impl Atlas {
             groups,
             villages: sites().map(first_of_village).collect(),
             village_names: sites().filter(|&site| first_of_village(site) == site).collect(),
+            village_markets: BTreeMap::new(),
             parishes: Vec::new(),
             keepers: Vec::new(),
             listening: Vec::new(),
@@ -96,6 +99,10 @@ impl Atlas {
             one_frame_bytes: wire::one_frame_bytes(&charter),
             charter: charter.clone(),
         };
+        let market_of = |member: &Member| {
+            Some((atlas.village(charter.handset(member.handset).home), charter.ward(member.ward).market?))
+        };
+        atlas.village_markets = charter.members.iter().filter_map(market_of).collect();
         atlas.chatter_db = sites().map(|site| atlas.find_chatter_db(site)).collect();
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
@@ -171,9 +178,15 @@ impl Atlas {
         self.markets.iter().copied().find(is_heard)
     }
 
+    /// For a village about halfway between two, it is the one that its ward uses.
     pub(crate) fn nearest_market(&self, spot: SiteId) -> Option<Place> {
         let km = |market| self.charter.survey.km(spot, market);
-        self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b))).map(|market| self.place(market))
+        let nearest = || self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b)));
+        self.village_markets
+            .get(&self.village(spot))
+            .copied()
+            .or_else(nearest)
+            .map(|market| self.place(market))
     }
 
     /// A village is named by its first site.
