@@ -67,3 +67,10 @@ guide uses a cut to show pending, and the page says why a restarted witness is s
 Six bugs were planted together, and each failed its own test at the line meant for it: a retry under a new id, a formula
 left live in the CSV, an inbox shown to a housemate, a receipt's amount left unchecked, a text called delivered once it had left,
 and a message set as markup (which the content policy refused, so that the page never drew).
+
+## A test that failed one time in six
+
+The browser test of a stolen handset took 80 to 120 s, and in 2 runs of 12 was not over when its patience of two or three minutes ran out. It was no fault of
+the pages. A blank handset asks a relay whether there are amendments, at a payment's urgency. In the square, such a question sent it to wait for the answer on a trunk, as
+a clerk does. But that answer comes among the texts, on the common channel. So it asked again, and stayed deaf to its statements too. No reference
+scenario has a steward. Since `8ffd18d` upkeep does not leave the common channel, and twelve runs took 44 to 66 s.

@@ -28,3 +28,20 @@ and in the second it ranks the busiest second.
 **What it misses.** Its loads are too low: 65% in the busiest hour where the run has 81% over six. It knows nothing of collisions, link acks,
 upkeep or handsets that forward, and it underrates the relays around the market, which ack every handset there. No run tried a place that it
 ranked low, and none tried a loss that it warns of.
+
+## Again, on the full market day (`b8820a0`)
+
+The same three valleys and two seeds, to 14:40, before and after the relay that the plan ranks first.
+
+| valley | new relay at | strain foretold | payments' p99 | p99 in the rush | texts still waiting |
+|---|---|---|---|---|---|
+| reference | v15d | -7% | 293 → 181 s, 160 → 151 s | 533 → 353 s, 295 → 221 s | 7,044 → 6,558, 7,110 → 6,468 |
+| second | v14b | -8% | 158 → 157 s, 160 → 143 s | 198 → 257 s, 207 → 219 s | 8,129 → 8,261, 8,302 → 8,235 |
+| third | v13d | -10% | 161 → 140 s, 142 → 134 s | 244 → 243 s, 267 → 186 s | 6,816 → 6,697, 7,039 → 6,611 |
+
+Payments' p99 is shorter in all six pairs, by 9% at the median. Each pair alone is within the spread of seeds. The measured strain now moves by about 1%, since
+texts take up whatever is freed. For the same reason the relays that send most are no longer the plan's bottleneck: those round
+the market hold airtime back for a rush, and the outer ones spend theirs on texts. Still no run has tried a place that it ranks low.
+
+**A weak point.** It warns that r69's loss leaves 32 members of v23 cut off and without a quorum, and says nothing of its neighbour r68. On `ordinary-day`
+with r69 off, five payments were never paid and 1,379 texts never came, and each payment left pending was from or to v23. With r68 off, all arrived.

@@ -35,12 +35,29 @@ The target is a whole `market-day` in five minutes. Each figure is one run on a 
 | The daemon's crates optimised for size | a rebuild | 29 s | 33 s | no |
 | An index of what waits in a relay's queue (`d8bde5d`) | eighteen collapsed hours | 653 s | 646 s | no |
 
-**The target is not shown.** A collapsed day took 603 s before these changes and 336 s after the first three, but over 14 minutes a little later, when the
+**While the day collapsed, the target was out of reach.** A collapsed day took 603 s before these changes and 336 s after the first three, but over 14 minutes a little later, when the
 protocol had changed and retried more. Half a market day, which does not collapse, took 121 s to 15:00 on two threads (`572697a`). No run of one valley passed 0.7 GiB.
 
 The index was a wrong guess. Walks through the queue were a quarter of the profile, but the cost is in fetching the queue from memory,
 and most likely moved to the walks that were left. Threads gain little because only a crowd can be shared out: in ten and a half hours, 24 million
 hearings by handsets were a third of the time, and the rest was some 8 million turns of a few microseconds that follow one another.
+
+### A whole market day
+
+Once the day was carried, it was 1.3 million frames over 36 hours, and more than half of them after the market.
+
+| | one thread | two threads | machine |
+|---|--:|--:|---|
+| `7e33679` | 424 s | 349 s | shared, load 15 |
+| No hop is chosen for a piece that cannot fit the frame (`d0df1d8`) | 349 s | 301 s, in 0.53 GiB | shared, load 25 to 33 |
+| `f158cfe`, held to two cores, thrice | | **279, 292, 296 s** | nothing but these runs, five at once |
+| The same, with each node always on the same thread, and relays shared out too | 343, 362, 363 s | 268 to 301 s, over three sizes of share | the same |
+
+So five minutes is met by a few percent, and only with both cores. The second thread spins, so two threads use about 565 s of processor time where one uses 350.
+
+A relay that filled a frame chose a next hop for forty waiting pieces, even when there was room for none of them. The last row was a wrong guess:
+hearing is mostly waiting for memory, and I expected a node that stays in one core's cache to halve that. It made no difference, and was not kept.
+Huge pages for the C library's heap gave 4%. What is left is flat: handsets hearing a crowd 25%, walks through relays' queues about 12%, routes 10%, curves 8%.
 
 ## Our own checker
 

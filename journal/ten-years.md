@@ -43,6 +43,7 @@ after that it is begun only between 01:00 and 04:00. It adds a bit to a comparis
 | 800 members, 5,000 a week, week 3 | 116 / 42 KB | 1.5 / 0.49 MB | 6 / 3 ms | 102 s, 81 min |
 | 100 members, 400 a week, week 18 | 44 / 6.3 KB | 0.40 / 0.08 MB | 2 / 1 ms | |
 | the same, week 52 | 45 / 6.6 KB | 0.40 / 0.08 MB | 2 / 1 ms | 17 s, 10 min |
+| 400 members, 2,500 a week, week 4, again at `b8820a0` | 72 / 22 KB | 0.88 / 0.27 MB | 3 / 2 ms | 71 s, 25 min |
 
 Nothing grows but the digits of the totals (530 B in week 18, 584 B in week 52). The tenth year was not played: it is inferred from
 that. Airtime is all that the seven relays sent meanwhile, beacons included. Payments' p99 over the four weeks was 89.4 s with closings and 88.9 s without.
