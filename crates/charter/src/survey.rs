@@ -16,6 +16,8 @@ pub struct Site {
     pub y_km: f64,
     /// Whether a market is held here.
     pub is_market: bool,
+    /// The village whose market those who live here use, if the steward has said. Otherwise it is the nearest.
+    pub market: Option<String>,
     /// Who hears this site, in the order of their numbers.
     pub links: Vec<Link>,
 }

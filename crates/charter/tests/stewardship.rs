@@ -27,6 +27,7 @@ fn charter() -> Charter {
         y_km: 0.0,
         is_market: false,
         links,
+        market: None,
     };
     let enrolment = Secret::from_seed(&ANNS.seed(0)).enrol();
     let founding = Founding {

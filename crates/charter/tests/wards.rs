@@ -37,6 +37,7 @@ impl Valley {
                 y_km,
                 is_market,
                 links: links.collect(),
+                market: None,
             }
         });
         let homes = (0..homes.len()).map(|home| SiteId::at(relays.len() + home)).collect();
@@ -110,6 +111,18 @@ fn a_relay_that_nobody_hears_gets_no_seat() {
     let favourite = valley.wards()[0].seats[0];
     valley.silence(favourite);
     assert!(!valley.wards()[0].seats.contains(&favourite));
+}
+
+#[test]
+fn the_steward_can_say_that_a_home_uses_a_market_which_is_not_its_nearest() {
+    let mut valley = Valley::new(&row(81, 0.5), &row(58, 0.7), &[(10.0, 0.1), (30.0, 0.1)]);
+    let market_of_member = |valley: &Valley| {
+        let is_theirs = |ward: &Ward| ward.members.iter().any(|member| member.0 == 30);
+        valley.wards().into_iter().find(is_theirs).and_then(|ward| ward.market)
+    };
+    assert_eq!(market_of_member(&valley), Some(SiteId(140)));
+    valley.survey.sites[valley.homes[30].index()].market = Some("139".into());
+    assert_eq!(market_of_member(&valley), Some(SiteId(139)));
 }
 
 #[test]

@@ -51,6 +51,7 @@ pub fn draft(visitors: &[String]) -> Draft {
         village: village.into(),
         x_km,
         y_km,
+        market: None,
     };
     let sites = Vec::from(SITES.map(site));
     let pairs = sites.iter().flat_map(|from| sites.iter().map(move |to| (from, to)));

@@ -178,7 +178,7 @@ impl Atlas {
         self.markets.iter().copied().find(is_heard)
     }
 
-    /// For a village about halfway between two, it is the one that its ward uses.
+    /// Unless the steward has said that its village uses another.
     pub(crate) fn nearest_market(&self, spot: SiteId) -> Option<Place> {
         let km = |market| self.charter.survey.km(spot, market);
         let nearest = || self.markets.iter().copied().min_by(|&a, &b| km(a).total_cmp(&km(b)));

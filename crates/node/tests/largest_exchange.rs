@@ -58,6 +58,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
             y_km: 0.0,
             is_market: index >= RELAYS && ward % 10 == 4,
             links,
+            market: None,
         }
     };
     let handset = |index| Handset {

@@ -45,7 +45,14 @@ impl Siting {
             name.push('+');
         }
         let (village, x_km, y_km) = (self.village.clone(), self.x_km, self.y_km);
-        draft.sites.push(SiteRow { site: name.clone(), kind: SiteKind::Relay, village, x_km, y_km });
+        draft.sites.push(SiteRow {
+            site: name.clone(),
+            kind: SiteKind::Relay,
+            village,
+            x_km,
+            y_km,
+            market: None,
+        });
         for (other, Link { snr_db, loss, .. }) in &self.links {
             for (from, to) in [(&name, other), (other, &name)] {
                 draft.links.push(LinkRow {

@@ -9,7 +9,7 @@ use harrow_scenario::draft::{HandsetRow, Line, LinkRow, MemberRow, Settings, Sit
 fn two_towns() -> Draft {
     let mut sites = Vec::new();
     let mut add = |site: String, kind, village: &str, x_km| {
-        sites.push(SiteRow { site, kind, village: village.into(), x_km, y_km: 0.0 });
+        sites.push(SiteRow { site, kind, village: village.into(), x_km, y_km: 0.0, market: None });
     };
     for (town, x_km) in [("west", 0.0), ("east", 14.0)] {
         (0..14).for_each(|roof| add(format!("{town}{roof}"), SiteKind::Relay, town, x_km));

@@ -42,6 +42,15 @@ pub struct SiteRow {
     pub village: String,
     pub x_km: f64,
     pub y_km: f64,
+    /// The village whose market its residents use. The column may be left out.
+    #[serde(default)]
+    pub market: Option<String>,
+}
+
+impl SiteRow {
+    pub fn is_market(&self) -> bool {
+        self.kind == SiteKind::Spot && self.site.starts_with("market")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ impl Draft {
             )
             .at(format_args!("{SETTINGS} of scenario {number}"))?;
             settings.end_s = settings.end_s.max(own.end_s);
+            valley.name_market();
             valley.number_names(number);
         }
         let addressees: Vec<_> = valleys.iter().map(Addressees::of).collect();
@@ -54,8 +55,20 @@ impl Draft {
         Ok(joined)
     }
 
+    /// Its members go on using their own market, though the next valley's may be nearer.
+    fn name_market(&mut self) {
+        let markets: HashSet<_> =
+            self.sites.iter().filter(|row| row.is_market()).map(|row| row.village.clone()).collect();
+        if markets.len() == 1 {
+            self.sites.iter_mut().for_each(|row| row.market = markets.iter().next().cloned());
+        }
+    }
+
     fn number_names(&mut self, number: usize) {
-        let sites = self.sites.iter_mut().flat_map(|row| [&mut row.site, &mut row.village]);
+        let sites = self
+            .sites
+            .iter_mut()
+            .flat_map(|row| [&mut row.site, &mut row.village].into_iter().chain(&mut row.market));
         let links = self.links.iter_mut().flat_map(|row| [&mut row.from, &mut row.to]);
         let handsets = self.handsets.iter_mut().flat_map(|row| [&mut row.handset, &mut row.home]);
         let members = self.members.iter_mut().flat_map(|row| [&mut row.member, &mut row.handset]);

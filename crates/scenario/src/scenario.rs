@@ -201,9 +201,21 @@ pub(crate) fn survey(
         } else {
             directory.spots.add(&name, id).at_row(SITES, row)?;
         }
-        let is_market = site.kind == SiteKind::Spot && name.starts_with("market");
+        let is_held =
+            |village: &String| draft.sites.iter().any(|other| other.is_market() && other.village == *village);
+        demand(site.market.iter().all(is_held), "as `market`, name a village that has a `market…` spot")
+            .at_row(SITES, row)?;
+        let is_market = site.is_market();
         let (village, x_km, y_km) = (site.village.clone(), site.x_km, site.y_km);
-        sites.push(Site { name, village, x_km, y_km, is_market, links: Vec::new() });
+        sites.push(Site {
+            name,
+            village,
+            x_km,
+            y_km,
+            is_market,
+            links: Vec::new(),
+            market: site.market.clone(),
+        });
     }
     for (row, link) in draft.links.iter().enumerate() {
         let from = directory.sites.get(&link.from).at_row(LINKS, row)?;

@@ -6,7 +6,7 @@ use harrow_scenario::{Draft, Scenario};
 
 /// Twenty relays a kilometre apart that hear each other up to 3 km, and forty members who all pay each other.
 fn valley() -> Draft {
-    let site = |site, kind, x_km| SiteRow { site, kind, village: "v".into(), x_km, y_km: 0.0 };
+    let site = |site, kind, x_km| SiteRow { site, kind, village: "v".into(), x_km, y_km: 0.0, market: None };
     let mut sites: Vec<_> = (0..20).map(|km| site(format!("r{km}"), SiteKind::Relay, km.into())).collect();
     sites.push(site("market".into(), SiteKind::Spot, 9.5));
     let pairs = sites.iter().flat_map(|from| sites.iter().map(move |to| (from, to)));

@@ -33,6 +33,7 @@ impl Bench {
             y_km: 0.0,
             is_market: false,
             links,
+            market: None,
         };
         let senders = strengths_db.iter().map(|&snr_db| site(vec![Link { to: SiteId(0), snr_db, loss }]));
         let survey = Survey { sites: [site(Vec::new())].into_iter().chain(senders).collect() };

@@ -2,10 +2,9 @@
 //!
 //! A ward costs one batch every half minute of a market, whatever its size. So the best drawing has
 //! few wards, with seats that stand as near the market as the rule allows and hear each other well.
-//! `catchments` gives each home a market, `ways` prices the air, `seating` picks the best seven out of a pool of relays, and `cover` picks
+//! `ways` prices the air, `seating` picks the best seven out of a pool of relays, and `cover` picks
 //! the cheapest sevens that leave no home out.
 
-mod catchments;
 mod cover;
 mod seating;
 mod ways;
@@ -41,10 +40,9 @@ pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: 
     let ways = Ways::price(survey, band, relays, &markets, &homes);
 
     // Batches gather at a market, so a ward that spanned two would only pay for two streams of them.
-    let market_of = (!markets.is_empty()).then(|| catchments::of(survey, &markets, &homes));
     let mut catchments: BTreeMap<Option<usize>, Vec<Home>> = BTreeMap::new();
     for home in homes {
-        catchments.entry(market_of.as_ref().map(|market_of| market_of[&home.site])).or_default().push(home);
+        catchments.entry(market_of(survey, &markets, home.site)).or_default().push(home);
     }
     let mut seated = Vec::new();
     let mut wards = Vec::new();
@@ -77,6 +75,14 @@ fn gather(survey: &Survey, relays: usize, nearby_km: f64, homes: &[SiteId]) -> V
         Home { site, members, nearby: allowed }
     };
     by_site.into_iter().map(home).collect()
+}
+
+/// A village that is given to the wrong market sends its batches through both. See `journal/growth.md`.
+fn market_of(survey: &Survey, markets: &[Vec<SiteId>], home: SiteId) -> Option<usize> {
+    let km = |market: &usize| survey.km(home, markets[*market][0]);
+    let is_named =
+        |spots: &Vec<SiteId>| survey.site(home).market.as_ref() == Some(&survey.site(spots[0]).village);
+    markets.iter().position(is_named).or_else(|| (0..markets.len()).min_by(|a, b| km(a).total_cmp(&km(b))))
 }
 
 /// Gives each home to the ward that serves it most cheaply, among those that may.

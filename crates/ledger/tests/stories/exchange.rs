@@ -63,6 +63,7 @@ fn charter_with(neighbours: u32) -> Charter {
             y_km: 0.0,
             is_market: false,
             links,
+            market: None,
         }
     };
     let members = (0..=VENDOR.0 + neighbours).map(MemberId);

@@ -68,6 +68,7 @@ pub fn survey() -> Survey {
                 Some(Link { to: SiteId(to), snr_db: snr_db(from.min(to), from.max(to))?, loss: 0.06 })
             })
             .collect(),
+        market: None,
     };
     Survey { sites: (0..12).map(site).collect() }
 }

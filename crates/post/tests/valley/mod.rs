@@ -43,6 +43,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         y_km: 0.0,
         is_market: false,
         links: Vec::new(),
+        market: None,
     };
     Arc::new(Charter {
         stewardship: Default::default(),

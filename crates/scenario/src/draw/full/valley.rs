@@ -102,6 +102,7 @@ impl Drawer {
             village: format!("v{}", nearest.unwrap_or(0)),
             x_km,
             y_km,
+            market: None,
         });
     }
 

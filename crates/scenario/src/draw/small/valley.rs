@@ -33,6 +33,7 @@ impl Drawer {
                 village: format!("v{}", place / 3),
                 x_km,
                 y_km,
+                market: None,
             });
         }
         for one in 0..places.len() {
