@@ -5,9 +5,10 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, WardId};
 
+use super::admission::Visit;
 use super::lane::Lane;
 use super::line::Line;
-use super::narrow::{self, Visit};
+use super::narrow;
 use crate::message::{Spare, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;

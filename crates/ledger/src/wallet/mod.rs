@@ -1,5 +1,6 @@
 //! The money of the members who share one handset.
 
+mod admission;
 mod archive;
 mod attempt;
 mod bustle;

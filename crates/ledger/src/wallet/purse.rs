@@ -20,13 +20,13 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Heard;
+use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::clerk::Handover;
 use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
-use super::narrow::Hold;
 use super::payments::{Keyed, Payments, Stage};
 use super::receipts::receipt;
 use super::till::Till;
@@ -87,7 +87,7 @@ pub struct Purse {
     nudged_at: Option<Time>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
-    /// The next payment waits for a narrow band to have room for it.
+    /// The next payment waits for the market to have room for it.
     pub(super) hold: Option<Hold>,
 }
 
