@@ -324,7 +324,10 @@ fn merged_links(charter: &Charter, groups: &[Vec<SiteId>], site: SiteId) -> Vec<
             .map(|(from, to)| charter.survey.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db))
             .collect();
         let mean = levels.iter().sum::<f32>() / levels.len() as f32;
-        link.snr_db = (mean + levels.into_iter().fold(mean, f32::min)) / 2.0;
+        let least = levels.into_iter().fold(mean, f32::min);
+        // A relay cannot tell at which of a market's spots a handset is.
+        let is_into_market = groups[link.to.index()].len() > 1 && site.index() < charter.relays.len();
+        link.snr_db = if is_into_market { least } else { (mean + least) / 2.0 };
     }
     links.retain(|link| link.snr_db >= USEFUL_DB_MIN);
     links

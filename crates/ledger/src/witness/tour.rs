@@ -175,6 +175,8 @@ impl Witness {
             return self.guests.admit(guest);
         }
         let Guest { from, mut step, .. } = guest;
+        // By a seat that could not get the batch. It gains no vote here, and must go on all the same.
+        let is_handed_back = step.trip.visited.contains(self.seat) && step.takers.is_empty();
         if !step.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
             (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
         }
@@ -196,7 +198,7 @@ impl Witness {
             step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
         }
         self.note_means(turn, &step);
-        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) {
+        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) || is_handed_back {
             self.pass_tour(turn, step);
         }
     }

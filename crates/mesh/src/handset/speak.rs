@@ -203,16 +203,19 @@ impl Handset {
     }
 
     /// In a room the handset would hear no answer, and waiting for another channel would make it miss its turn here.
-    fn may_leave(&self, held: &Held) -> bool {
+    /// One that waits for its ward's answer would miss that.
+    fn may_leave(&self, now: Time, held: &Held) -> bool {
         let is_pressing =
             held.urgency == Urgency::Payment && !matches!(held.purpose, Purpose::Acks | Purpose::Retries);
-        self.room.is_none() || is_pressing && held.piece.to.pocket().is_none()
+        let is_free =
+            now >= self.answer_due || held.urgency == Urgency::Payment && held.piece.to.pocket().is_none();
+        self.room.is_none() && is_free || is_pressing && held.piece.to.pocket().is_none()
     }
 
     fn first_due(&mut self, now: Time) -> Option<(usize, Route, Duration)> {
         let waiting = &self.core.custody.waiting;
         let mut due: alloc::vec::Vec<_> = (0..waiting.len())
-            .filter(|&index| waiting[index].due <= now && self.may_leave(&waiting[index]))
+            .filter(|&index| waiting[index].due <= now && self.may_leave(now, &waiting[index]))
             .collect();
         due.sort_by_key(|&index| {
             (

@@ -20,6 +20,8 @@ struct Ear {
     pocket: Pocket,
     channel: u8,
     span: core::ops::Range<Time>,
+    /// Until then it is sending copies of its frame.
+    deaf_until: Time,
 }
 
 /// When each is not waiting for an answer, the latest first.
@@ -27,7 +29,8 @@ struct Ear {
 pub struct Ears(VecDeque<Ear>);
 
 impl Ears {
-    pub fn hear(&mut self, now: Time, heard: Heard, frame: &Opened) {
+    /// `last_end` is when the frame's last copy will have ended.
+    pub fn hear(&mut self, now: Time, last_end: Time, heard: Heard, frame: &Opened) {
         let Who::Pocket(pocket) = frame.speaker.who() else { return };
         let (channel, span) = match frame.body.pieces.first().map(|(_, piece)| (piece.to, piece.urgency)) {
             Some((End::Ward(_) | End::Relay(_), Urgency::Payment)) => {
@@ -39,7 +42,11 @@ impl Ears {
         };
         self.0.retain(|ear| ear.pocket != pocket);
         self.0.truncate(EARS_MAX - 1);
-        self.0.push_front(Ear { pocket, channel, span });
+        self.0.push_front(Ear { pocket, channel, span, deaf_until: last_end });
+    }
+
+    pub fn deaf_until(&self, pocket: Pocket) -> Option<Time> {
+        self.0.iter().find(|ear| ear.pocket == pocket).map(|ear| ear.deaf_until)
     }
 
     pub fn channel_of(&self, now: Time, pocket: Pocket) -> Option<u8> {

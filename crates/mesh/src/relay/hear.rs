@@ -65,7 +65,7 @@ impl Relay {
             self.core.shares.hear_full_batch(now);
         }
         if self.core.atlas.is_in_square(frame.speaker.site()) {
-            self.ears.hear(now, heard, &frame);
+            self.ears.hear(now, last_end, heard, &frame);
         }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
@@ -107,7 +107,7 @@ impl Relay {
             self.beacons.hailed(now, heard.tuning.sf, heard.snr_db);
             self.core.wake_at(now);
         } else if let End::Pocket(pocket, place) = frame.body.speakers_end(frame.speaker)
-            && (link.is_some() || is_copy)
+            && (link.is_some() || frame.body.echo.is_some())
         {
             self.learn(now, pocket, place, now);
         }

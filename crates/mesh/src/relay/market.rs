@@ -12,6 +12,8 @@ use crate::wire::{End, Piece};
 /// later than this would be a twin, and so would its seal.
 const QUEUE_LIFE: Duration = Duration::from_secs(60);
 
+const LOUD_CHANCE: f32 = 0.85;
+
 impl Relay {
     /// What serves one payer is an *aside*. Shoppers who went home unpaid would otherwise see to it that the rest did too.
     pub(super) fn sort_for_market(&self, now: Time, held: &mut Held) {
@@ -38,6 +40,11 @@ impl Relay {
             && matches!(piece.from, End::Relay(_))
             && self.is_at_market(piece.to)
             && self.core.shares.is_market_on(now)
+    }
+
+    /// Whether a miss there is no reason to let another relay try.
+    pub(super) fn is_loud_at(&self, end: End) -> bool {
+        matches!(end, End::Pocket(_, place) if self.core.atlas.chance(self.id, place.spot, place.sf) > LOUD_CHANCE)
     }
 
     fn is_at_market(&self, end: End) -> bool {

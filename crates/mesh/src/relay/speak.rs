@@ -238,7 +238,8 @@ impl Relay {
             End::Pocket(..)
                 if held.pocket_misses > 0
                     && self.is_market_answer(now, &held.piece)
-                    && self.core.atlas.is_in_square(self.id.into()) =>
+                    && self.core.atlas.is_in_square(self.id.into())
+                    && (held.pocket_misses > 1 || self.is_loud_at(held.piece.to)) =>
             {
                 self.sender(now).last_try(&held.piece, held.pocket_misses)
             }
@@ -253,6 +254,14 @@ impl Relay {
             }
             _ => route,
         });
+        let deaf_until =
+            ear.filter(|_| route.is_some_and(|route| route.hop == Hop::Pocket && route.channel.is_some()));
+        if let Some(until) = deaf_until.and_then(|it| self.ears.deaf_until(it)).filter(|&until| until > now) {
+            held.put_off(until);
+            self.core.custody.waiting[index] = held;
+            self.core.wake_at(until);
+            return None;
+        }
         held.route = route.map(|route| (route, now));
         if route.is_none() {
             let is_payment = held.piece.urgency == Urgency::Payment;

@@ -24,8 +24,11 @@ const ANY_CHANCE_MIN: f32 = 0.45;
 /// What the wait for a frame that nobody took is worth.
 const DELAY_MS: f32 = 50.0;
 
-/// A piece that is lost unnoticed costs its payers a timeout, which is worth this many frames.
+/// A piece that is lost unnoticed costs its payers a timeout, which is worth this many full frames however
+/// short it is. Weighed by their own length, three times as many seals were lost.
 const LOST_FRAMES: f32 = 20.0;
+const LOST_FRAME_BYTES: usize = 200;
+
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
 const TRUSTED_TRADE_MAX: f32 = 0.15;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
@@ -140,11 +143,11 @@ impl Sender<'_> {
     }
 
     fn weigh_takers(&self, plan: Plan, takers: &[usize], chances: &[f32]) -> Route {
-        let Plan { bytes, candidates, reach, is_trusted } = plan;
+        let Plan { candidates, reach, is_trusted, .. } = plan;
         let Outcome { cost_ms, untaken, answered } = self.outcome(plan, takers, chances);
         let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
         let (chance, untaken_ms) = match is_trusted {
-            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, bytes) * self.usual_price),
+            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
             false => (answered, DELAY_MS),
         };
         let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);
