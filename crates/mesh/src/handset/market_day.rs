@@ -2,7 +2,7 @@
 //! alone: they send no word of their moves, and hand out in their own villages what travellers can bring.
 
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_base::{Duration, Time};
+use harrow_base::{Duration, Start, Time};
 use harrow_charter::Urgency;
 
 use super::Handset;
@@ -29,6 +29,13 @@ pub struct MarketDay {
     pub homecoming_heard: Option<Time>,
     /// While the handset is at a market, whether it sent word of coming.
     is_visit_told: Option<bool>,
+}
+
+impl MarketDay {
+    /// A handset that restarts in a market may have sent word of coming, so it must send word when it leaves.
+    pub fn new(start: Start) -> Self {
+        Self { is_visit_told: (start == Start::Restart).then_some(true), ..Self::default() }
+    }
 }
 
 fn is_within(at: Option<Time>, now: Time, span: Duration) -> bool {

@@ -92,7 +92,8 @@ impl Handset {
             // Relays may be keeping pieces for it, and it may have been moved while it was off.
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
-        Self::new(core, Name::Household(id), secret, locator, Echoes::new(forwards, start, now))
+        let echoes = Echoes::new(forwards, start, now);
+        Self { day: MarketDay::new(start), ..Self::new(core, Name::Household(id), secret, locator, echoes) }
     }
 
     pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
