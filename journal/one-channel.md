@@ -21,14 +21,31 @@ hour. The market asks for 4,200 on average, and 54,000 in its rush. No pacing of
 | 19 s and 12 | 476 | 1,997 | 2,660 |
 | A line of at most 40 s, where it is 90 | 580 | 1,874 | 2,336 |
 
-The channel binds, and the dials hardly matter. With **two channels** the whole day was clean: payments 146 / 1,017 / 6,166, texts while trading 5,686 / 24,406 / 50,373.
+From these we concluded that the channel binds and the dials hardly matter. **That was wrong.** Each step of strain added so much that the gap stayed near 27 s
+in all of them, and the relays round the market stopped at 85%.
 
 ## After the market
 
-About 2,700 payments are taken home unmade, or made and not known to be. Each costs the relays about as much as a whole batch did.
+What is taken home unmade costs the relays about 4 s a payment, where in a batch it costs a quarter of one. So the night is decided in the square.
+Whole days, which end 22 hours after the close:
 
 | | commit | payments | never completed | texts never delivered |
 |---|---|---|---|---|
-| A certificate is shown again every 25 minutes, and after 12 hours as on any day | | 1,174 / 36,683 / never | 795 | 13,562 |
+| Batches 22 s apart and 10 for each step of strain. A certificate is shown again every 25 minutes | 24501b0 | 1,174 / 36,683 / never | 795 | 13,562 |
+| It is shown once. Payments from home wait for relays that are not strained | a26cd16 | 1,556 / 57,387 / never | 1,366 | 13,634 |
+| They wait for relays that are not even busy | | 1,559 / 71,147 / never | 1,747 | 9,068 |
+| Fuller batches. The ledger passes all texts, receipts travel as texts, the reserve is smaller | 933f6de | 381 / 2,018 / 32,265 | 4 | 1,103 |
+| And 19 s and 4, and takings may be spent under some strain | | 258 / 1,550 / 22,185 | 11 | 97 |
+| Evidence is mended, probes wait six hours, relays hand nothing out | c9fe90e | 379 / 1,565 / 22,907 | 0 | 7 |
+| The same at 17 s and 3 | | 845 / 8,304 / 45,887 | 0 | 1,953 |
+| **20 s and 4, and probes come sooner once the relays rest** | 87703a8 | **247 / 1,376 / 16,465** | **0** | **0** |
 
-Relays were still at their limit 22 hours after the close. A third of their airtime went on certificates that were already in some queue.
+About 3,600 payments were taken home in the second row, and 570 in the fifth. The few that were then never completed were a plain bug, of any band: when witnesses lacked
+an earlier piece of evidence, a stallholder showed only its latest, for ever (de0188b). And by the small hours, probes, their answers and second copies took more airtime than the texts themselves.
+
+Texts written while trading take 5,244 / 30,248 / 54,517. With **two channels**, payments take 122 / 486 / 1,383 and those texts 4,435 / 20,423 / 37,063.
+
+Two other valleys are clean too, with payments at 232 / 1,442 / 19,612 and 210 / 1,110 / 8,290.
+
+**The margin is thin.** At 19 s, before probes came sooner, the second valley left 79 texts undelivered. Its slowest text now takes 24 hours. The pace is
+not found by the nodes: it is set just short of where the relays round these three markets run dry.
