@@ -10,6 +10,7 @@ mod closed;
 mod deliveries;
 mod drawer;
 mod evidence;
+mod headway;
 mod lane;
 mod line;
 mod narrow;

@@ -1,52 +1,26 @@
-//! How often batches may go to the relays. `journal/overload.md` has the trials behind these figures.
+//! When a batch that is ready may leave, and when it is taken to be lost. `journal/line.md` has the trials.
 //!
-//! Most of what a batch costs is the same however few orders it has, so the *headway* between a ward's batches
-//! sets what trade takes of the relays' airtime. It is as short as leaves them a reserve for a rush. When even
-//! full batches are too many, they queue on their clerks' handsets: a relay that has run dry makes everything dearer.
+//! When even full batches are too many, they queue on their clerks' handsets, a *gap* apart: a relay that has run dry
+//! makes everything dearer.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
 use super::bustle::{Bustle, FULL_ORDERS};
-use super::lane::Lane;
 use super::narrow;
 use crate::message::{Queue, Ticket};
 use crate::papers::Stamp;
 use crate::turn::{Backoff, Turn};
-
-/// The longest that a payment should take on a market day, while the witnesses have airtime to spare. The headway is
-/// what the ward's round trip leaves of it,
-const WAIT_PER_WARD: Duration = Duration::from_secs(17);
-const WARDS_MIN: u32 = 4;
-const WARD_MEMORY: Duration = Duration::from_secs(300);
-/// but never less than this share.
-const HEADWAY_SHARE_MIN: f32 = 0.65;
-/// Below so many seconds of spare airtime, the wait is so many times longer.
-const STRAINS: [(f32, f32); 3] = [(1.5, 2.6), (3.0, 1.85), (4.5, 1.4)];
-
-/// Where trade is lighter the headway is a half or a quarter: below so many payments in memory, and with relays
-/// less scarce than this.
-const TRADE_STEPS: [f32; 2] = [12.0, 40.0];
-const SCARCITY_STEPS: [f32; 2] = [0.65, 0.85];
-/// Away from a market, texts leave witnesses little to spare. Only less than this is a sign of strain there.
-const VILLAGE_SPARE: Duration = Duration::from_millis(4500);
-/// A ward that has been silent this long has batches queueing for it, which had better be full.
-const LONG_SILENCE: Duration = Duration::from_secs(180);
-const SILENT_STRAIN: f32 = 2.5;
 
 /// Below so many seconds of spare airtime, a ward's batches are so many seconds apart.
 const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
 /// From this scarcity of the relays round the market, any two batches are so many seconds apart.
 const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
 /// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-const RUSH_GAP: Duration = Duration::from_secs(4);
-/// Headways are long enough that the line moves this many times faster than batches join it.
-const LINE_MARGIN: f32 = 1.6;
-/// Behind a long line a batch fills for as long as it would wait there, up to this.
-const FILLING_MAX: Duration = Duration::from_secs(250);
+pub const RUSH_GAP: Duration = Duration::from_secs(4);
 /// How far apart batches try the way to a ward that is silent, growing with the silence,
 const PROBE_GAP: Backoff = Backoff::secs(40, 240);
-/// and the least, so that their tours do not collide.
+/// and the least between any two for one ward, so that their tours do not collide.
 const WARD_GAP_MIN: Duration = Duration::from_secs(6);
 /// Of the batches that wait for one ward the oldest goes first: each waits this share of the time by which it is
 /// younger than the last that left.
@@ -68,60 +42,6 @@ const ASSURANCE_GAP_MAX: Duration = Duration::from_secs(180);
 const ASSURANCES_PER_WAIT: u32 = 5;
 
 impl Bustle {
-    /// When a batch that is begun now is to leave. `None` if an order can leave at once.
-    pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
-        let headway = self.headway(turn, ward);
-        // In a throng, a room with no clerk is one whose batch has only just left.
-        if self.is_thronged(turn) {
-            return Some(turn.now + headway);
-        }
-        let is_crowded = self.is_brisk(turn.now) || turn.is_queueing();
-        self.lane(ward).left_at().map(|at| at + headway).filter(|&at| is_crowded && at > turn.now)
-    }
-
-    fn headway(&self, turn: &Turn, ward: WardId) -> Duration {
-        let (now, lane) = (turn.now, self.lane(ward));
-        let payments = if self.is_thronged(turn) { f32::MAX } else { self.payments(now) };
-        let by_trade = TRADE_STEPS.iter().filter(|&&step| payments >= step).count();
-        let by_scarcity = SCARCITY_STEPS.iter().filter(|&&step| turn.carrier.scarcity() >= step).count();
-        let steps =
-            if lane.spare(now) < VILLAGE_SPARE { TRADE_STEPS.len() } else { by_trade.max(by_scarcity) };
-        let wait = (WAIT_PER_WARD * self.wards_in_trade(now).max(WARDS_MIN)).mul_f32(self.strain(turn, ward));
-        let headway =
-            wait.saturating_sub(lane.round_trip(now)).max(wait.mul_f32(HEADWAY_SHARE_MIN)) / (4 >> steps);
-        if !self.is_thronged(turn) {
-            return headway;
-        }
-        // A batch had better fill in its room than wait in the line.
-        let gap = market_gap(turn);
-        let in_line = self.line.wait(now, gap).min(FILLING_MAX);
-        headway.max((gap * self.wards_in_trade(now)).mul_f32(LINE_MARGIN)).max(in_line)
-    }
-
-    /// Whether the relays can afford a batch that leaves early for a payer who has waited long.
-    pub fn may_hurry(&self, turn: &Turn, ward: WardId) -> bool {
-        self.is_thronged(turn)
-            && market_gap(turn) <= RUSH_GAP
-            && !self.is_rush(turn.now)
-            && self.strain(turn, ward) <= 1.0
-    }
-
-    /// Every batch's seal comes in by the same few relays, whatever its ward.
-    fn wards_in_trade(&self, now: Time) -> u32 {
-        self.lanes()
-            .iter()
-            .filter(|lane| lane.left_at().is_some_and(|at| now.since(at) < WARD_MEMORY))
-            .count() as u32
-    }
-
-    /// A market's wards share the ways to them, so none goes faster than the usual one can.
-    fn strain(&self, turn: &Turn, ward: WardId) -> f32 {
-        let (now, lane, fellows) = (turn.now, self.lane(ward), turn.charter.fellow_wards(ward));
-        let of = |lane: &Lane| below(&STRAINS, lane.spare(now)).unwrap_or(1.0);
-        let usual = fellows.clone().map(|ward| of(self.lane(ward))).sum::<f32>() / fellows.count() as f32;
-        of(lane).max(usual).max(if lane.silence(now) > Some(LONG_SILENCE) { SILENT_STRAIN } else { 1.0 })
-    }
-
     /// The least time between two of the ward's batches, however full.
     fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let lane = self.lane(ward);
@@ -201,6 +121,7 @@ pub fn market_gap(turn: &Turn) -> Duration {
     gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
 }
 
-fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {
+/// The value of the first row whose seconds are more than `spare`.
+pub fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {
     table.iter().find(|(seconds, _)| spare.as_secs_f32() < *seconds).map(|(_, value)| *value)
 }

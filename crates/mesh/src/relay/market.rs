@@ -12,6 +12,8 @@ use crate::wire::{End, Piece};
 /// later than this would be a twin, and so would its seal.
 const QUEUE_LIFE: Duration = Duration::from_secs(60);
 
+/// A relay that a market hears less surely than this passes on an answer that was missed. Two in five of those lost on
+/// the last hop were tried four times by such a relay.
 const LOUD_CHANCE: f32 = 0.85;
 
 impl Relay {

@@ -247,21 +247,16 @@ impl Relay {
                 self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
             }),
         };
-        let ear = held.piece.to.pocket().filter(|_| held.pocket_misses < 2);
-        let route = route.map(|route| match (route.hop, route.channel) {
-            (Hop::Pocket, Some(_)) => {
-                Route { channel: ear.and_then(|it| self.ears.channel_of(now, it)).or(route.channel), ..route }
-            }
-            _ => route,
-        });
-        let deaf_until =
-            ear.filter(|_| route.is_some_and(|route| route.hop == Hop::Pocket && route.channel.is_some()));
-        if let Some(until) = deaf_until.and_then(|it| self.ears.deaf_until(it)).filter(|&until| until > now) {
+        let is_to_square = route.is_some_and(|route| route.hop == Hop::Pocket && route.channel.is_some());
+        let ear = held.piece.to.pocket().filter(|_| is_to_square && held.pocket_misses < 2);
+        if let Some(until) = ear.and_then(|it| self.ears.deaf_until(it)).filter(|&until| until > now) {
             held.put_off(until);
             self.core.custody.waiting[index] = held;
             self.core.wake_at(until);
             return None;
         }
+        let channel = ear.and_then(|it| self.ears.channel_of(now, it));
+        let route = route.map(|route| Route { channel: channel.or(route.channel), ..route });
         held.route = route.map(|route| (route, now));
         if route.is_none() {
             let is_payment = held.piece.urgency == Urgency::Payment;

@@ -3,6 +3,7 @@
 
 mod calls;
 mod dispatch;
+mod sent;
 
 use alloc::vec::Vec;
 
@@ -10,8 +11,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, WardId};
 
 use self::calls::Calls;
-
-use self::dispatch::Sent;
+use self::sent::Sent;
 use super::bustle::Bustle;
 use super::room::{Entrusted, Room};
 use crate::message::Message;
