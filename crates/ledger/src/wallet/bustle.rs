@@ -1,4 +1,4 @@
-//! How brisk trade is within earshot, judged from what is overheard. `pace.rs` decides by it.
+//! How brisk trade is within earshot, judged from what is overheard. `headway.rs` and `pace.rs` decide by it.
 
 use alloc::vec::Vec;
 

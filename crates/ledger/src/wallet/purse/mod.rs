@@ -10,6 +10,9 @@
 //! - After every start it settles one number with a mark made since, a *fence* if there is nothing to pay.
 //!   Nothing that it signed before and has forgotten can be certified after that.
 
+mod settling;
+mod signing;
+
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
@@ -19,19 +22,18 @@ use harrow_charter::{Address, Amount, MemberId, Urgency, WardId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::Heard;
 use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::clerk::Handover;
-use super::client::{Notice, Outcome, PayError, Payment, Purchase, Waiting};
+use super::client::{Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::payments::{Keyed, Payments, Stage};
 use super::receipts::receipt;
 use super::till::Till;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Deed, Mark, Order, Reason, Record, SignedOrder, Statement};
+use crate::papers::{Certificate, Order, Record, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
@@ -199,104 +201,6 @@ impl Purse {
         is_idle && self.fence_at.is_none() && self.deliveries.is_empty() && self.till.is_certain()
     }
 
-    fn sign_next(&mut self, turn: &mut Turn) {
-        let (deed, mark) = if let Some((request, keyed)) = self.payments.first_in_line() {
-            let (keyed, seq) = (keyed.clone(), self.account.next);
-            let Some(deed) = self.decide(turn, &keyed) else { return };
-            let is_payment = matches!(deed, Deed::Pay { .. });
-            if is_payment {
-                turn.effects.notices.push(Notice::Signed { request, seq });
-            }
-            (deed, (!is_payment || keyed.must_mark || self.account.last_was_foreign).then_some(keyed.mark))
-        } else if self.fence_at.is_some_and(|at| at <= turn.now) {
-            self.fence_mark = turn.dice.random();
-            (Deed::Void(Reason::Fence), Some(self.fence_mark))
-        } else if let Some(deed) = self.deed_to_heed(turn) {
-            self.fence_mark = turn.dice.random();
-            (deed, Some(self.fence_mark))
-        } else {
-            return;
-        };
-        let all_receipted = !self.is_guest && self.deliveries.is_empty();
-        let mark = mark.map(|random| Mark { random, is_guest: self.is_guest });
-        self.account.signed =
-            Some(Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted });
-        self.save(turn);
-    }
-
-    /// Chains on the payments that are next in line, as far as they are plainly affordable.
-    pub(super) fn sign_ahead(&mut self, turn: &mut Turn) {
-        let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
-        while self.account.ahead.len() < SignedOrder::AHEAD_MAX {
-            let place = 1 + self.account.ahead.len();
-            let Some((request, keyed)) =
-                self.payments.line().nth(place).filter(|(_, keyed)| !keyed.wants_release)
-            else {
-                break;
-            };
-            let Purchase { payee, amount, .. } = keyed.purchase;
-            let mark = (keyed.must_mark || first.mark.is_some())
-                .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
-            let from_takings = self.signed_cost(turn) + i128::from(amount) - self.credit_left(turn);
-            if from_takings > self.till.at_least()
-                || !self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
-            {
-                break;
-            }
-            let seq = first.seq + place as Seq;
-            self.account.ahead.push(Order {
-                seq,
-                deed: Deed::Pay { payee, amount },
-                mark,
-                all_receipted: false,
-                ..first
-            });
-            turn.effects.notices.push(Notice::Signed { request, seq });
-            self.save(turn);
-        }
-    }
-
-    fn signed_cost(&self, turn: &Turn) -> i128 {
-        self.account.signed.iter().chain(&self.account.ahead).map(|&order| self.cost_of(turn, order)).sum()
-    }
-
-    /// What to sign for a request, or `None` until the wards have said more about the member's takings.
-    fn decide(&mut self, turn: &mut Turn, keyed: &Keyed) -> Option<Deed> {
-        let Purchase { payee, amount, .. } = keyed.purchase;
-        let from_takings = i128::from(amount) - self.credit_left(turn);
-        if keyed.wants_release {
-            Some(Deed::Void(Reason::Released))
-        } else if self.is_surely_too_much(turn, amount.into()) {
-            Some(Deed::Void(Reason::Refused))
-        } else if from_takings > self.till.at_least() {
-            self.till.hurry_uncertain(turn);
-            None
-        } else {
-            self.evidence
-                .prove(turn, &mut self.till, self.ward, from_takings)
-                .then_some(Deed::Pay { payee, amount })
-        }
-    }
-
-    /// Shows the ward what it needs to see before it can vote for the signed order.
-    pub(super) fn prove_funds(&mut self, turn: &mut Turn) {
-        let from_takings = (self.signed_cost(turn) - self.credit_left(turn)).min(self.till.at_least());
-        self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
-    }
-
-    /// What the member would like the open number to be settled by.
-    pub(super) fn wish(&self) -> Option<Order> {
-        let signed = self.account.signed?;
-        let released = self
-            .payments
-            .first_in_line()
-            .filter(|(_, keyed)| keyed.wants_release && signed.payment().is_some());
-        Some(released.map_or(signed, |(_, keyed)| {
-            let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
-            Order { deed: Deed::Void(Reason::Released), mark, ..signed }
-        }))
-    }
-
     /// Says whether the message was for this member.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         match message {
@@ -361,86 +265,6 @@ impl Purse {
         if let Some(certificate) = self.account.last.clone() {
             turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate) });
         }
-    }
-
-    /// Says whether the certificate concerned this member.
-    pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
-        let is_paid = self.till.hear_certificate(turn, heard, bustle);
-        let (certificate, mut is_payer) = (heard.certificate, false);
-        while let Some((place, order)) =
-            certificate.order_of(self.member, self.account.next).filter(|_| !self.is_blank)
-        {
-            is_payer = true;
-            if !certificate.certifies(place) {
-                self.hear_refusal(turn, heard, place);
-                break;
-            } else if !heard.is_genuine(turn) {
-                break;
-            }
-            self.settle(turn, *order, certificate, bustle);
-        }
-        is_paid || is_payer
-    }
-
-    /// The request that a certified order stands for, if it is one that this device knows.
-    fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
-        let is_same_sum = |keyed: &Keyed| {
-            order.payment().is_none_or(|sum| sum == (keyed.purchase.payee, keyed.purchase.amount))
-        };
-        match order.mark {
-            Some(mark) => {
-                self.payments.line().find(|(_, keyed)| keyed.mark == mark.random && is_same_sum(keyed))
-            }
-            // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
-            None => self.payments.first_in_line().filter(|(_, keyed)| {
-                order.payment().is_some()
-                    && is_same_sum(keyed)
-                    && !keyed.must_mark
-                    && !self.account.last_was_foreign
-            }),
-        }
-    }
-
-    fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, bustle: &Bustle) {
-        let known =
-            self.request_for(&order).map(|(request, keyed)| (request, keyed.place >= self.first_fresh));
-        self.note_heeded(turn, &order);
-        let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
-            && self.account.signed == Some(order);
-        let is_fresh = known
-            .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
-        let last_was_foreign = known.is_none() && !is_own_fence;
-        if last_was_foreign && !self.is_guest {
-            self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
-        } else if is_fresh && order.mark.is_some() {
-            self.fence_at = None;
-        }
-
-        let request = known.map(|(request, _)| request);
-        // Whoever signed it may be gone, so the member's own handset sees every payment to its payee.
-        if order.payment().is_some() && (request.is_some() || !self.is_guest) {
-            self.deliveries.add(turn, &self.secret, order, certificate.clone(), request, bustle);
-        }
-        let stage = match order.deed {
-            Deed::Pay { .. } => Stage::Certified,
-            Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
-            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => {
-                Stage::Done(Outcome::Released)
-            }
-        };
-        if let Some(request) = request {
-            self.payments.move_to(turn, request, stage);
-        }
-        let (next, spent, last) =
-            (order.seq + 1, self.account.spent + order.amount(), Some(certificate.clone()));
-        // What was signed ahead was signed on condition of this order, and lapses if another took its number.
-        let mut ahead = core::mem::take(&mut self.account.ahead);
-        ahead.truncate(if self.account.signed == Some(order) { ahead.len() } else { 0 });
-        let signed = (!ahead.is_empty()).then(|| ahead.remove(0));
-        self.account = Account { next, spent, last_was_foreign, last, signed, ahead, round: 0 };
-        self.attempt = None;
-        self.evidence.trust();
-        self.save(turn);
     }
 
     /// Whether the device is most likely still behind, and only signs to be told the next certificate.

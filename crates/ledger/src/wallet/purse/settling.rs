@@ -1,0 +1,98 @@
+//! What a purse makes of a certificate for its open number, whoever signed the order.
+
+use harrow_base::RequestId;
+
+use super::{Account, FENCE_DELAY, Purse};
+use crate::papers::{Certificate, Deed, Order, Reason};
+use crate::turn::Turn;
+use crate::wallet::Heard;
+use crate::wallet::bustle::Bustle;
+use crate::wallet::client::Outcome;
+use crate::wallet::payments::{Keyed, Stage};
+
+impl Purse {
+    /// Says whether the certificate concerned this member.
+    pub(in crate::wallet) fn hear_certificate(
+        &mut self,
+        turn: &mut Turn,
+        heard: &Heard,
+        bustle: &Bustle,
+    ) -> bool {
+        let is_paid = self.till.hear_certificate(turn, heard, bustle);
+        let (certificate, mut is_payer) = (heard.certificate, false);
+        while let Some((place, order)) =
+            certificate.order_of(self.member, self.account.next).filter(|_| !self.is_blank)
+        {
+            is_payer = true;
+            if !certificate.certifies(place) {
+                self.hear_refusal(turn, heard, place);
+                break;
+            } else if !heard.is_genuine(turn) {
+                break;
+            }
+            self.settle(turn, *order, certificate, bustle);
+        }
+        is_paid || is_payer
+    }
+
+    /// The request that a certified order stands for, if it is one that this device knows.
+    fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
+        let is_same_sum = |keyed: &Keyed| {
+            order.payment().is_none_or(|sum| sum == (keyed.purchase.payee, keyed.purchase.amount))
+        };
+        match order.mark {
+            Some(mark) => {
+                self.payments.line().find(|(_, keyed)| keyed.mark == mark.random && is_same_sum(keyed))
+            }
+            // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
+            None => self.payments.first_in_line().filter(|(_, keyed)| {
+                order.payment().is_some()
+                    && is_same_sum(keyed)
+                    && !keyed.must_mark
+                    && !self.account.last_was_foreign
+            }),
+        }
+    }
+
+    fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, bustle: &Bustle) {
+        let known =
+            self.request_for(&order).map(|(request, keyed)| (request, keyed.place >= self.first_fresh));
+        self.note_heeded(turn, &order);
+        let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
+            && self.account.signed == Some(order);
+        let is_fresh = known
+            .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
+        let last_was_foreign = known.is_none() && !is_own_fence;
+        if last_was_foreign && !self.is_guest {
+            self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
+        } else if is_fresh && order.mark.is_some() {
+            self.fence_at = None;
+        }
+
+        let request = known.map(|(request, _)| request);
+        // Whoever signed it may be gone, so the member's own handset sees every payment to its payee.
+        if order.payment().is_some() && (request.is_some() || !self.is_guest) {
+            self.deliveries.add(turn, &self.secret, order, certificate.clone(), request, bustle);
+        }
+        let stage = match order.deed {
+            Deed::Pay { .. } => Stage::Certified,
+            Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
+            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => {
+                Stage::Done(Outcome::Released)
+            }
+        };
+        if let Some(request) = request {
+            self.payments.move_to(turn, request, stage);
+        }
+        let (next, spent, last) =
+            (order.seq + 1, self.account.spent + order.amount(), Some(certificate.clone()));
+        // What was signed ahead was signed on condition of this order, and lapses if another took its number.
+        let mut ahead = core::mem::take(&mut self.account.ahead);
+        ahead.truncate(if self.account.signed == Some(order) { ahead.len() } else { 0 });
+        let signed = (!ahead.is_empty()).then(|| ahead.remove(0));
+        self.account = Account { next, spent, last_was_foreign, last, signed, ahead, round: 0 };
+        self.attempt = None;
+        self.evidence.trust();
+        self.save(turn);
+    }
+}

@@ -1,0 +1,110 @@
+//! What a purse signs at its open number, and at those that follow.
+
+use rand::Rng;
+
+use super::Purse;
+use crate::papers::{Deed, Mark, Order, Reason, SignedOrder};
+use crate::rules::Seq;
+use crate::turn::Turn;
+use crate::wallet::client::{Notice, Purchase};
+use crate::wallet::payments::Keyed;
+
+impl Purse {
+    pub(super) fn sign_next(&mut self, turn: &mut Turn) {
+        let (deed, mark) = if let Some((request, keyed)) = self.payments.first_in_line() {
+            let (keyed, seq) = (keyed.clone(), self.account.next);
+            let Some(deed) = self.decide(turn, &keyed) else { return };
+            let is_payment = matches!(deed, Deed::Pay { .. });
+            if is_payment {
+                turn.effects.notices.push(Notice::Signed { request, seq });
+            }
+            (deed, (!is_payment || keyed.must_mark || self.account.last_was_foreign).then_some(keyed.mark))
+        } else if self.fence_at.is_some_and(|at| at <= turn.now) {
+            self.fence_mark = turn.dice.random();
+            (Deed::Void(Reason::Fence), Some(self.fence_mark))
+        } else if let Some(deed) = self.deed_to_heed(turn) {
+            self.fence_mark = turn.dice.random();
+            (deed, Some(self.fence_mark))
+        } else {
+            return;
+        };
+        let all_receipted = !self.is_guest && self.deliveries.is_empty();
+        let mark = mark.map(|random| Mark { random, is_guest: self.is_guest });
+        self.account.signed =
+            Some(Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted });
+        self.save(turn);
+    }
+
+    /// Chains on the payments that are next in line, as far as they are plainly affordable.
+    pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
+        let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
+        while self.account.ahead.len() < SignedOrder::AHEAD_MAX {
+            let place = 1 + self.account.ahead.len();
+            let Some((request, keyed)) =
+                self.payments.line().nth(place).filter(|(_, keyed)| !keyed.wants_release)
+            else {
+                break;
+            };
+            let Purchase { payee, amount, .. } = keyed.purchase;
+            let mark = (keyed.must_mark || first.mark.is_some())
+                .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
+            let from_takings = self.signed_cost(turn) + i128::from(amount) - self.credit_left(turn);
+            if from_takings > self.till.at_least()
+                || !self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
+            {
+                break;
+            }
+            let seq = first.seq + place as Seq;
+            self.account.ahead.push(Order {
+                seq,
+                deed: Deed::Pay { payee, amount },
+                mark,
+                all_receipted: false,
+                ..first
+            });
+            turn.effects.notices.push(Notice::Signed { request, seq });
+            self.save(turn);
+        }
+    }
+
+    fn signed_cost(&self, turn: &Turn) -> i128 {
+        self.account.signed.iter().chain(&self.account.ahead).map(|&order| self.cost_of(turn, order)).sum()
+    }
+
+    /// What to sign for a request, or `None` until the wards have said more about the member's takings.
+    fn decide(&mut self, turn: &mut Turn, keyed: &Keyed) -> Option<Deed> {
+        let Purchase { payee, amount, .. } = keyed.purchase;
+        let from_takings = i128::from(amount) - self.credit_left(turn);
+        if keyed.wants_release {
+            Some(Deed::Void(Reason::Released))
+        } else if self.is_surely_too_much(turn, amount.into()) {
+            Some(Deed::Void(Reason::Refused))
+        } else if from_takings > self.till.at_least() {
+            self.till.hurry_uncertain(turn);
+            None
+        } else {
+            self.evidence
+                .prove(turn, &mut self.till, self.ward, from_takings)
+                .then_some(Deed::Pay { payee, amount })
+        }
+    }
+
+    /// Shows the ward what it needs to see before it can vote for the signed order.
+    pub(in crate::wallet) fn prove_funds(&mut self, turn: &mut Turn) {
+        let from_takings = (self.signed_cost(turn) - self.credit_left(turn)).min(self.till.at_least());
+        self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
+    }
+
+    /// What the member would like the open number to be settled by.
+    pub(in crate::wallet) fn wish(&self) -> Option<Order> {
+        let signed = self.account.signed?;
+        let released = self
+            .payments
+            .first_in_line()
+            .filter(|(_, keyed)| keyed.wants_release && signed.payment().is_some());
+        Some(released.map_or(signed, |(_, keyed)| {
+            let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
+            Order { deed: Deed::Void(Reason::Released), mark, ..signed }
+        }))
+    }
+}
