@@ -138,7 +138,7 @@ macro_rules! fuzz_cast {
     };
 }
 
-/// Idle at some times, and at others pressed, with a relay down.
+/// Idle at some times, and at others pressed, with a relay down. Either way it is sometimes a market.
 struct Network(Time);
 
 impl Network {
@@ -153,7 +153,11 @@ impl Carrier for Network {
     }
 
     fn scarcity(&self) -> f32 {
-        if self.is_pressed() { 1.2 } else { 0.0 }
+        if self.is_pressed() { 1.2 + 0.1 * (self.0.as_secs() / 125 % 4) as f32 } else { 0.0 }
+    }
+
+    fn is_in_crowd(&self) -> bool {
+        self.0.as_secs() / 700 % 2 == 0
     }
 
     fn reserve(&self) -> Duration {

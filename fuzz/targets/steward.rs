@@ -53,7 +53,7 @@ impl Cast for Stewardship {
             if cue & 1 == 0 {
                 crier.handle_overheard(turn, from, &message);
                 let load = Load { airtime_left_percent: 50, queued: 0 };
-                crier.handle_message(turn, from, message, (witnesses, load))
+                crier.handle_message(turn, from, message, witnesses, load)
             } else {
                 desk.handle_message(turn, reader, from, &message);
                 reader.handle_message(turn, from, &message)
