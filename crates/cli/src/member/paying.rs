@@ -116,6 +116,7 @@ fn state(state: State) -> &'static str {
 pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> String {
     let why = payment.waiting.map_or("", |waiting| match waiting {
         Waiting::InLine => " (behind an earlier payment)",
+        Waiting::Market => " (the market is overloaded, and it will go by itself later)",
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Witnesses => " (waiting for five witnesses)",
         Waiting::Lapsed => "",

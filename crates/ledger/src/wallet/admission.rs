@@ -90,10 +90,12 @@ pub struct Hold {
 }
 
 impl Purse {
-    /// A member who asks to release a payment is never kept waiting.
+    /// A member who asks to release a payment is never kept waiting. Numbers are settled in order, so the payments
+    /// before it go ahead too.
     pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let (now, limits) = (turn.now, limits(turn));
-        let next = self.payments.first_in_line().filter(|(_, keyed)| !keyed.wants_release);
+        let is_release_wanted = || self.payments.line().any(|(_, keyed)| keyed.wants_release);
+        let next = self.payments.first_in_line().filter(|_| !is_release_wanted());
         let (Some((_, keyed)), Some(visit)) = (next, bustle.visit) else {
             self.hold = None;
             return;

@@ -47,6 +47,8 @@ pub enum Outcome {
 pub enum Waiting {
     /// An earlier payment of the same member's.
     InLine,
+    /// Room on the air, during or after a market that has more trade than the relays can carry.
+    Market,
     /// The wards' word on what the member has been paid.
     Funds,
     /// Five votes.

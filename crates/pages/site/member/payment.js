@@ -8,6 +8,7 @@ import { me, time, verdict } from "./me.js";
 
 const WHY = {
   in_line: "It is in line behind an earlier payment of yours.",
+  market: "The market has more payments than the radios can carry. This one will go by itself, perhaps hours from now.",
   funds: "The handset is asking the witnesses how much you have.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The witnesses are being asked to finish it or release it.",

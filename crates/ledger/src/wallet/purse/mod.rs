@@ -284,6 +284,7 @@ impl Purse {
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
+                Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),
                 Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {
                     (None, Some(Waiting::Unlocking))
                 }
