@@ -146,6 +146,8 @@ pub struct Exchange {
     pub reserve: Duration,
     /// If everyone is in a crowd, the scarcity of the relays round it.
     pub market: Option<f32>,
+    /// But for these.
+    pub at_home: Vec<Address>,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -171,6 +173,7 @@ impl Exchange {
             now: Time::from_secs(1000),
             reserve: Duration::from_secs(10),
             market: None,
+            at_home: Vec::new(),
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
@@ -250,7 +253,10 @@ impl Exchange {
             now,
             charter,
             verifier: &self.checks,
-            carrier: &Network { reserve: self.reserve, market: self.market },
+            carrier: &Network {
+                reserve: self.reserve,
+                market: self.market.filter(|_| !self.at_home.contains(&node)),
+            },
             dice,
             effects: &mut effects,
         });
@@ -362,6 +368,11 @@ impl Exchange {
                 .copied()
                 .find(|&node| self.charter.ward(ward).seats.map(Address::Relay).contains(&node))
         };
+        // What is said in earshot is answered there.
+        let sender = match (from, to) {
+            (Address::Handset(handset), Address::InEarshot(_)) => Address::InEarshot(handset),
+            _ => from,
+        };
         let to = match to {
             Address::Ward(ward) => entry(ward).unwrap_or(to),
             Address::Seats(_) => Address::Nearby,
@@ -381,7 +392,7 @@ impl Exchange {
                 Machine::Witness(witness) if is_named => witness.handle_message(turn, from, message),
                 Machine::Witness(witness) => witness.handle_overheard(turn, from, message),
                 Machine::Wallet(wallet) if is_named || wallet.room().map(Address::Room) == Some(to) => {
-                    wallet.handle_message(turn, from, message);
+                    wallet.handle_message(turn, sender, message);
                 }
                 Machine::Wallet(_) => {}
             });

@@ -10,6 +10,7 @@ mod market;
 mod market_cheats;
 mod narrow_band;
 mod old_takings;
+mod overload;
 mod paying;
 mod restarting_relays;
 mod stewards_word;

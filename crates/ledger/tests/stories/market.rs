@@ -1,7 +1,7 @@
 //! Clerks, the line and receipts, in a market that is in full swing.
 
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, MemberId, SiteId};
 use harrow_ledger::message::{Message, Queue, Ticket};
 use harrow_ledger::papers::Stamp;
 use harrow_ledger::wallet::Outcome::Completed;
@@ -45,7 +45,7 @@ fn departures(exchange: &mut Exchange, seconds: u64) -> Vec<(Time, Address, usiz
     departures
 }
 
-fn pay_in_turn(exchange: &mut Exchange, payers: &[MemberId], pause_s: u64) -> Vec<RequestId> {
+pub fn pay_in_turn(exchange: &mut Exchange, payers: &[MemberId], pause_s: u64) -> Vec<RequestId> {
     let pay = |&payer: &MemberId| {
         let request = exchange.pay(payer, VENDOR, 100);
         exchange.wait_s(pause_s);
@@ -54,7 +54,7 @@ fn pay_in_turn(exchange: &mut Exchange, payers: &[MemberId], pause_s: u64) -> Ve
     payers.iter().map(pay).collect()
 }
 
-fn are_completed(exchange: &Exchange, requests: &[RequestId]) -> bool {
+pub fn are_completed(exchange: &Exchange, requests: &[RequestId]) -> bool {
     requests.iter().all(|&request| exchange.outcome(request) == Some(Completed))
 }
 
@@ -123,6 +123,46 @@ fn a_payer_who_misses_the_reading_asks_the_stallholder_and_troubles_no_relay() {
     assert!(are_completed(&exchange, &requests));
     let mut questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::WantReceipt { .. }));
     assert!(matches!((questions.next(), questions.next()), (Some((_, Address::InEarshot(_), _)), None)));
+}
+
+#[test]
+fn a_round_up_for_one_payer_who_missed_a_rushs_reading_answers_the_others_too() {
+    let mut exchange = market(0.0);
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 5);
+    while exchange.takings(VENDOR).is_empty() {
+        (40..50).for_each(|orders| announce(&mut exchange, VENDOR, orders));
+        exchange.wait_s(30);
+    }
+    // Nobody hears the reading, and only Ann is heard to ask.
+    let mut has_asked = false;
+    exchange.lose(move |from, _, message| {
+        let is_question = matches!(message, Message::WantReceipt { .. });
+        has_asked |= is_question && from == handset(ANN);
+        is_question && from != handset(ANN) || matches!(message, Message::Receipts { .. }) && !has_asked
+    });
+    exchange.wait_s(600);
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+fn a_clerk_who_has_gone_home_sends_the_certificate_back_and_a_payee_calls_it_out() {
+    let mut exchange = market(0.0);
+    exchange.charter.wards.iter_mut().for_each(|ward| ward.market = Some(SiteId(0)));
+    exchange.at_home.push(handset(ANN));
+    // Ann gathers the batch, and after that the square does not hear her.
+    exchange.lose(|from, _, message| {
+        let is_aloud =
+            matches!(message, Message::Departed { .. } | Message::Delayed { .. } | Message::Cry { .. });
+        from == handset(ANN) && is_aloud
+    });
+    let mut requests = pay_in_turn(&mut exchange, &[ANN; 3], 3);
+    requests.extend(pay_in_turn(&mut exchange, &[BEN; 3], 1));
+    exchange.wait_until_said(|message| matches!(message, Message::Seal { .. }));
+    exchange.wait_s(10);
+    assert!(are_completed(&exchange, &requests[3..]));
+    let has_called =
+        |(from, _, it): &(_, _, _)| *from == handset(VENDOR) && matches!(it, Message::Cry { .. });
+    assert!(exchange.said.iter().any(has_called));
 }
 
 /// In a rush Ann's batch is lost on its way. How long she waits before sending it again.

@@ -16,14 +16,14 @@ fn narrow_market() -> Exchange {
 }
 
 /// For so many minutes, clerks say that so many batches are waiting.
-fn keep_line(exchange: &mut Exchange, batches: f32, minutes: u64) {
+pub fn keep_line(exchange: &mut Exchange, batches: f32, minutes: u64) {
     for _ in 0..minutes * 6 {
         exchange.say(STRANGER, Address::Nearby, Message::Delayed { queue: Queue::of(batches) });
         exchange.wait_s(10);
     }
 }
 
-fn count(exchange: &Exchange, is_wanted: impl Fn(&Message) -> bool) -> usize {
+pub fn count(exchange: &Exchange, is_wanted: impl Fn(&Message) -> bool) -> usize {
     exchange.said.iter().filter(|(_, _, message)| is_wanted(message)).count()
 }
 

@@ -206,6 +206,22 @@ fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
 }
 
 #[test]
+fn a_tour_goes_on_when_a_seat_that_cannot_get_the_batch_hands_it_back() {
+    let mut exchange = Exchange::new();
+    let [first, _, _, deaf, ..] = exchange.witnesses(ANN);
+    [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
+    let submission = submission(&exchange, order(ANN, 0, BEN, 100), ANN);
+    exchange.say(handset(ANN), first, Message::Submit { submission });
+    exchange.lose(move |_, to, message| match message {
+        Message::Tour { step, .. } => !step.takers.is_empty(),
+        _ => to == deaf,
+    });
+    exchange.wait_s(300);
+    assert!(exchange.said.iter().any(|(from, _, it)| *from == deaf && matches!(it, Message::Tour { .. })));
+    assert_eq!(certificates(&exchange.disks[&first]).unwrap().len(), 1);
+}
+
+#[test]
 fn a_waking_witness_does_not_even_repeat_the_votes_for_a_chain_that_are_on_its_disk() {
     let mut exchange = Exchange::new();
     let first = exchange.witnesses(ANN)[0];
