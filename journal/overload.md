@@ -107,10 +107,28 @@ collided in the square. Listing the fate of every batch in a trace found that, a
 **What it costs.** Texts. Leaving the rush 55% of the hour took the 200th slowest payment from 227 to 182 s (geometric means of eight runs, with a headway longer by a ninth),
 and the texts' median wait in the first hours of trade from 635 to 909 s. And the usual payment: the headway is set for the slowest, so half take over a minute.
 
-## What to try next
+[slowest.md](slowest.md) goes on from here.
 
-- **Payers as lookouts.** Thirty people wait for each seal. If they listened where the clerk does, one of them would nearly always hear a relay of the next ring,
-  and the five would be spared a third of their work.
-- **Evidence of credits** is 13 to 20% of the busiest relays' airtime in the first hour: [credits.md](credits.md).
-- **An order takes 31 bits,** and by count could take 26. Every batch of a rush is full, so that is a sixth fewer of them.
-- One batch in twenty-five is lost on the way, and one in ten in a rush. Those are the largest part of the slowest 1%.
+## More than a market day
+
+The day was carried, but at 1.3 times its payments it still collapsed, to under 0.3 payments a second. A trace showed the stages. The line grew to a quarter of an
+hour. Its batches had 20 orders and not 31, since they had been closed when it was short. One order that was settled elsewhere sent a whole batch to the back.
+Then shoppers went home: a fifth of the clerks with their batches, and payers with chains of four, each of which cost the relays what a batch does.
+
+Payments completed in each of the first four hours, at twice the trade, one run each. An ordinary market day's busiest hour has about 6,300.
+
+| | commit | 08:00 | 09:00 | 10:00 | 11:00 |
+|---|---|---|---|---|---|
+| Batches fill for as long as the line is; a mended batch keeps its place; a clerk at home sends its certificate back once | `48f81fd`, run at `7daec0e` | 5,843 | 6,045 | 3,147 | 1,463 |
+| And those who come home unpaid gather for four minutes, or ten (never committed) | | 5,843 | 5,808, 5,865 | 3,065, 2,725 | 920, 1,023 |
+| Without that; what serves one payer gives way in the relays | `5fbd3ba` | 5,715 | 6,701 | 5,288 | 4,477 |
+| **Payments are turned away from a line of 8 minutes,** and wait 10 minutes at home | | 5,871 | 8,417 | 7,380 | 7,183 |
+| The same, and wait five hours at home | | 5,871 | 8,525 | 9,520 | 8,256 |
+| From a line of 5 minutes, and wait an hour at home | | 5,734 | 9,244 | 9,056 | 7,615 |
+
+Turning away had been built for [one channel](one-channel.md). I had guessed that eight needed only fuller batches, and spent two rounds on those. But a network
+that has run dry does about a third of the work for the same airtime, so nothing helps except to keep it from running dry. With a short line, one order in twenty was sent twice,
+where it had been two in three.
+
+Five minutes made `market-day-storm` much worse (p50 434 s against 161), because its lines pass for overload. Eight changed nothing there, so `7c8898f` has eight, and an hour at home.
+The price is paid by those who are turned away: at twice the trade they wait for hours, and are shown as pending meanwhile.

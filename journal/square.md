@@ -26,6 +26,7 @@ A payer is shown *completed* only on the payee's receipt, so there is one for ev
 | Read out in bundles on the common channel, later as trade is brisker | `b7caeb4` | With the questions from those who missed them, a fifth of the channel after a rush |
 | Read out again on a timer | `7f5a5ce` | Cost as much as the questions that it saved |
 | Read out in a room, in the order of the batch | `a39c1f6` | Off the common channel, but once was not enough: there were as many questions as before |
-| Twice, and in a rush one and two minutes later | `0427695` | Kept. Read at once, a rush's receipts filled the rooms that its offers needed |
+| Twice, and in a rush one and two minutes later | `0427695` | Read at once, a rush's receipts filled the rooms that its offers needed. Payers were told by p99 1,070 s, since half missed both readings and queued to ask |
+| **Whoever asks is answered with a round-up** of the stall's other receipts; one reading in a rush | `c82c4bd` | Kept: 490 to 550 s over twelve runs, with 1,000 questions where there were 2,500. With two readings it was 604 s in one run, with none 750 s. Asking sooner or oftener gained nothing |
 
 Questions about receipts must find the channel clear twice. At three times, a payee that had missed every call went unmended for up to 40 minutes, since that question is also how it finds out.
