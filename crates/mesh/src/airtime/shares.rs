@@ -33,8 +33,6 @@ const PAYING_PACE_FULL: f32 = 0.35;
 /// The share of the hour that a rush takes. Texts may not lift the pace into it: what they take now, payments that go on
 /// at their own pace never give back.
 const RUSH_SHARE: f32 = 0.55;
-/// The same for a relay that is far from any market, and so carries only some of the wards.
-const FAR_RUSH_SHARE: f32 = 0.38;
 /// On a single channel payments need all of it.
 const SINGLE_RUSH_SHARE: f32 = 1.0;
 /// With less than this share of the burst left in a market, texts have no floor. A relay that runs dry stays dry.
@@ -113,10 +111,6 @@ impl Shares {
             paying: (now, 0.0),
             arrivals: (now, 0.0),
         }
-    }
-
-    pub fn note_far_from_market(&mut self) {
-        self.rush_share = FAR_RUSH_SHARE;
     }
 
     pub fn allowance(&self, now: Time, texts_wait: bool) -> Allowance {

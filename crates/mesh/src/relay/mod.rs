@@ -89,9 +89,6 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(mut core: Core, id: RelayId, secret: Secret, start: Start, now: Time) -> Self {
-        if !core.atlas.is_near_market(id) {
-            core.shares.note_far_from_market();
-        }
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
