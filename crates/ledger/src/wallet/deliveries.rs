@@ -32,6 +32,8 @@ const PUT_OFFS_MAX: u32 = 8;
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
 /// Behind a backlog it is tried after half its silence, up to this. A storm leaves thousands of payers asking.
 const BACKLOG_AGAIN_MAX: Duration = Duration::from_secs(10_800);
+/// Below this scarcity the relays have no queue that a question could add to.
+const AT_REST: f32 = 0.125;
 /// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
 /// relays. In a throng it is fewer still.
 const TRIES_PER_SEARCH: u32 = 2;
@@ -110,7 +112,7 @@ impl Delivery {
         let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
         turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Text, &message);
         (self.tries, self.searches) = (self.tries + 1, searches + 1);
-        narrow::SEARCH_AGAIN.after(searches)
+        narrow::SEARCH_AGAIN.after(if turn.carrier.scarcity() < AT_REST { 0 } else { searches })
     }
 
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
