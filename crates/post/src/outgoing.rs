@@ -27,6 +27,7 @@ pub struct Outgoing {
     busy_probe_due: Time,
     /// Probes since the recipient was last heard from.
     probes: u32,
+    probed_at: Time,
     /// How often the next probe has been put off.
     put_offs: u32,
 }
@@ -61,6 +62,7 @@ impl Outgoing {
             probe_due: None,
             busy_probe_due: Time::ZERO,
             probes: 0,
+            probed_at: Time::ZERO,
             put_offs: 0,
         }
     }
@@ -116,9 +118,9 @@ impl Outgoing {
             let is_wanted =
                 at.checked_sub(position).is_some_and(|bit| bit < WINDOW && wanted >> bit & 1 == 1);
             if is_wanted && flight.due.is_none() {
-                let due = now.max(flight.resend_from);
+                let (due, age) = (now.max(flight.resend_from), now.since(self.outbox[at as usize].at));
                 flight.due = Some(due);
-                flight.resend_from = due + RESEND.after(flight.resends);
+                flight.resend_from = due + RESEND.after(flight.resends).max(self.pace.rest(age));
                 flight.resends = flight.resends.saturating_add(1);
             }
         }
@@ -162,6 +164,11 @@ impl Outgoing {
             self.probe_due = Some(self.busy_probe_due.min(now + PROBE_WAIT_MAX / 2));
             return None;
         }
+        let age = now.since(self.outbox[self.acked as usize].at);
+        if now < self.probed_at + self.pace.rest(age) {
+            self.probe_due = Some(now + PROBE_PUT_OFF);
+            return None;
+        }
         let is_holding_up = self.sent().position < self.written();
         if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
         {
@@ -169,7 +176,7 @@ impl Outgoing {
             return None;
         }
         (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
-        let age = now.since(self.outbox[self.acked as usize].at);
+        self.probed_at = now;
         self.probe_after(now, self.pace.probe_wait(self.probes, age));
         let pressing = age >= OVERDUE || is_holding_up;
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
