@@ -95,6 +95,10 @@ impl Attempt {
         self.due
     }
 
+    pub fn is_repeated(&self) -> bool {
+        self.tries > 1
+    }
+
     pub fn is_unlocking(&self) -> bool {
         self.is_unlocking
     }

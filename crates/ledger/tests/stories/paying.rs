@@ -152,6 +152,24 @@ fn a_release_is_too_late_for_an_order_that_may_have_five_votes() {
 }
 
 #[test]
+fn a_payment_keyed_in_behind_one_that_is_stuck_can_be_released_for_a_while() {
+    for stuck_s in (120..400).step_by(20) {
+        let mut exchange = Exchange::new();
+        let cut_off = exchange.witnesses(ANN);
+        exchange.lose(move |from, to, _| cut_off[4..].contains(&from) || cut_off[4..].contains(&to));
+        let first = exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(stuck_s);
+        let second = exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(50);
+        exchange.release(ANN, second);
+        exchange.heal();
+        exchange.settle();
+        let outcomes = (exchange.outcome(first), exchange.outcome(second));
+        assert_eq!(outcomes, (Some(Completed), Some(Released)), "after {stuck_s} s");
+    }
+}
+
+#[test]
 fn payments_keyed_in_while_the_first_waits_for_its_batch_go_with_it() {
     let mut exchange = Exchange::new();
     exchange.make_trade_brisk();
