@@ -3,7 +3,35 @@
 **Question.** With 16,000 members, 280 relays, four markets, and 5% of payments and texts crossing into the next valley, is local payments'
 p99 within 25% of one valley's, and does a relay's upkeep stay the same?
 
-**At full load the answer is no.** Four `market-hour` valleys, to the end, at `f404aa0`. Each row is one run, but for the first, which is three seeds.
+**Local payments are now carried, and their p99 was within 25% in one run of two. Payments between markets wait for hours.**
+Four copies of `market-day`, joined by `harrow join`, to 14:40. A run takes about 16 minutes on two threads, and 1.8 GiB.
+
+| which market a village is taken to use | local p50, p99 | p99 of each valley | local, unpaid of 92,000 | one valley alone |
+|---|---|---|---|---|
+| The nearest (`7e33679`) | 209 s, never | three collapse | 22,732 | 66 s, 184 s |
+| The nearest, on the code of the next two rows; payments to 11:30 | 77 s, 1,006 s | 250, 1,196, 1,413, 229 s | 15 | |
+| The side that needs fewest wards (`032f323`) | 77 s, 6,379 s | 751 s, never, 358, 329 s | 710 | |
+| **Its own** | 66 s, **182 s** | 170, 216, 171, 189 s | 3 | 60 s, 163 s |
+| **Its own** (`1ccfa16`), seed 2 | 68 s, **257 s** | 190, 336, 188, 347 s | 1 | 61 s, 164 s |
+
+These markets are not in the middle of their valleys, so each valley's last hamlet is nearer the next one's. Its sixty members then get a
+ward over the join, and their small batches cross half a valley and the seats of another market's ward. That is enough to tip a market over.
+
+**A wrong guess:** that the true border is the one with fewest wards. It moved whole villages to the wrong side. Nothing in a survey says where
+people shop, so now the steward does, in a column of `sites.csv`, and `harrow join` fills it in. Without that column the second row applies.
+Even so each valley has six wards, where alone it has five. Most likely that is because its end villages now have fourteen relays in reach, and must be witnessed from among them.
+
+**Upkeep does not grow** as a share: it is 3% of a relay's airtime in all four of the last runs, and that airtime is 182 and 193 s against 166 and 174 alone.
+The growth that was reported below was largely a wrong label. A relay took every slow piece of the ledger's for upkeep, certificates for far payees among them (`312532a`).
+
+**Payments between markets are not mended.** At 14:40, 98% of the 4,800 had not reached their payees: they keep off the relays while a market is queueing.
+The rest of that day was not played. With four `market-hour` valleys, to the end (`1ccfa16`), local payments took 69 s and 271 s, and crossing ones two hours at the median, with 50 of 1,068
+unpaid three hours after the close. A certificate is its whole batch, about 150 bytes, and crosses some twenty hops: 6.5 s of relays' airtime, where a local payment costs
+about a quarter of a second. So 5% of the payments cost more than all the rest. Batches of their own, sent once from market to market, have not been tried.
+
+## While one market was barely carried
+
+Four `market-hour` valleys, to the end, at `f404aa0`. Each row is one run, but for the first, which is three seeds.
 
 | | unpaid at the end | local payments of the first 20 minutes, before the rush: p50, p99 |
 |---|---|---|
@@ -60,4 +88,4 @@ they were 35% slower (182 s against 135 s). So the 25% is met in the table and *
   at this load. It should cost more at full load, where it adds a stream of batches. The cure is for the steward to say which market a village uses.
 - **The simulator** takes six to eight times as long for four valleys as for one, of which 6 s now go to founding the exchange.
 
-Not done here: a run of many days for the disk and start-up figures, and a run with 65,000 members.
+[ten-years.md](ten-years.md) has the run of many days, and the exchange of 65,000 members.

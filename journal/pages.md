@@ -74,3 +74,12 @@ The browser test of a stolen handset took 80 to 120 s, and in 2 runs of 12 was n
 the pages. A blank handset asks a relay whether there are amendments, at a payment's urgency. In the square, such a question sent it to wait for the answer on a trunk, as
 a clerk does. But that answer comes among the texts, on the common channel. So it asked again, and stayed deaf to its statements too. No reference
 scenario has a steward. Since `8ffd18d` upkeep does not leave the common channel, and twelve runs took 44 to 66 s.
+
+The test of a partition failed in 2 runs of 8, for a reason that a member would meet too. A second payment, keyed in behind one that was stuck, could be chained to it and signed at once,
+and a cancellation a moment later was then too late. Now it is left unsigned for a minute (`238f82d`), and 24 runs of 24 passed. To an hour after the rush, three market days' p99 was
+284, 195 and 191 s, against 255, 213 and 205 s before.
+
+## Paying again after a loss
+
+The benchmark loses about a hundred handsets on `ordinary-day`, and each member pays a second after the blank one starts. In two runs the median wait was 150 s and 143 s. But
+2 of 100 and 3 of 97 took over five minutes, and the longest 348 s.

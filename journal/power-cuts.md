@@ -13,7 +13,7 @@ Each of the four holds one or two of the ward's seven witnesses, and a quarter o
 
 The scenarios ran side by side: *calm* is `hamlet-storm --calm`, and *half rush* is `hamlet-rush --calm` with half its
 payments and texts. Both were stopped at 14,400 s, two hours after trade. *Storm* is `hamlet-storm`, with its own faults
-as well, to 28,800 s. `market-hour` was not tried: it overloads the relays with no cut at all.
+as well, to 28,800 s. `market-hour` came later, and is at the end.
 
 ## The first runs failed (`685bb2f`)
 
@@ -62,3 +62,15 @@ Half rush still fails. A restarted handset lists no balance until its witnesses 
 55 members had none. The 25 that were listed were right. The ward was still busy with its backlog, whose last payment arrived at 13,721 s.
 
 **Still open:** two cuts of two minutes to a whole ward cost payments up to an hour and a half in a calm hamlet, and three hours in a busy one.
+
+## A thousand processes, cut in the rush (`7e33679`)
+
+`market-hour` on five machines of two cores, at speed 4, for four hours. One machine lost power at 1,508 s, with a quarter of the witnesses and handsets. At 1,628 s all four
+did, with every node. Each was back about 40 s later. The machines kept up, their clocks agreed, and no database was damaged.
+
+**No payment that was promised was lost.** The last audit sums to zero, and is exactly the 2,989 payments that payees held, plus 2,151 of those that were signed and still pending.
+Every payment that was shown as completed was held by its payee, and every text that was acknowledged had been stored.
+
+**But the market did not get up again**, and `check_run.py` is not clean: 2,496 of 5,485 payments were unpaid at the end, and 1,382 of 4,000 texts had not come. It is not the drivers' doing:
+with the same cuts `sim` leaves 2,203 unpaid, and still 2,230 an hour's changes later. Restarted radios have no airtime, shoppers go home meanwhile, and then each certificate must be shown to its payee
+across the valley. With only the first cut, `sim` pays all, with a p99 of an hour.

@@ -90,9 +90,9 @@ another channel 6 ms after its frame. A real handset first learns from its modem
 | | still pending at 2,400 s | 744 | 469, 688, 1,624 |
 | | frames by relays, handsets | 8,677, 34,047 | 8,476 to 8,585, 32,042 to 33,540 |
 
-So the waits lie within `sim`'s own spread. The whole hour has not been played at speed 1.
+So the waits lie within `sim`'s own spread.
 
-**To the end, `check_run.py` has not been clean.** These were at speed 8, on a machine whose other work took its load as high as 85, and each said that it had not kept up.
+**To the end, `check_run.py` was at first not clean.** These were at speed 8, on a machine whose other work took its load as high as 85, and each said that it had not kept up.
 
 | | deliveries late | unpaid in `cluster` | unpaid in `sim` |
 |---|---|---|---|
@@ -103,6 +103,24 @@ So the waits lie within `sim`'s own spread. The whole hour has not been played a
 What the checker found was unfinished business: payments pending, texts undelivered or unacknowledged, and balances and audits that lag
 them. Nothing was paid twice or past a limit. The calm run should be repeated on an idle machine: speed 4 kept up at a load of 25. The storm is
 not the machine's fault, since `sim` does not recover from it either. In each run the thousand processes were up within 7 s.
+
+### Once the market was carried
+
+`market-hour` at `7e33679`, on one machine whose load was 15 to 40. Every run kept up: under 0.1% of anything was late.
+
+| | payments p50, p99 | unpaid | `check_run.py` | all up in | largest relay, handset |
+|---|---|---|---|---|---|
+| `sim`, ten seeds | 68 to 81 s, 216 to 1,043 s; medians 76 s, 495 s | 0 | | | |
+| `--speed 4`, until settled at 3.2 h | 77 s, 885 s | 0 | **clean** | 1.9 s | 15.1, 15.3 MiB |
+| `--speed 1`, stopped at 1.5 h | 77 s, 870 s | 0 | not run. By our own checker, only texts were unfinished | 1.6 s | 15.0, 15.2 MiB |
+
+The median is `sim`'s. **The p99 is not within 25% of it.** It lies inside `sim`'s own spread, which is fivefold in this scenario, but both runs are near the top of that, so
+a real difference is not ruled out. At speed 1 the 999 nodes used 15% of one core together.
+
+**With `--storm 60` it is not clean.** On five machines at speed 4 (`f158cfe`), and keeping up, 753 of 5,476 payments were unpaid three hours after the close.
+`sim` left 22 and 0 in two seeds, and was not clean either. That gap is not explained. What the checker found was payments pending, texts waiting, and balances and audits
+that differ from what payees hold. The last audit sums to zero, and is exactly what payees hold plus 736 payments that were still pending. So those were certified, and it is their
+delivery that fails once everyone has gone home.
 
 ## Several machines, rehearsed on one
 

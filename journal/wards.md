@@ -48,4 +48,4 @@ With a second seed the reference valley as built gives 71 s, so differences in p
 - The width of the beam made no difference from 1 to 500 in these valleys. 48 is a margin for places that are not long and thin.
 - The seven cannot all hear each other. They span about 4 km, and in the outer wards a seat hears 1 to 6 of the others well at SF7, mostly 3 or 4.
 - A fixed price on every ward, on top of its seats', changed no drawing in sixteen scenarios.
-- With several markets, a home is taken to use the nearest. Where that is wrong it costs airtime: see [growth.md](growth.md).
+- With several markets, a home is taken to use the nearest, unless the steward names another. A wrong guess can overload both: see [growth.md](growth.md).
