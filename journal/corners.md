@@ -62,6 +62,10 @@ Waits are now cut short when they rest (87703a8), and all 20 are clean. Corners 
 | `hamlet-rush` 1 to 20, the median seed | 48 / 444 / 1,693 | 21 / 1,023 / 3,861 |
 | and the worst of each figure | 252 / 1,380 / 4,448 | 41 / 3,248 / 8,726 |
 
+**`market-day-storm` is not clean, and this may have made it worse.** It ended with 2,640 texts undelivered at 87703a8, and with 1,878 and one payment at about 8a9d28e.
+With word always sent and far relays held to 45%, that commit left 21 texts and no payment, though its median payment (475 s against 241) and text (404 s against 118) were slower.
+That is one run. In the second run eight relays at one end of the valley were full all night, while statements were still being drawn up. The cause was not found.
+
 ## What binds
 
 **The targets are still missed:** 41% of texts come within a minute, and 72% within 15.

@@ -45,7 +45,7 @@ an earlier piece of evidence, a stallholder showed only its latest, for ever (de
 
 Texts written while trading take 5,244 / 30,248 / 54,517. With **two channels**, payments take 122 / 486 / 1,383 and those texts 4,435 / 20,423 / 37,063.
 
-Two other valleys are clean too, with payments at 232 / 1,442 / 19,612 and 210 / 1,110 / 8,290.
+It was clean again at about 8a9d28e (296 / 1,625 / 22,152). Two other valleys are clean too, with payments at 232 / 1,442 / 19,612 and 210 / 1,110 / 8,290.
 
 **The margin is thin.** At 19 s, before probes came sooner, the second valley left 79 texts undelivered. Its slowest text now takes 24 hours. The pace is
 not found by the nodes: it is set just short of where the relays round these three markets run dry.
