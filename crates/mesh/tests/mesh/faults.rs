@@ -186,9 +186,14 @@ fn what_one_handset_sends_another_leaves_the_relays_airtime_for_a_wards_answer()
     }
     let least = (0..RELAYS).filter_map(|relay| valley.with(relay, |mesh, now| mesh.reserve(now))).min();
     assert!((2..6).contains(&least.unwrap().as_secs()), "{least:?}");
-    valley.send(1, address(6), Payment, &[7; 150]);
+    for number in 0..4 {
+        valley.send(1, address(6), Payment, &[number; 150]);
+    }
     valley.run(20);
-    assert!(valley.has(6, &[7; 150]));
+    assert!(valley.has(6, &[0; 150]));
+    valley.run(20);
+    assert!((1..4).all(|number| valley.has(6, &[number; 150])));
+    assert!(!valley.has(EVE, &89u16.to_le_bytes().repeat(50)));
 }
 
 #[test]
