@@ -44,3 +44,4 @@ and texts get nothing on a pressed relay while a market seems to be on. Going on
 
 **Not cured.** The replay's slowest payments still wait four to five hours, and the last balances are checked close to the deadline. Half of the dry ward's airtime now
 goes on what passes through it: payers who try again, show certificates and ask for receipts.
+[market-storms.md](market-storms.md) goes on from there, and the ordeal has since passed again.

@@ -68,3 +68,22 @@ and everything in them was asked for again every 10 to 60 minutes. 1,178 stateme
 | The ledger's pieces pass the texts, and receipts are asked for hourly. No asides | 1,588 | 18,754 | 955 s |
 | Asides | 5 | 9,115 | 144 s |
 | Statements wait out a backlog, answers share frames with texts, and receipts keep no reserve up (df26d22) | 0 | 539 | 222 s |
+| Receipts are asked for less often the longer they are missing (nearly dde1422) | 0 | 192 | 143 s |
+| The same, after other changes to the market (nearly d4ec219) | 0, and 1 not yet confirmed | 1,983 | 247 s |
+| And old texts are sent again and asked after seldom (374bd8f, not kept) | 4 | 1,936 | 247 s |
+
+How the day goes decides the night, and that is much a matter of luck. **No run was clean.**
+
+## Where it stands
+
+| | aim | reached |
+|---|---|---|
+| storm | clean, p50 60 s, p99 20 minutes | All paid in the last three runs of what was kept, with 192 to 1,983 texts undelivered. p99 is 11 to 15 hours: a certificate that misses the market waits for the night |
+| outage | all paid, p99 240 s | 1,018 unpaid and 7,991 texts lost near dde1422, against 5,072 and 16,387 at first. p50 763 s |
+| hour | clean | Clean on three draws near df26d22, and on two at the end. p99 45 to 87 minutes |
+| The ordeal, seed 2 | 18 promises | Kept at dde1422, and over 43 minutes before its deadline |
+| `harrow swarm` | 10,000 | 9,999 at a542b28. Seed 1575 is mended by d4ec219. 2,500 of 2,500 at ffe0a69 |
+| `hamlet-storm` 1 to 100 | clean | 100 at ffe0a69 |
+
+No rule of safety was broken in any of them. What binds is the airtime of the few relays between east and west. A payment that is certified at home crosses there as
+a whole certificate for each payee, which costs some thirty times its share of a market's batch. **Not tried:** sending such a certificate across once, for all its payees.
