@@ -27,7 +27,6 @@ pub struct Outgoing {
     busy_probe_due: Time,
     /// Probes since the recipient was last heard from.
     probes: u32,
-    probed_at: Time,
     /// How often the next probe has been put off.
     put_offs: u32,
 }
@@ -62,7 +61,6 @@ impl Outgoing {
             probe_due: None,
             busy_probe_due: Time::ZERO,
             probes: 0,
-            probed_at: Time::ZERO,
             put_offs: 0,
         }
     }
@@ -118,9 +116,9 @@ impl Outgoing {
             let is_wanted =
                 at.checked_sub(position).is_some_and(|bit| bit < WINDOW && wanted >> bit & 1 == 1);
             if is_wanted && flight.due.is_none() {
-                let (due, age) = (now.max(flight.resend_from), now.since(self.outbox[at as usize].at));
+                let due = now.max(flight.resend_from);
                 flight.due = Some(due);
-                flight.resend_from = due + RESEND.after(flight.resends).max(self.pace.rest(age));
+                flight.resend_from = due + RESEND.after(flight.resends);
                 flight.resends = flight.resends.saturating_add(1);
             }
         }
@@ -164,11 +162,6 @@ impl Outgoing {
             self.probe_due = Some(self.busy_probe_due.min(now + PROBE_WAIT_MAX / 2));
             return None;
         }
-        let age = now.since(self.outbox[self.acked as usize].at);
-        if now < self.probed_at + self.pace.rest(age) {
-            self.probe_due = Some(now + PROBE_PUT_OFF);
-            return None;
-        }
         let is_holding_up = self.sent().position < self.written();
         if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
         {
@@ -176,7 +169,7 @@ impl Outgoing {
             return None;
         }
         (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
-        self.probed_at = now;
+        let age = now.since(self.outbox[self.acked as usize].at);
         self.probe_after(now, self.pace.probe_wait(self.probes, age));
         let pressing = age >= OVERDUE || is_holding_up;
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };

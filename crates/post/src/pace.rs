@@ -37,13 +37,6 @@ pub const REORDER_WAIT: Duration = Duration::from_secs(60);
 /// promise must not.
 pub const OVERDUE: Duration = Duration::from_secs(5400);
 
-/// The relays in earshot may be just busy while the far end of the valley is jammed, and then a text's age is the only sign of it.
-/// So past busy relays its probes, and its copies, are kept apart by one part in so many of its age beyond this, up to a limit:
-/// `journal/market-storms.md`.
-const OLD: Duration = Duration::from_secs(4 * 3600);
-const OLD_AGE_PARTS: u32 = 8;
-const OLD_REST_MAX: Duration = Duration::from_secs(4500);
-
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
 
@@ -115,11 +108,6 @@ impl Pace {
             is_busy: scarcity > SCARCITY_FULL / 2.0,
             is_queueing,
         }
-    }
-
-    /// The least time between two probes for a text of this age, or two copies of it.
-    pub fn rest(self, age: Duration) -> Duration {
-        (age.saturating_sub(OLD) / OLD_AGE_PARTS).min(OLD_REST_MAX) * self.is_busy.into()
     }
 
     pub fn first_probe_wait(self) -> Duration {
