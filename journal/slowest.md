@@ -29,11 +29,11 @@ One in eighteen was sent twice in steady trade. These are per hundred batches, b
 | last seen | before | after | cause | commit |
 |---|---|---|---|---|
 | On the last hop | 1.5 | 0.6 | Four: a relay that reaches one of the market's three spots poorly; a seat that had not learnt where the clerk was; a clerk still sending copies; a clerk sensing another channel for its texts | `3f20ab6` |
-| In an echo that no taker heard | 1.3 | 0.4 | A lost piece was weighed by its own length, and a seal is short | `7daec0e` |
-| On its tour | 0.8 | 0.6 | A tour that a seat handed back, for want of the batch, was taken for a branch that had fallen behind, and dropped. It was so in ten of sixteen traced | `d2ffeb4` |
-| Still on its way | 1.0 | 1.3 | Left. It costs airtime and no time | |
+| In an echo that no taker heard | 1.4 | 0.6 | A lost piece was weighed by its own length, and a seal is short | `7daec0e` |
+| On its tour | 1.0 | 0.2 | A tour that a seat handed back, for want of the batch, was taken for a branch that had fallen behind, and dropped. It was so in most of the seventeen that were traced | `d2ffeb4` |
+| Still on its way | 1.0 | 1.2 | Left. It costs airtime and no time | |
 
-The first and third rows were also measured with the second weighed twice as heavily again, which gained nothing more. The waits moved little: 145 s before and 150 s after, but 417 and 379 payments took over two minutes.
+Weighed twice as heavily again, the second row fell to 0.4, and the waits did not. They moved little: 145 s before and 150 s after, but 417 and 379 payments took over two minutes.
 A merge then undid all three unnoticed, and the count is what showed it (`6db9e93`).
 
 ## The rest
@@ -45,6 +45,7 @@ A merge then undid all three unnoticed, and the count is what showed it (`6db9e9
 | Wards evened out towards 600 members | `526f269` | 160 s against 149 | One valley went from 169 to 101 s, and two from 146 and 224 to about 340. Two full wards at the market tire the same relays |
 | One ward's batches 10 s apart, not 6 | | 144 s against 149 | No clear gain |
 | Tired wards held back half as long | | 157 s against 154 (8 runs) | No gain, and at a quarter one run took 366 s |
+| Texts leave a rush 70% of the hour, not 55% | | 156 s against 134 | No gain, and texts' median rose from 258 to 325 s |
 | Texts may fill relays far from the market to 62%, not 45% | `8ad84f4` | 173 s against 134 | Taken out, though texts' median fell from 258 to 198 s. A far ward's seats need their reserve as much as the market's relays do |
 
 ## What binds
