@@ -47,6 +47,7 @@ A merge then undid all three unnoticed, and the count is what showed it (`6db9e9
 | Tired wards held back half as long | | 157 s against 154 (8 runs) | No gain, and at a quarter one run took 366 s |
 | Texts leave a rush 70% of the hour, not 55% | | 156 s against 134 | No gain, and texts' median rose from 258 to 325 s |
 | Texts may fill relays far from the market to 62%, not 45% | `8ad84f4` | 173 s against 134 | Taken out, though texts' median fell from 258 to 198 s. A far ward's seats need their reserve as much as the market's relays do |
+| Batches 5 s apart; payers in a crowded room pause twice as long | | 151 s; 149 s, against 134 | No gain. With these and the two above at 149 to 156 s, the 134 was probably a lucky twelve |
 
 ## What binds
 
