@@ -74,6 +74,22 @@ and everything in them was asked for again every 10 to 60 minutes. 1,178 stateme
 
 How the day goes decides the night, and that is much a matter of luck. **No run was clean.**
 
+## A ward that stays dry
+
+In another valley's storm, two seats of the far ward restarted at the rush, and the ward never came back: its payments waited 14 hours while the others' waited three minutes.
+Its seats spent about 9 s for each seal, against 1.5 s when they have airtime. So we tried letting a dry ward rest until it has some. These were settings of one build at
+38e4901, and are the payments that had waited over 600 s by about 13:00, of 22,100 (of 18,800 by noon in the outage).
+
+| | that storm, two draws | the reference storm | outage |
+|---|---|---|---|
+| As it is | 6,881; 6,050 | 6,822 | 9,090 |
+| A village's tour needs 7 s, and overdraws every 20 minutes, not 3 | 7,463; 7,778 | 9,425 | 9,061 |
+| A market's needs 3 s too (a village's 6, every 10 minutes) | 10,841; 11,581 | 11,625 | 3,724 |
+| A market's needs 2 s, and a ward that is silent for five minutes counts as a long line | 10,302; 9,251 | 9,152 | 3,708 |
+
+Holding a market's batches back more than halves the outage's slow payments, whose median falls from 497 to 90 s, probably because the relays at the market then carry the other wards
+rather than vote. It makes every storm worse by half. None was kept. A rule that told the two cases apart is the next thing to try.
+
 ## Where it stands
 
 | | aim | reached |

@@ -49,6 +49,9 @@ A merge then undid all three unnoticed, and the count is what showed it (`6db9e9
 | Texts may fill relays far from the market to 62%, not 45% | `8ad84f4` | 173 s against 134 | Taken out, though texts' median fell from 258 to 198 s. A far ward's seats need their reserve as much as the market's relays do |
 | Batches 5 s apart; payers in a crowded room pause twice as long | | 151 s; 149 s, against 134 | No gain. With these and the two above at 149 to 156 s, the 134 was probably a lucky twelve |
 
+Run in turn on an idle machine, four draws each of the reference day to 09:38, the p99 of that stretch was 232, 273, 247 and 277 s at `8dd46cc`, and 250, 181, 225 and 236 s at `38e4901`.
+The ranges overlap, and this valley, with a large ward at its far end, gained least.
+
 ## What binds
 
 A rush brings 1,900 payments in about three minutes, and the line lets out some eleven a second. Faster, the echoes' channels fill and more is lost than gained.
