@@ -2,9 +2,9 @@
 
 By a reviewer who wrote none of the system. [docs/promises.md](../docs/promises.md) lists the promises and says how to run this.
 
-**No run broke a rule of safety for money or texts. But a ward under moderate load and faults can stay jammed for more
-than six hours after the last fault, and then the check fails.** Its load, faults and deadline were not eased for that.
-[dry-wards.md](dry-wards.md) has the later runs of that seed: one passed, and one failed on texts and balances alone.
+**No run broke a rule of safety for money or texts, and in [the last round](#round-four-the-final-code) every run passed.** In the first two, a ward under
+moderate load and faults stayed jammed for more than six hours after the last fault, and the check failed. Its load, faults and deadline were not eased for that.
+[dry-wards.md](dry-wards.md) has what was done. Such a ward can still take five of those six hours, and a full market day in a storm [is not clean](market-storms.md).
 
 ## The ordeal
 
@@ -34,7 +34,7 @@ still pending and certificates that never reached their payee. Wherever there ar
 | **7c279b7** | C | 120,031 | 44 (14) | 84 | 0 | 0 | 0 | 0 |
 | **7c279b7** | D | 229,779 | 83 (28) | 166 | 0 | 0 | 0 | 0 |
 
-The first four rows are round one, and the last four round two, after the last fix. Each was run once. **B still fails.**
+The first four rows are round one, and the last four round two, after the last fix. Each was run once. **B still failed.**
 A, C and D settled 3.7, 1.8 and 3.3 hours after their last faults. At 7c279b7 the model check, the swarm and the stories pass too.
 
 Every certificate passed `harrow-verifier`, which was written from `docs/protocol.md` before any of the ledger was read, on
@@ -125,8 +125,60 @@ Nothing in the simulator's new threads or its cache tells a node more than befor
 New stories hold the line, two clerks in a room, receipts, a batch sent again, supplies, spent seals, the gate for texts, its hang, and a lapsed payment.
 Each failed when its mechanism was broken by hand. Echoes, takers and texts by hand were read and not attacked by a test.
 
+## Round four: the final code
+
+By a third reviewer, who wrote none of what was reviewed: 8dd46cc to 38e4901. The two mends below are the reviewer's own, and have had no second reader.
+
+**The runs**, all at 38e4901, after the last fix, and each made once. E is `--seed 3`, with one ward and A's load.
+
+| run | answers | certificates (with a chain; from a later round) | payments certified | checks kept, forgeries noticed | settled after the last fault |
+|---|---|---|---|---|---|
+| A | 179,776 | 71 (32; 10) | 227 | 18 of 18, 18 | 3.5 h |
+| B | 236,177 | 81 (42; 3) | 227 | 18 of 18, 18 | **5.0 h** |
+| C | 121,486 | 53 (12; 0) | 87 | 18 of 18, 18 | 1.8 h |
+| D | 184,247 | 107 (30; 0) | 168 | 18 of 18, 18 | 2.1 h |
+| E | 241,601 | 82 (53; 7) | 284 | 18 of 18, 18 | **5.2 h** |
+
+Earlier in the round B passed at 6db9e93 (4.7 h) and A at b71f17a (2.8 h). The machine's timing is not fixed by the seed, so B or E may yet miss the six hours.
+
+| also | result |
+|---|---|
+| The swarm, seeds 1 to 10,000 | All pass: 146,166 numbers, 1,174 split, 1,683 in a later round |
+| With a steward, 1 to 500; for ten days, 1 to 20 | All pass. Books were closed 61 times |
+| The model check, with both long checks | Safe, and always settles: 144,612,272 states (16 min), and 1,198,774,720 sets of votes (47 min of processor time) |
+| `hamlet-storm` under `check_run.py`: 1 to 100 in `sim`, 1 to 3 in `cluster` at speed 25 | All clean, with no affordable payment unpaid |
+| `market-hour` with 60 faults in its rush, in `sim` | Clean, and all paid: p50 306 s, p99 2,716 s |
+| `.ci/run`, with the 21 tests in a browser | Passes |
+| The fuzzers `frames`, `ledger`, `post` and `steward`, from the earlier corpora | Ten million inputs each, and nothing found. `ledger` is now sometimes in a crowd, and has 11,290 edges for 9,010. `client`, `compression` and `radios` were not run |
+
+**From reading.** No way was found to lose a held payment or pay it twice, or to have a round-up give a receipt for what is not stored.
+
+| finding | now |
+|---|---|
+| **A release waited behind an earlier payment that was held**, for an hour or up to two days | Mended, with a story |
+| A held payment was shown as asking the witnesses for the balance | Mended: it waits for the `market` |
+| The steward's fuzzer no longer compiled, which would have failed `.ci/run` | Mended |
+| **A forged line holds a payment that is taken home** for an hour, five on a narrow band, and up to two days past pressed relays. A story shows the hour. By our sums one frame does it, if it is the last that the payer hears. For two days that handset then tries any silent payee only hourly, as it does after a true overload | **Open** |
+| A relay denies only first-hand word that it is gone. Forged as older, the word goes round for up to six minutes | **Open**. Not tried |
+| One who keeps asking a witness for a market's certificate keeps that witness from telling anyone else there | **Open**. Not tried |
+
+The open ones only delay, and are in [the threat model](../docs/threats.md). A forged `Departed`, open in round three, now holds a batch for a quarter of an hour at most.
+
+**The batch's new format** was put into the verifier by the one who designed it. Those lines follow from the document, and were left. As a check, a throwaway third parser
+was written to the document, by someone who had by then seen both others. It agreed with the verifier on 343 certificates with 5,709 certified orders, which had every rung,
+every scale and both values of `rare`. None had a `base`, or heeded a limit.
+
+New stories hold a tour that is handed back, a round-up, a certificate sent back, and holds on a wide band. Each failed when its mechanism was broken by hand.
+
+| change to a fault test | as strict as before? |
+|---|---|
+| `a_recording_is_not_echoed_again` picks its recording from two sendings | Yes: it now demands that those very bytes were echoed, and fails without the guard |
+| The story of asides asks what reserve is left (359258b) | Stricter in that, and it fails without the reserve. But it sent one answer for four, so the old demands are back beside the new |
+| A narrow market's story has both payers join one batch (42a3623) | Yes: only the staging changed |
+
 ## Not checked in any round
 
-A full market day. Real power cuts: SIGKILL keeps unsynced writes. Lying relays, hostile clerks, the steward, PINs and closings
+A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.
+Real power cuts: SIGKILL keeps unsynced writes. Lying relays, hostile clerks, the steward, PINs and closings
 on real processes. Two forgetful relays in one ward. That a relay does not vote while it catches up, which a client cannot see.
-A deed that heeds a limit, under the second verifier. The pages in a browser, after the change to `/v1/balances`.
+A deed that heeds a limit, under the second verifier.
