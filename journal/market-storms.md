@@ -100,6 +100,8 @@ rather than vote. It makes every storm worse by half. None was kept. A rule that
 | The ordeal, seed 2 | 18 promises | Kept at dde1422, and over 43 minutes before its deadline |
 | `harrow swarm` | 10,000 | 9,999 at a542b28. Seed 1575 is mended by d4ec219. 2,500 of 2,500 at ffe0a69 |
 | `hamlet-storm` 1 to 100 | clean | 100 at ffe0a69 |
+| storm, three valleys at 38e4901 | | 0, 1,017 and 922 unpaid; 379, 16,957 and 11,747 texts undelivered. p50 243, 168 and 1,170 s |
+| outage, the same | | 9, 0 and 0 unpaid, and clean in the second valley only. p99 18 h, 321 s and 10 h |
 
 No rule of safety was broken in any of them. What binds is the airtime of the few relays between east and west. A payment that is certified at home crosses there as
 a whole certificate for each payee, which costs some thirty times its share of a market's batch. **Not tried:** sending such a certificate across once, for all its payees.
