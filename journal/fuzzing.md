@@ -16,6 +16,7 @@ failed round trip.**
 All ran on the code of `3960a7c`. The first three ran again on `9828d5a`, after chains and the review's fixes.
 After 3f04140 all seven ran again for a million inputs each, and found nothing in the product. `frames` stopped once, because it did not know
 an echo's copy for a sound frame. It has since been made to feed copies in too, and has not been run with that.
+At `38e4901` all seven ran again for ten million inputs or more, `frames` with copies, and found nothing. `compression`'s were shared among several processes on one corpus.
 
 ## Getting deep
 

@@ -50,3 +50,5 @@ All 35 are now caught. A blank means that the bug was not planted again.
 
 After catching up was rewritten, all were planted again at 1bebbc7, with three more: a sketch that is too short is believed, a waking witness stops at the
 first page of names, and it does not wait for the records that it lacks. All 38 were caught.
+
+At `3c08cae`, with three more about old takings, all 41 were caught.
