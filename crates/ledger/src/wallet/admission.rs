@@ -95,8 +95,8 @@ impl Purse {
     pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let (now, limits) = (turn.now, limits(turn));
         let is_release_wanted = || self.payments.line().any(|(_, keyed)| keyed.wants_release);
-        let next = self.payments.first_in_line().filter(|_| !is_release_wanted());
-        let (Some((_, keyed)), Some(visit)) = (next, bustle.visit) else {
+        let visit = bustle.visit.filter(|_| !is_release_wanted());
+        let (Some((_, keyed)), Some(visit)) = (self.payments.first_in_line(), visit) else {
             self.hold = None;
             return;
         };

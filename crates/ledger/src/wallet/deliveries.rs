@@ -96,23 +96,29 @@ impl Delivery {
         if bustle.is_thronged(turn) && turn.is_queueing() {
             return FAR_HOLD_BACK;
         }
-        let (payee, searches) = (self.payee, self.searches);
-        self.has_asked = searches > 0;
-        let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
-        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Text, &message);
-        (self.tries, self.searches) = (self.tries + 1, searches + 1);
+        let searches = self.searches;
+        self.search_as_text(turn, payer, seq, searches > 0);
         FAR_AGAIN.after(searches)
     }
 
     /// After a market on a narrow band, thousands do this at once, and the relays queue for hours.
     fn try_from_home(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
-        let (payee, searches) = (self.payee, self.searches);
+        let searches = self.searches;
         let is_likely_held = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
-        self.has_asked = is_likely_held && !self.is_from_guest;
-        let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
-        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Text, &message);
-        (self.tries, self.searches) = (self.tries + 1, searches + 1);
+        self.search_as_text(turn, payer, seq, is_likely_held && !self.is_from_guest);
         narrow::SEARCH_AGAIN.after(if turn.carrier.scarcity() < AT_REST { 0 } else { searches })
+    }
+
+    /// One try by way of the relays, sharing frames with the texts.
+    fn search_as_text(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, only_asks: bool) {
+        self.has_asked = only_asks;
+        let to = Address::Handset(turn.charter.member(self.payee).handset);
+        turn.send(to, Urgency::Text, &self.ask_or_show(payer, seq));
+        (self.tries, self.searches) = (self.tries + 1, self.searches + 1);
+    }
+
+    fn ask_or_show(&self, payer: MemberId, seq: Seq) -> Message {
+        if self.has_asked { Message::WantReceipt { payer, seq, payee: self.payee } } else { self.show() }
     }
 
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
@@ -124,7 +130,7 @@ impl Delivery {
         if bustle.is_aftermath(turn.now) && !bustle.is_thronged(turn) {
             return self.try_from_home(turn, payer, seq, bustle);
         }
-        let (payee, handset) = (self.payee, turn.charter.member(self.payee).handset);
+        let handset = turn.charter.member(self.payee).handset;
         let is_thronged = bustle.is_thronged(turn);
         let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
         let is_near =
@@ -137,7 +143,7 @@ impl Delivery {
             || self.silence(turn.now) >= PROMPT_SPELL
             || turn.is_backlogged() && self.searches > 0 && !is_near;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
-        let message = if self.has_asked { Message::WantReceipt { payer, seq, payee } } else { self.show() };
+        let message = self.ask_or_show(payer, seq);
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);

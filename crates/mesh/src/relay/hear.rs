@@ -60,8 +60,12 @@ impl Relay {
         if frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment && is_of_ward(piece)) {
             self.core.shares.hear_trade(now);
         }
-        let is_from_market = |piece: &Piece| matches!(piece.from, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot));
-        if frame.body.pieces.iter().any(|(_, piece)| patience::is_batch(piece) && is_from_market(piece)) {
+        if frame
+            .body
+            .pieces
+            .iter()
+            .any(|(_, piece)| patience::is_batch(piece) && self.is_at_market(piece.from))
+        {
             self.core.shares.hear_full_batch(now);
         }
         if self.core.atlas.is_in_square(frame.speaker.site()) {

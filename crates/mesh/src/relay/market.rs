@@ -49,7 +49,7 @@ impl Relay {
         matches!(end, End::Pocket(_, place) if self.core.atlas.chance(self.id, place.spot, place.sf) > LOUD_CHANCE)
     }
 
-    fn is_at_market(&self, end: End) -> bool {
+    pub(super) fn is_at_market(&self, end: End) -> bool {
         matches!(end, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot))
     }
 }
