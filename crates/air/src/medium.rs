@@ -161,7 +161,7 @@ impl Medium {
     fn send(&mut self, now: Time, id: RadioId, frame: Frame) -> Result<(), Refusal> {
         let radio = &mut self.radios[id.index()];
         let begins = now.max(radio.sending_until) + TURNAROUND;
-        let ends = begins + frame.tuning.sf.time_on_air(frame.bytes.len());
+        let ends = begins + self.band.time_on_air(frame.tuning.sf, frame.bytes.len());
         if frame.tuning.channel >= self.band.channels {
             return Err(Refusal::NoSuchChannel);
         } else if !(1..=self.band.max_frame_bytes).contains(&frame.bytes.len()) {
@@ -197,7 +197,7 @@ impl Medium {
 
     fn begin(&mut self, now: Time, sender: RadioId, serial: u64, frame: Frame) -> Event {
         let Tuning { channel, sf } = frame.tuning;
-        let ends = now + sf.time_on_air(frame.bytes.len());
+        let ends = now + self.band.time_on_air(sf, frame.bytes.len());
         let radio = &mut self.radios[sender.index()];
         radio.duty.charge(now, ends);
         radio.sending_until = ends;

@@ -1,5 +1,4 @@
-//! What a node and its radio say to each other. LoRa at 125 kHz, coding rate 4/5, explicit header,
-//! CRC and eight preamble symbols.
+//! What a node and its radio say to each other. LoRa at 125 kHz, coding rate 4/5, explicit header and CRC.
 
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -33,6 +32,7 @@ impl SpreadingFactor {
         Duration::from_micros(8 << self as u32)
     }
 
+    /// With the usual preamble of eight symbols. Count airtime against the duty cycle with [`Band::time_on_air`].
     pub const fn time_on_air(self, bytes: usize) -> Duration {
         let sf = self as u64;
         let blocks = (8 * bytes as u64 + 44 - 4 * sf).div_ceil(4 * sf);
@@ -47,6 +47,27 @@ pub struct Tuning {
     pub sf: SpreadingFactor,
 }
 
+/// How many preamble symbols a frame starts with, at each spreading factor from SF7 to SF10.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preamble(pub [u8; 4]);
+
+impl Preamble {
+    /// LoRa's usual length, which LoRaWAN and Semtech's packet forwarder use.
+    pub const STANDARD: Self = Self([8; 4]);
+    /// What MeshCore's firmware sends unless it is rebuilt. Its KISS protocol has no command to change that.
+    pub const MESHCORE: Self = Self([32, 32, 16, 16]);
+
+    pub const fn symbols(self, sf: SpreadingFactor) -> u8 {
+        self.0[sf as usize - SpreadingFactor::Sf7 as usize]
+    }
+}
+
+impl Default for Preamble {
+    fn default() -> Self {
+        Self::STANDARD
+    }
+}
+
 /// What the law and the band allow.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Band {
@@ -57,12 +78,27 @@ pub struct Band {
     pub duty_window_s: u32,
     /// The deviation of a frame's SNR from its link's mean.
     pub fading_db: f32,
+    /// What every radio of the exchange sends before each frame.
+    #[serde(default)]
+    pub preamble_symbols: Preamble,
 }
 
 impl Band {
     /// Europe's 868 MHz band, with the fading of a hilly valley.
-    pub const EU868: Self =
-        Self { channels: 8, max_frame_bytes: 200, duty_cycle: 0.01, duty_window_s: 3600, fading_db: 3.0 };
+    pub const EU868: Self = Self {
+        channels: 8,
+        max_frame_bytes: 200,
+        duty_cycle: 0.01,
+        duty_window_s: 3600,
+        fading_db: 3.0,
+        preamble_symbols: Preamble::STANDARD,
+    };
+
+    /// How long a frame is on the air, with this band's preamble. The duty cycle is counted in these.
+    pub fn time_on_air(&self, sf: SpreadingFactor, bytes: usize) -> Duration {
+        let preamble_time = |preamble: Preamble| sf.symbol_time() * preamble.symbols(sf).into();
+        sf.time_on_air(bytes) - preamble_time(Preamble::STANDARD) + preamble_time(self.preamble_symbols)
+    }
 
     /// With so few channels, all of a market's wards gather their orders on one.
     pub fn is_narrow(&self) -> bool {

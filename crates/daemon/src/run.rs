@@ -37,12 +37,12 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         .with_context(|| format!("{place}: cannot listen on {}: change relay.listen", own.listen))?;
 
     let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
-    let shared = Arc::new(Atlas::new(charter.clone()));
+    let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
-        |signal| Concentrator::open(socket, settings.plan.clone(), tx_delay, patience, signal),
+        |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
     serve(folder, &settings, api::relay::routes(handle, own.fault_tests))?;
     driver.run().with_context(|| place.to_string())
@@ -63,7 +63,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let owner = owner_of(members, own, &charter).with_context(|| format!("{place}: keys.toml"))?;
     let steward = steward_of(folder, &owner, &charter)?;
 
-    let shared = Arc::new(Atlas::new(charter.clone()));
+    let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
@@ -72,7 +72,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
             steward.clone().map(|secret| handset.open_desk(now, secret, disk, start)).transpose()?;
             Ok(handset)
         },
-        |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), patience(&settings), signal)),
+        |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), band, patience(&settings), signal)),
     )?;
     let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
     let household = api::Household {

@@ -74,7 +74,7 @@ impl Valley {
             let back = self.survey.link(out.to, SiteId::at(from))?;
             let costs = SpreadingFactor::ALL.into_iter().filter_map(|sf| {
                 let [out, back] = [out, back].map(|link| link.delivery(sf, self.band.fading_db));
-                let seconds = sf.time_on_air(TYPICAL_BYTES).as_secs_f64() / f64::from(out * back);
+                let seconds = self.band.time_on_air(sf, TYPICAL_BYTES).as_secs_f64() / f64::from(out * back);
                 (out.min(back) >= DELIVERY_MIN).then_some(seconds / TYPICAL_BYTES as f64)
             });
             Some(Hop { to: out.to.index(), seconds_per_byte: costs.min_by(f64::total_cmp)? })

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, channel};
 
-use harrow_base::radio::{Answer, Command, Frame, SpreadingFactor, Tuning};
+use harrow_base::radio::{Answer, Band, Command, Frame, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_radio::kiss::{Deframer, FromModem, Modem, Modulation, Port, Signal};
 use harrow_radio::{Event, Plan, Radio};
@@ -58,7 +58,9 @@ impl Host {
     fn listening_on(device: &Path) -> Self {
         let (sender, signals) = channel();
         let port = Port::Serial(device.to_str().unwrap().into());
-        let mut modem = Modem::open(port, Plan::eu868(), PATIENCE, move |signal| sender.send(signal).is_ok());
+        let mut modem = Modem::open(port, Plan::eu868(), Band::EU868, PATIENCE, move |signal| {
+            sender.send(signal).is_ok()
+        });
         modem.handle_command(Time::ZERO, Command::Listen(COMMON));
         Self { modem, signals }
     }

@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::sync::mpsc::{Receiver, channel};
 
-use harrow_base::radio::{Answer, Command, Frame, SpreadingFactor, Tuning};
+use harrow_base::radio::{Answer, Band, Command, Frame, Preamble, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_radio::semtech::{Concentrator, Datagram, Message, Signal};
 use harrow_radio::{Event, Plan, Radio};
@@ -22,6 +22,10 @@ struct Roof {
 
 impl Roof {
     fn new() -> Self {
+        Self::on(Band::EU868)
+    }
+
+    fn on(band: Band) -> Self {
         let [server, forwarder] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         forwarder.connect(server.local_addr().unwrap()).unwrap();
         forwarder.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
@@ -30,7 +34,7 @@ impl Roof {
         let signal = move |signal| sender.send(signal).is_ok();
         Self {
             forwarder,
-            driver: Concentrator::open(server, plan, TX_DELAY, PATIENCE, signal).unwrap(),
+            driver: Concentrator::open(server, plan, band, TX_DELAY, PATIENCE, signal).unwrap(),
             signals,
         }
     }
@@ -93,6 +97,16 @@ fn a_frame_goes_out_uninverted_and_is_sent_once_its_time_on_air_is_over() {
     roof.driver.handle_timeout(done_at);
     assert_eq!(roof.driver.poll_event(), Some(Event::Answer(Answer::Sent)));
     assert!(roof.driver.is_answering());
+}
+
+#[test]
+fn a_long_preamble_is_asked_of_the_forwarder_and_waited_for() {
+    let mut roof = Roof::on(Band { preamble_symbols: Preamble::MESHCORE, ..Band::EU868 });
+    let response = roof.send();
+    assert_eq!(serde_json::from_slice::<Value>(&response[4..]).unwrap()["txpk"]["prea"], 16);
+    roof.forwarder_says(&[2, response[1], response[2], 5], "");
+    let time_on_air = TUNING.sf.time_on_air(16) + TUNING.sf.symbol_time() * 8;
+    assert_eq!(roof.driver.poll_timeout(), Some(Time::ZERO + TX_DELAY + time_on_air));
 }
 
 #[test]

@@ -70,7 +70,7 @@ pub fn by_hour(scenario: &Scenario, record: &Record) -> Markup {
     let mut shares = vec![vec![0.0; hours]; scenario.charter.relays.len()];
     for frame in record.frames.iter().filter(|frame| scenario.is_relay(frame.node)) {
         shares[frame.node.index()][hour(frame.at) - first] +=
-            frame.airtime().as_secs_f64() / (3600.0 * scenario.charter.band.duty_cycle);
+            frame.airtime(&scenario.charter.band).as_secs_f64() / (3600.0 * scenario.charter.band.duty_cycle);
     }
     let cell = (WIDTH - LEFT) / hours as f64;
     let (x, y) =

@@ -166,8 +166,11 @@ fn airtimes(scenario: &Scenario, record: &Record) -> Vec<Airtime> {
     let mut windows = vec![VecDeque::<(Time, f64)>::new(); airtimes.len()];
     for frame in &record.frames {
         let (airtime, recent) = (&mut airtimes[frame.node.index()], &mut windows[frame.node.index()]);
-        let seconds = frame.airtime().as_secs_f64();
-        while recent.pop_front_if(|(began, _)| *began + window < frame.at + frame.airtime()).is_some() {}
+        let seconds = frame.airtime(&scenario.charter.band).as_secs_f64();
+        while recent
+            .pop_front_if(|(began, _)| *began + window < frame.at + frame.airtime(&scenario.charter.band))
+            .is_some()
+        {}
         recent.push_back((frame.at, airtime.seconds));
         airtime.frames += 1;
         airtime.seconds += seconds;

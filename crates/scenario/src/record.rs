@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use harrow_base::radio::{Frame, Purpose, Tuning};
+use harrow_base::radio::{Band, Frame, Purpose, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_node::{Notice, Outcome};
@@ -38,8 +38,8 @@ impl Sent {
         Self { at, node, tuning: frame.tuning, bytes: frame.bytes.len() as u16, purposes: frame.purposes }
     }
 
-    pub fn airtime(&self) -> Duration {
-        self.tuning.sf.time_on_air(self.bytes.into())
+    pub fn airtime(&self, band: &Band) -> Duration {
+        band.time_on_air(self.tuning.sf, self.bytes.into())
     }
 }
 

@@ -56,7 +56,7 @@ fn airtime(scenario: &Scenario, simulation: &mut Simulation<()>, from: Time) -> 
     let mut each = vec![0.0; scenario.charter.relays.len()];
     let frames = simulation.take_stock().record.frames;
     for frame in frames.iter().filter(|frame: &&Sent| frame.at >= from && scenario.is_relay(frame.node)) {
-        each[frame.node.index()] += frame.airtime().as_secs_f64();
+        each[frame.node.index()] += frame.airtime(&scenario.charter.band).as_secs_f64();
     }
     (each.iter().sum(), each.into_iter().fold(0.0, f64::max))
 }

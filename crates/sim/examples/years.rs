@@ -91,7 +91,7 @@ fn main() {
     println!(
         "emptied: awake ({is_awake}) after {} min, in which the relays sent for {:.0} s\n{}",
         (simulation.now().as_secs() - emptied_s) / 60,
-        since.map(|frame| frame.airtime().as_secs_f64()).sum::<f64>(),
+        since.map(|frame| frame.airtime(&scenario.charter.band).as_secs_f64()).sum::<f64>(),
         Figures::of(&scenario, &run.record)
     );
 }

@@ -1,9 +1,9 @@
 //! What a radio may send, and what becomes of a frame whose sender goes down.
 
 use harrow_air::{Kind, RadioId, Refusal};
-use harrow_base::radio::{Answer, Command, Tuning};
+use harrow_base::radio::{Answer, Band, Command, Preamble, Tuning};
 
-use crate::bench::{Bench, HEARER, SF7};
+use crate::bench::{Bench, HEARER, SF7, STILL};
 
 const SENDER: RadioId = RadioId(1);
 
@@ -24,6 +24,19 @@ fn an_hour_holds_113_full_frames_and_a_restart_does_not_renew_it() {
     assert_eq!(bench.try_send(1, SF7, 200), Ok(()), "the first frame has left the window");
     bench.wait_ms(1000);
     assert_eq!(bench.try_send(1, SF7, 200), Err(Refusal::OverBudget), "the second has not");
+}
+
+/// Semtech's formula gives 342.272 ms for 200 bytes at SF7 behind 32 symbols.
+#[test]
+fn with_meshcores_preamble_an_hour_holds_only_105() {
+    let band = Band { preamble_symbols: Preamble::MESHCORE, ..STILL };
+    assert_eq!(band.time_on_air(SF7.sf, 200).as_micros(), 342_272);
+    let mut bench = Bench::with(band, 0.0, Kind::Relay, &[10.0]);
+    for _ in 0..105 {
+        bench.try_send(1, SF7, 200).unwrap();
+        bench.wait_ms(10_000);
+    }
+    assert_eq!(bench.try_send(1, SF7, 200), Err(Refusal::OverBudget));
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Duty {
     pub fn new(band: &Band, start: Start, now: Time) -> Self {
         let window = Duration::from_secs(band.duty_window_s.into());
         let budget = window.mul_f64(band.duty_cycle * (1.0 - SPARE_SHARE));
-        let longest = SpreadingFactor::Sf10.time_on_air(band.max_frame_bytes);
+        let longest = band.time_on_air(SpreadingFactor::Sf10, band.max_frame_bytes);
         let burst = budget.mul_f64(BURST_SHARE).max(longest).min(budget.mul_f64(0.9));
         Self {
             window_us: micros(window + SLIP),

@@ -197,7 +197,7 @@ impl Echoes {
         let task = self.task.take()?;
         let (tuning, copies_left) = (task.tuning(), task.copies_left - 1);
         let bytes = [&task.bytes[..], &[copies_left]].concat();
-        let airtime = tuning.sf.time_on_air(bytes.len());
+        let airtime = core.atlas.charter().band.time_on_air(tuning.sf, bytes.len());
         let kept = if task.is_own { CALLS_RESERVE } else { Duration::ZERO };
         if core.shares.allowance(now, false).headroom < airtime + kept {
             return None;

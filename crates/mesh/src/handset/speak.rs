@@ -227,8 +227,11 @@ impl Handset {
         });
         let (index, route) = due.into_iter().find_map(|index| Some((index, self.route_at(now, index)?)))?;
         let Held { piece, urgency, .. } = &self.core.custody.waiting[index];
-        let allowed =
-            self.can_pay(now, *urgency, route.sf.time_on_air(piece.bytes.len() + FRAME_OVERHEAD_BYTES))?;
+        let allowed = self.can_pay(
+            now,
+            *urgency,
+            self.core.atlas.charter().band.time_on_air(route.sf, piece.bytes.len() + FRAME_OVERHEAD_BYTES),
+        )?;
         Some((index, route, allowed))
     }
 

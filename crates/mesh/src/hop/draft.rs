@@ -39,7 +39,7 @@ impl Draft {
     }
 
     pub fn airtime(&self, atlas: &Atlas) -> Duration {
-        self.tuning.sf.time_on_air(self.bytes(atlas))
+        atlas.charter().band.time_on_air(self.tuning.sf, self.bytes(atlas))
     }
 
     pub fn fits(&self, atlas: &Atlas, allowed: Duration) -> bool {
@@ -47,7 +47,8 @@ impl Draft {
     }
 
     pub fn could_grow_to(&self, atlas: &Atlas, bytes: usize, allowed: Duration) -> bool {
-        bytes <= atlas.charter().band.max_frame_bytes && self.tuning.sf.time_on_air(bytes) <= allowed
+        let band = &atlas.charter().band;
+        bytes <= band.max_frame_bytes && band.time_on_air(self.tuning.sf, bytes) <= allowed
     }
 
     pub fn add_ack(&mut self, atlas: &Atlas, receipt: Receipt, allowed: Duration) -> bool {
@@ -84,7 +85,7 @@ impl Draft {
     /// Seals the frame, pays for it and starts waiting for its acks.
     pub fn send(self, core: &mut Core, now: Time) -> (Command, Receipt) {
         let (bytes, receipt) = wire::seal(&core.atlas, self.stamp.unwrap_or(now), self.speaker, &self.body);
-        let airtime = self.tuning.sf.time_on_air(bytes.len());
+        let airtime = core.atlas.charter().band.time_on_air(self.tuning.sf, bytes.len());
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);
         let slow_share = slow.map(|(_, held)| weight(held)).sum::<usize>() as f32 / bytes.len() as f32;

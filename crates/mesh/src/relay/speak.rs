@@ -115,7 +115,7 @@ impl Relay {
             let Some(route) = self.route(now, index - 1) else { continue };
             let least =
                 if urgency == Urgency::Payment { Duration::ZERO } else { full_frame.mul_f32(LEAST_FRAME) };
-            let airtime = route.sf.time_on_air(bytes);
+            let airtime = self.core.atlas.charter().band.time_on_air(route.sf, bytes);
             let channel = self.channel_for(now, index - 1, route);
             if !self.may_start(now, channel, airtime.max(least), allowed) {
                 if allowed < airtime.max(least) {
@@ -163,7 +163,7 @@ impl Relay {
             if is_prompt || is_owed_anyway { allowance.headroom } else { allowance.of(Urgency::Text) };
         let (receipt, to, tuning) =
             (owed.receipt, owed.to, owed.tuning(&self.core.atlas, self.id.into(), trunk));
-        let airtime = tuning.sf.time_on_air(cost::ACK_FRAME_BYTES + 2);
+        let airtime = self.core.atlas.charter().band.time_on_air(tuning.sf, cost::ACK_FRAME_BYTES + 2);
         let mut draft = self.empty_draft(tuning);
         draft.is_prompt = is_prompt;
         let may_start = self.may_start(now, tuning.channel, airtime, allowed);

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::io::Write;
 
-use harrow_base::radio::{Answer, Command, Tuning};
+use harrow_base::radio::{Answer, Band, Command, Tuning};
 use harrow_base::{Duration, Time};
 
 use super::{FromModem, Modulation, Port, Signal, ToModem};
@@ -16,6 +16,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Modem {
     plan: Plan,
+    band: Band,
     patience: Duration,
     line: Option<Box<dyn Write + Send>>,
     is_answering: bool,
@@ -43,12 +44,14 @@ impl Modem {
     pub fn open(
         port: Port,
         plan: Plan,
+        band: Band,
         patience: Duration,
         signal: impl Fn(Signal) -> bool + Send + 'static,
     ) -> Self {
         port.watch(signal);
         Self {
             plan,
+            band,
             patience,
             line: None,
             is_answering: false,
@@ -138,7 +141,8 @@ impl Radio for Modem {
                 self.say(tuning, Some(ToModem::IsChannelBusy));
             }
             Command::Send(frame) => {
-                let give_up_at = now + frame.tuning.sf.time_on_air(frame.bytes.len()) + self.patience;
+                let give_up_at =
+                    now + self.band.time_on_air(frame.tuning.sf, frame.bytes.len()) + self.patience;
                 self.owed = Some(Owed { is_sending: true, give_up_at });
                 self.say(frame.tuning, Some(ToModem::Data(frame.bytes)));
             }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::net::{SocketAddr, UdpSocket};
 use std::{io, thread};
 
-use harrow_base::radio::{Answer, Command};
+use harrow_base::radio::{Answer, Band, Command};
 use harrow_base::{Duration, Time};
 
 use super::{Datagram, Message, Txpk};
@@ -19,6 +19,7 @@ pub struct Signal(SocketAddr, Datagram);
 pub struct Concentrator {
     socket: UdpSocket,
     plan: Plan,
+    band: Band,
     tx_delay: Duration,
     patience: Duration,
     /// Where the last `PULL_DATA` came from, which is where packets to send must go.
@@ -43,6 +44,7 @@ impl Concentrator {
     pub fn open(
         socket: UdpSocket,
         plan: Plan,
+        band: Band,
         tx_delay: Duration,
         patience: Duration,
         signal: impl Fn(Signal) -> bool + Send + 'static,
@@ -53,6 +55,7 @@ impl Concentrator {
         Ok(Self {
             socket,
             plan,
+            band,
             tx_delay,
             patience,
             forwarder,
@@ -122,9 +125,9 @@ impl Radio for Concentrator {
         let Command::Send(frame) = command else { return };
         self.token = self.token.wrapping_add(1);
         self.sending = Some(Sending {
-            held: Txpk::new(&frame, &self.plan),
+            held: Txpk::new(&frame, &self.plan, self.band.preamble_symbols),
             is_taken: false,
-            time_on_air: frame.tuning.sf.time_on_air(frame.bytes.len()),
+            time_on_air: self.band.time_on_air(frame.tuning.sf, frame.bytes.len()),
             done_at: now + self.patience,
         });
         self.hand_over(now);

@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD};
 use harrow_base::Time;
-use harrow_base::radio::{Frame, Heard, SpreadingFactor, Tuning};
+use harrow_base::radio::{Frame, Heard, Preamble, SpreadingFactor, Tuning};
 use serde::{Deserialize, Serialize};
 
 use crate::{Plan, rssi_dbm};
@@ -66,12 +66,15 @@ pub struct Txpk {
     pub datr: String,
     pub codr: String,
     pub ipol: bool,
+    /// Preamble symbols. Without it a forwarder sends eight.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prea: Option<u8>,
     pub size: usize,
     pub data: String,
 }
 
 impl Txpk {
-    pub fn new(frame: &Frame, plan: &Plan) -> Option<Self> {
+    pub fn new(frame: &Frame, plan: &Plan, preamble: Preamble) -> Option<Self> {
         Some(Self {
             imme: true,
             freq: megahertz(frame.tuning, plan)?,
@@ -81,6 +84,7 @@ impl Txpk {
             datr: data_rate(frame.tuning.sf),
             codr: CODING_RATE.into(),
             ipol: false,
+            prea: (preamble != Preamble::STANDARD).then(|| preamble.symbols(frame.tuning.sf)),
             size: frame.bytes.len(),
             data: BASE64_STANDARD.encode(&frame.bytes),
         })
