@@ -146,6 +146,12 @@ impl<'a> Reader<'a> {
         if index < count { Ok(index) } else { Err(Malformed) }
     }
 
+    /// An [`index`](Self::index) among `capacity` things, of which the reader knows only the first `listed`.
+    #[inline]
+    pub fn listed(&mut self, capacity: usize, listed: usize) -> Result<usize, Malformed> {
+        self.index(capacity).and_then(|index| if index < listed { Ok(index) } else { Err(Malformed) })
+    }
+
     #[inline(always)]
     pub fn number(&mut self, order: u32) -> Result<u64, Malformed> {
         let zeros = self.ahead().leading_zeros();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{Enrolment, PublicKey};
 use crate::stewardship::Stewardship;
-use crate::{Amount, HandsetId, MemberId, RelayId, SiteId, Survey, WardId, wards};
+use crate::{Amount, Counts, HandsetId, MemberId, Numbering, RelayId, SiteId, Survey, WardId, wards};
 
 /// How many witnesses an account has.
 pub const SEATS: usize = 7;
@@ -28,6 +28,7 @@ pub struct Charter {
     pub wards: Vec<Ward>,
     /// Who may amend all this, and what they have amended.
     pub stewardship: Stewardship,
+    pub numbering: Numbering,
 }
 
 /// Its name and place are those of the site with the same number.
@@ -101,6 +102,12 @@ impl Charter {
             handsets.into_iter().map(|(name, home)| Handset { name, home, members: Vec::new() }).collect();
         let homes: Vec<_> = members.iter().map(|member| handsets[member.handset.index()].home).collect();
         let wards = wards::draw(&survey, &band, relays.len(), nearby_km, &homes);
+        let numbering = Numbering::fixed(Counts {
+            relays: relays.len(),
+            sites: survey.sites.len(),
+            handsets: handsets.len(),
+            members: members.len(),
+        });
         let members = (members.into_iter().enumerate())
             .map(|(index, NewMember { name, handset, credit_limit, enrolment })| {
                 let id = MemberId::at(index);
@@ -114,7 +121,19 @@ impl Charter {
         let mut id = [0; 16];
         id.copy_from_slice(&blake3::derive_key("harrow 2027 exchange id", &network_key)[..16]);
         let stewardship = Stewardship::default();
-        Ok(Self { name, id, network_key, band, survey, relays, handsets, members, wards, stewardship })
+        Ok(Self {
+            name,
+            id,
+            network_key,
+            band,
+            survey,
+            relays,
+            handsets,
+            members,
+            wards,
+            stewardship,
+            numbering,
+        })
     }
 
     pub fn member(&self, member: MemberId) -> &Member {

@@ -14,6 +14,7 @@ pub struct Directory {
     exchange: String,
     id: String,
     edition: u32,
+    capacity: usize,
     wards: Vec<Ward>,
     members: Vec<Member>,
 }
@@ -46,6 +47,7 @@ impl Directory {
             exchange: charter.name.clone(),
             id: hex(&charter.id),
             edition: charter.edition(),
+            capacity: charter.capacity().members,
             wards: (0..charter.wards.len()).map(WardId::at).map(ward).collect(),
             members: charter.members.iter().map(member).collect(),
         }

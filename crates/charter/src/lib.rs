@@ -6,8 +6,10 @@ extern crate alloc;
 
 mod address;
 mod amount;
+mod capacity;
 mod charter;
 mod directory;
+mod file;
 pub mod keys;
 mod numbers;
 pub mod signature;
@@ -17,7 +19,9 @@ pub mod wards;
 
 pub use address::{Address, Parcel, Urgency};
 pub use amount::Amount;
+pub use capacity::{Counts, Numbering};
 pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
 pub use directory::Directory;
+pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use survey::{Link, Site, Survey};

@@ -6,7 +6,8 @@ use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::stewardship::AmendmentError::*;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip, Steward};
 use harrow_charter::{
-    Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
+    Amount, Charter, FORMAT, FileError, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site,
+    SiteId, Survey,
 };
 
 const ANN: MemberId = MemberId(0);
@@ -121,4 +122,29 @@ fn a_thief_with_the_everyday_seed_cannot_move_the_account_and_no_move_brings_an_
     let moved = amend(&amend(&charter, moving(1, &ANNS)).unwrap(), moving(2, &ANNS)).unwrap();
     assert_eq!((moved.seed_from(ANN, &ANNS), moved.is_frozen(ANN)), (Some(ANNS.seed(2)), false));
     assert_eq!(amend(&moved, moving(1, &ANNS)), Err(StaleMove));
+}
+
+#[test]
+fn a_charter_of_a_newer_format_is_told_from_a_damaged_one() {
+    let hashed = |body: &[u8]| [body, blake3::hash(body).as_bytes()].concat();
+    let mut file = charter().to_file();
+    assert_eq!(Charter::from_file(&file), Ok(charter()));
+    file[40] ^= 1;
+    assert_eq!(Charter::from_file(&file), Err(FileError::Damaged));
+    let newer = hashed(&[&b"harrow charter\0"[..], &(FORMAT + 1).to_be_bytes(), b"anything"].concat());
+    assert_eq!(Charter::from_file(&newer), Err(FileError::Newer(FORMAT + 1)));
+    let unversioned = hashed(&postcard::to_allocvec(&charter()).unwrap());
+    assert_eq!(Charter::from_file(&unversioned), Err(FileError::Unversioned));
+}
+
+#[test]
+fn spare_relays_come_before_the_spots_and_have_no_links() {
+    let mut charter = charter();
+    charter.reserve_relays(3);
+    let home = charter.handset(HandsetId(0)).home;
+    assert_eq!((home, charter.capacity().relays, charter.capacity().sites), (SiteId(10), 10, 11));
+    assert_eq!(charter.relays_in_service().count(), 7);
+    assert!(
+        charter.survey.link(SiteId(0), home).is_some() && charter.survey.link(SiteId(0), SiteId(7)).is_none()
+    );
 }

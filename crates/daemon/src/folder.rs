@@ -120,8 +120,7 @@ impl Folder {
 
     /// Takes from a charter's file the amendments that follow on from this folder's charter, and nothing else.
     pub(crate) fn amend_charter(&self, file: &[u8]) -> Result<Charter> {
-        let (mut charter, offered) =
-            (self.charter()?, parse_charter(file).context("it is not a charter, or is damaged")?);
+        let (mut charter, offered) = (self.charter()?, Charter::from_file(file)?);
         ensure!(offered.id == charter.id, "it is the charter of another exchange");
         for amendment in offered.amendments().iter().skip(charter.edition() as usize) {
             charter = charter.amended(amendment, &Pairings)?;
@@ -191,22 +190,11 @@ pub fn entropy() -> [u8; 32] {
 pub fn read_charter(path: &Path) -> Result<Charter> {
     let cure = || format!("cannot read the charter {}: get a copy from the steward", path.display());
     let bytes = fs::read(path).with_context(cure)?;
-    parse_charter(&bytes).context("it is damaged").with_context(cure)
-}
-
-fn parse_charter(file: &[u8]) -> Option<Charter> {
-    let (body, _) = file.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash)?;
-    postcard::from_bytes(body).ok()
+    Charter::from_file(&bytes).with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn write_charter(path: &Path, charter: &Charter) -> Result<()> {
-    write_durably(path, &charter_file(charter))
-}
-
-pub(crate) fn charter_file(charter: &Charter) -> Vec<u8> {
-    let mut bytes = postcard::to_allocvec(charter).expect("a charter is plain data");
-    bytes.extend(*blake3::hash(&bytes).as_bytes());
-    bytes
+    write_durably(path, &charter.to_file())
 }
 
 /// A file's own sync does not cover its name: making, renaming or removing it needs this too.

@@ -196,7 +196,7 @@ impl Atlas {
 
     /// Whether villages are so large that on a market day someone comes or goes every few minutes.
     pub(crate) fn has_travellers(&self) -> bool {
-        self.charter.handsets.len() >= TRAVELLING_HANDSETS * self.village_names.len()
+        self.charter.founded().handsets >= TRAVELLING_HANDSETS * self.village_names.len()
     }
 
     pub(crate) fn village_rank(&self, site: SiteId) -> u16 {

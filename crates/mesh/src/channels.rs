@@ -32,7 +32,7 @@ impl Channels {
                 (1..trunks, uplinks..trunks, trunks..count)
             }
         };
-        let size = |ward| (charter.ward(ward).members.len(), ward);
+        let size = |ward| (charter.founded_size(ward), ward);
         let rank = |ward| charter.fellow_wards(ward).filter(|&other| size(other) > size(ward)).count() as u16;
         let ward_ranks = (0..charter.wards.len()).map(WardId::at).map(rank).collect();
         Self { rooms, ward_ranks, uplinks, trunks }

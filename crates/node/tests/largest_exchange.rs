@@ -10,8 +10,8 @@ use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{
-    Address, Amount, Charter, Handset, HandsetId, Link, Member, MemberId, Relay, RelayId, Site, SiteId,
-    Survey, Urgency, Ward, WardId,
+    Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Relay, RelayId,
+    Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
     Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Ticket, Trip, Want,
@@ -89,6 +89,12 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         members: (0..MEMBERS).map(member).collect(),
         wards: (0..WARDS).map(ward).collect(),
         stewardship: Default::default(),
+        numbering: Numbering::fixed(Counts {
+            relays: RELAYS,
+            sites: RELAYS + WARDS,
+            handsets: MEMBERS,
+            members: MEMBERS,
+        }),
     })
 });
 

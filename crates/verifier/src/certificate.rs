@@ -48,8 +48,7 @@ impl Certificate {
         let ward = bits.number(2, directory.wards.len() as u64)? as u16;
         let stamp = bits.number(20, 1 << 32)? as u32;
         let round = bits.number(0, 1 << 16)? as u16;
-        let orders =
-            orders(&mut bits, &directory.wards[usize::from(ward)].members, directory.members.len() as u64)?;
+        let orders = orders(&mut bits, &directory.wards[usize::from(ward)].members, directory)?;
         let votes = votes(&mut bits)?;
         let mut signature = [0; 48];
         for byte in &mut signature {
@@ -60,7 +59,8 @@ impl Certificate {
     }
 }
 
-fn orders(bits: &mut Bits, payers: &[u32], members: u64) -> Result<Vec<Order>> {
+fn orders(bits: &mut Bits, payers: &[u32], directory: &Directory) -> Result<Vec<Order>> {
+    let (members, capacity) = (directory.members.len() as u64, directory.capacity);
     let count = bits.number(2, ORDERS_MAX)? + 1;
     let has_rare = bits.flag()?;
     let (gaps, seqs, mut payees, mut base) = (bits.fixed(4)?, bits.fixed(4)?, bits.fixed(4)?, 0);
@@ -78,7 +78,8 @@ fn orders(bits: &mut Bits, payers: &[u32], members: u64) -> Result<Vec<Order>> {
             (order.marking, order.mark) = (1 + u8::from(bits.flag()?), bits.fixed(32)? as u32);
         }
         if is_plain || bits.flag()? {
-            order.target = ((base + bits.number(payees, members)?) % members) as u32;
+            order.target = ((base + bits.number(payees, capacity)?) % capacity) as u32;
+            ensure!(u64::from(order.target) < members, "a payee is not in this directory: get a later one");
             let (scale, digits) = if !bits.flag()? {
                 (10, 6)
             } else if !bits.flag()? {

@@ -10,6 +10,7 @@ pub const SEATS: usize = 7;
 pub struct Directory {
     #[serde(with = "hex")]
     pub(crate) id: [u8; 16],
+    pub(crate) capacity: u64,
     pub(crate) members: Vec<IgnoredAny>,
     pub(crate) wards: Vec<Ward>,
 }

@@ -76,6 +76,7 @@ impl Charter {
             self.members.push(Member { name, handset, credit_limit: Amount::ZERO, ward, key });
             self.wards[ward.index()].members.push(member);
         }
+        self.allow_growth();
         self.stewardship.steward = Some(steward);
     }
 

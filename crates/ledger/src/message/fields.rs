@@ -73,7 +73,7 @@ impl Wire for Address {
         to.index(near.index(), charter.survey.sites.len());
         to.flag(handset.is_some());
         match handset {
-            Some(handset) => to.index(handset.index(), charter.handsets.len()),
+            Some(handset) => to.index(handset.index(), charter.capacity().handsets),
             None => to.fixed(number.into(), 16),
         }
     }
@@ -81,7 +81,10 @@ impl Wire for Address {
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let near = SiteId::at(from.index(charter.survey.sites.len())?);
         Ok(if from.flag()? {
-            Self::HandsetAt { handset: HandsetId::at(from.index(charter.handsets.len())?), near }
+            Self::HandsetAt {
+                handset: HandsetId::at(from.listed(charter.capacity().handsets, charter.handsets.len())?),
+                near,
+            }
         } else {
             Self::Guest { near, number: from.fixed(16)? as u16 }
         })

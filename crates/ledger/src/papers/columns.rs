@@ -19,7 +19,7 @@ pub struct Columns {
     pub gap: u32,
     pub seq: u32,
     payee: u32,
-    /// Payees are counted from this member on, and round again. With several markets, counting from the first
+    /// Payees are counted from this member on, and round again at the capacity. With several markets, counting from the first
     /// made batches a fifth smaller.
     base: u32,
     /// Whether any order is marked, or is not a payment.
@@ -53,8 +53,9 @@ impl Columns {
     }
 
     pub fn parse_payee(self, from: &mut Reader, charter: &Charter) -> Result<MemberId, Malformed> {
-        let members = charter.members.len();
-        Ok(MemberId::at((self.base as usize + listed(from.small(self.payee)?, members)?) % members))
+        let capacity = charter.capacity().members;
+        let payee = (self.base as usize + listed(from.small(self.payee)?, capacity)?) % capacity;
+        listed(payee, charter.members.len()).map(MemberId::at)
     }
 }
 
@@ -84,7 +85,7 @@ impl Wire for Columns {
 }
 
 fn place(payee: MemberId, base: u32, charter: &Charter) -> u64 {
-    let wrap = if payee.0 < base { charter.members.len() as u64 } else { 0 };
+    let wrap = if payee.0 < base { charter.capacity().members as u64 } else { 0 };
     u64::from(payee.0) + wrap - u64::from(base)
 }
 

@@ -28,7 +28,7 @@ const ATTENDANCES_MAX: usize = 15;
 /// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
     let mut wards: Vec<_> = charter.fellow_wards(batch.ward).collect();
-    wards.sort_by_key(|&ward| Reverse(charter.ward(ward).members.len()));
+    wards.sort_by_key(|&ward| Reverse(charter.founded_size(ward)));
     let middling = (wards.len() - 1) / 2;
     wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
 }

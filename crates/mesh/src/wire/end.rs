@@ -123,7 +123,7 @@ impl End {
         match self {
             Self::Pocket(Pocket::Handset(id), place) => {
                 out.fixed(0b1, 1);
-                out.index(id.index(), charter.handsets.len());
+                out.index(id.index(), charter.capacity().handsets);
                 place.emit(atlas, Some(atlas.home(id)), out);
             }
             Self::Relay(id) => {
@@ -158,7 +158,7 @@ impl End {
     ) -> Result<Self, Malformed> {
         let charter = atlas.charter();
         Ok(if input.flag()? {
-            let id = HandsetId::at(input.index(charter.handsets.len())?);
+            let id = HandsetId::at(input.listed(charter.capacity().handsets, charter.handsets.len())?);
             Self::Pocket(Pocket::Handset(id), Place::parse(atlas, Some(atlas.home(id)), input)?)
         } else if input.flag()? {
             Self::Relay(RelayId::at(input.index(charter.relays.len())?))

@@ -98,12 +98,12 @@ impl Header {
             Speaker::Handset { id, hint, .. } => {
                 out.fixed(hint.0.into(), HINT_BITS);
                 out.flag(false);
-                out.index(id.index(), charter.handsets.len());
+                out.index(id.index(), charter.capacity().handsets);
             }
             Speaker::Guest { member, number, hint, .. } => {
                 out.fixed(hint.0.into(), HINT_BITS);
                 out.flag(true);
-                out.index(member.index(), charter.members.len());
+                out.index(member.index(), charter.capacity().members);
                 out.fixed(number.into(), 16);
             }
         }
@@ -121,10 +121,14 @@ impl Header {
         } else {
             let hint = Hint(input.fixed(HINT_BITS)? as u8);
             if input.flag()? {
-                let member = MemberId::at(input.index(charter.members.len())?);
+                let member = MemberId::at(input.listed(charter.capacity().members, charter.members.len())?);
                 Speaker::Guest { member, number: input.fixed(16)? as u16, spot: site, hint }
             } else {
-                Speaker::Handset { id: HandsetId::at(input.index(charter.handsets.len())?), spot: site, hint }
+                Speaker::Handset {
+                    id: HandsetId::at(input.listed(charter.capacity().handsets, charter.handsets.len())?),
+                    spot: site,
+                    hint,
+                }
             }
         };
         Ok((Self { speaker, stamp }, bytes.len() - input.bits_left() / 8))

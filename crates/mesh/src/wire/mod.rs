@@ -61,9 +61,9 @@ pub(crate) fn frame_bytes(atlas: &Atlas, speaker: Speaker, body: &Body) -> usize
 /// The room that is left for a parcel on the hop with the longest headers.
 pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
     let (site, relay) = (width(charter.survey.sites.len()), width(charter.relays.len()));
-    let pocket_end = (1 + width(charter.handsets.len())).max(5 + 16) + 4 + site;
+    let pocket_end = (1 + width(charter.capacity().handsets)).max(5 + 16) + 4 + site;
     let piece = 2 + 2 * relay.min(6) + 26 + pocket_end;
-    let from_handset = 20 + site + width(charter.members.len()) + 16 + 9 + 9 + 2 * PROOF_BITS + piece;
+    let from_handset = 20 + site + width(charter.capacity().members) + 16 + 9 + 9 + 2 * PROOF_BITS + piece;
     let from_relay = 16 + site + 8 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
     charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + from_handset.max(from_relay).div_ceil(8) as usize)
 }

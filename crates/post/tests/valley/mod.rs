@@ -9,7 +9,8 @@ use harrow_base::radio::Band;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{
-    Address, Amount, Charter, HandsetId, Member, MemberId, Parcel, Site, SiteId, Survey, WardId,
+    Address, Amount, Charter, Counts, HandsetId, Member, MemberId, Numbering, Parcel, Site, SiteId, Survey,
+    WardId,
 };
 use harrow_post::{Notice, Post, Text};
 use rand::{Rng, SeedableRng};
@@ -47,6 +48,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
     };
     Arc::new(Charter {
         stewardship: Default::default(),
+        numbering: Numbering::fixed(Counts { relays: 0, sites: 2, handsets: 3, members: 4 }),
         name: String::new(),
         id: [7; 16],
         network_key: [0; 32],

@@ -20,7 +20,6 @@ use harrow_steward::desk::{Task, TaskError};
 
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::folder::charter_file;
 use crate::journal::journal;
 
 type Form<T> = Result<Json<T>, JsonRejection>;
@@ -28,7 +27,7 @@ type Form<T> = Result<Json<T>, JsonRejection>;
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
         .route("/v1/notices", get(notices))
-        .route("/v1/charter", get(async |caller: Caller| charter_file(&caller.charter())))
+        .route("/v1/charter", get(async |caller: Caller| caller.charter().to_file()))
         .route("/v1/directory/refresh", post(refresh))
         .route("/v1/steward", get(overview))
         .route("/v1/steward/members", get(members))

@@ -1,0 +1,41 @@
+//! A charter as a file: `"harrow charter\0" ‖ format:2 ‖ the charter in postcard ‖ BLAKE3 of all that:32`.
+//! Only the third part may differ between formats, so any version can tell a newer file from a damaged one.
+
+use alloc::vec::Vec;
+
+use crate::Charter;
+
+/// Raise it with any change to the charter's fields, or to the kinds of amendment.
+pub const FORMAT: u16 = 1;
+const MAGIC: &[u8] = b"harrow charter\0";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FileError {
+    #[error("it is not a charter, or is damaged: get a copy from the steward")]
+    Damaged,
+    #[error("the charter has format {0}, and this version of Harrow reads format {FORMAT}: upgrade Harrow")]
+    Newer(u16),
+    #[error("the charter is from a trial version of Harrow, before format 1: found the exchange again")]
+    Unversioned,
+}
+
+impl Charter {
+    pub fn to_file(&self) -> Vec<u8> {
+        let heading = [MAGIC, &FORMAT.to_be_bytes()].concat();
+        let mut bytes = postcard::to_extend(self, heading).expect("a charter is plain data");
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        bytes
+    }
+
+    pub fn from_file(file: &[u8]) -> Result<Self, FileError> {
+        let whole = file.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
+        let (body, _) = whole.ok_or(FileError::Damaged)?;
+        let body = body.strip_prefix(MAGIC).ok_or(FileError::Unversioned)?;
+        let (format, body) = body.split_first_chunk().ok_or(FileError::Damaged)?;
+        match u16::from_be_bytes(*format) {
+            FORMAT => postcard::from_bytes(body).map_err(|_| FileError::Damaged),
+            format if format > FORMAT => Err(FileError::Newer(format)),
+            _ => Err(FileError::Damaged),
+        }
+    }
+}
