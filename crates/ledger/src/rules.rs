@@ -19,7 +19,7 @@ pub type Round = u16;
 pub enum Objection {
     /// The number is settled already.
     Settled,
-    /// The witness has not seen the earlier numbers settled.
+    /// The witness has not seen the earlier numbers settled, or the payee admitted.
     Behind,
     /// The witness has not seen the money.
     Funds,

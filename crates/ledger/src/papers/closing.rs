@@ -86,10 +86,10 @@ impl Closing {
         Stamp::at(Time::from_secs(day * DAY.as_secs()))
     }
 
-    /// Whether a batch is stamped so long ago that no witness votes on it. So a clerk cannot have a young
-    /// order closed by lying about its age.
-    pub fn is_backdated(stamp: Stamp, now: Time) -> bool {
-        now.since(stamp.time()) > DAY
+    /// Whether a batch is stamped more than a day from now, so that no witness votes on it. A false early
+    /// stamp would have a young order closed, and a false late one would keep an account from ever closing.
+    pub fn is_misdated(stamp: Stamp, now: Time) -> bool {
+        now.since(stamp.time()) > DAY || stamp.time().since(now) > DAY
     }
 
     /// Whether an order that was signed at `then`, or later, can be in closed books by `now`.

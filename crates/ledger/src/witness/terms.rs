@@ -63,6 +63,11 @@ impl Books {
         chain
             .iter()
             .fold(standing, |standing, before| standing.after(before.amount()))
-            .admits(seq, order.amount())
+            .admits(seq, order.amount())?;
+        // Nobody holds a vacancy's key. The payer may know of an admission that has yet to reach this witness.
+        match order.payment() {
+            Some((payee, _)) if !charter.is_member(payee) && !is_under_way => Err(Objection::Behind),
+            _ => Ok(()),
+        }
     }
 }

@@ -167,8 +167,7 @@ impl Witness {
             return;
         }
         let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
-        let Some(submission) = submission.filter(|it| !Closing::is_backdated(it.batch.stamp, turn.now))
-        else {
+        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.now)) else {
             return self.do_without_batch(turn, guest);
         };
         if self.hold(turn, &submission, &mut guest) {

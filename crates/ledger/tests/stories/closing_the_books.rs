@@ -277,3 +277,18 @@ fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
         assert_eq!(exchange.audit().payments, payments);
     }
 }
+
+#[test]
+fn a_batch_that_is_stamped_days_ahead_gets_no_vote() {
+    let mut exchange = Exchange::new();
+    let deed = Deed::Pay { payee: BEN, amount: amount(30) };
+    let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+    let hours_ahead = |hours: u32| Stamp(Stamp::at(exchange.now).0 + hours * 3600 / 8);
+    for (stamp, payments) in [(Stamp(u32::MAX), 0), (hours_ahead(25), 0), (hours_ahead(23), 1)] {
+        let orders = [order.sign(&secret(ANN), &exchange.charter)];
+        let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
+        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(60);
+        assert_eq!(exchange.audit().payments, payments);
+    }
+}

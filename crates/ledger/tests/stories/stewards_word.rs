@@ -232,3 +232,19 @@ fn old_certificates_outlive_a_replaced_relay_and_its_stolen_key_adds_to_no_new_o
     assert!(verifies((&stolen, &before), &before) && verifies((&successor, after), after));
     assert!(!verifies((&stolen, &before), after) && !verifies((&stolen, after), after));
 }
+
+#[test]
+fn a_payment_to_a_vacancy_is_certified_only_once_someone_fills_it() {
+    let mut exchange = exchange();
+    exchange.charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(DAN.0) }, 1);
+    exchange.switch_off(handset(ANN));
+    let (member, _) = exchange.charter.vacancies().next().unwrap();
+    let order = by_ann(0, Deed::Pay { payee: member, amount: amount(100) });
+    press(&mut exchange, order, &secret(ANN));
+    assert_eq!(exchange.audit().payments, 0);
+
+    let (name, application) = ("Eve".into(), Words([10; 32]).apply());
+    amend(&mut exchange, Change::Admit { member, name, limit: amount(0), application }, &[]);
+    press(&mut exchange, order, &secret(ANN));
+    assert_eq!(exchange.audit().payments, 1);
+}
