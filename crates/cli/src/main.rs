@@ -3,6 +3,7 @@
 mod member;
 mod node;
 mod steward;
+#[cfg(feature = "trials")]
 mod trial;
 
 use std::process::ExitCode;
@@ -11,13 +12,11 @@ use clap::Parser;
 
 use crate::member::verify;
 use crate::steward::{audit, directory, plan, wards};
-use crate::trial::{air, bench, cluster, demo, draw, join, scale, sim, swarm};
 
 /// Payments and texts for a valley, over LoRa alone.
 #[derive(Parser)]
 #[command(name = "harrow", version)]
 enum Command {
-    Demo(demo::Args),
     #[command(flatten)]
     Member(member::Command),
     Verify(verify::Args),
@@ -30,21 +29,15 @@ enum Command {
     /// Run a handset, behind a KISS modem
     Handset(node::Args),
     Audit(audit::Args),
-    Air(air::Args),
-    Cluster(cluster::Args),
-    Join(join::Args),
     Plan(plan::Args),
-    Sim(sim::Args),
-    Swarm(swarm::Args),
-    Bench(bench::Args),
-    Scale(scale::Args),
-    Draw(draw::Args),
     Wards(wards::Args),
+    #[cfg(feature = "trials")]
+    #[command(flatten)]
+    Trial(trial::Command),
 }
 
 fn main() -> ExitCode {
     let done = match Command::parse() {
-        Command::Demo(args) => demo::run(args),
         Command::Member(command) => member::run(command),
         Command::Keys(args) => steward::keys::run(args),
         Command::Steward(args) => steward::run(args),
@@ -53,16 +46,10 @@ fn main() -> ExitCode {
         Command::Relay(args) => node::relay(args),
         Command::Handset(args) => node::handset(args),
         Command::Audit(args) => audit::run(args),
-        Command::Air(args) => air::run(args),
-        Command::Cluster(args) => cluster::run(args),
-        Command::Join(args) => join::run(args),
         Command::Plan(args) => plan::run(args),
-        Command::Sim(args) => sim::run(args),
-        Command::Swarm(args) => swarm::run(args),
-        Command::Bench(args) => bench::run(args),
-        Command::Scale(args) => scale::run(args),
-        Command::Draw(args) => draw::run(args),
         Command::Wards(args) => wards::run(args),
+        #[cfg(feature = "trials")]
+        Command::Trial(command) => trial::run(command),
     };
     match done {
         Ok(()) => ExitCode::SUCCESS,

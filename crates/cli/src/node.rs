@@ -1,6 +1,5 @@
 use std::path::PathBuf;
 
-use harrow_cluster::process::follow_parent;
 use harrow_daemon::Folder;
 
 #[derive(clap::Args)]
@@ -10,11 +9,13 @@ pub struct Args {
 }
 
 pub fn relay(args: Args) -> anyhow::Result<()> {
-    follow_parent();
+    #[cfg(feature = "trials")]
+    harrow_cluster::process::follow_parent();
     harrow_daemon::run_relay(&Folder::at(args.folder))
 }
 
 pub fn handset(args: Args) -> anyhow::Result<()> {
-    follow_parent();
+    #[cfg(feature = "trials")]
+    harrow_cluster::process::follow_parent();
     harrow_daemon::run_handset(&Folder::at(args.folder))
 }

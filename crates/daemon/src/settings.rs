@@ -32,7 +32,7 @@ pub struct RelaySettings {
     pub listen: SocketAddr,
     /// From the forwarder's taking a packet to its first symbol.
     pub tx_delay_ms: u64,
-    /// Lets the API tell this relay to lie. Never on a roof.
+    /// Lets the API tell this relay to lie. The program for real relays cannot, and ignores it.
     #[serde(default)]
     pub fault_tests: bool,
 }

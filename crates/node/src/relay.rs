@@ -52,6 +52,7 @@ impl Relay {
     }
 
     /// For fault tests: from now on, sign any order and swear to whatever would help a cheat.
+    #[cfg(feature = "lying")]
     pub fn start_lying(&mut self) {
         self.witnesses.iter_mut().for_each(Witness::start_lying);
     }

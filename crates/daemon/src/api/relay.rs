@@ -1,22 +1,32 @@
 //! A relay has no members, so there is little to ask it.
 
+use axum::Router;
 use axum::extract::State;
-use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::routing::get;
 use harrow_node::Relay;
 
 use super::{Reply, forms};
 use crate::driver::Handle;
+use crate::settings::RelaySettings;
 
-pub fn routes(handle: Handle<Relay>, fault_tests: bool) -> Router {
-    let routes = Router::new().route("/v1/status", get(status));
-    if fault_tests { routes.route("/v1/faults/lie", post(lie)) } else { routes }.with_state(handle)
+pub fn routes(handle: Handle<Relay>, settings: &RelaySettings) -> Router {
+    Router::new().route("/v1/status", get(status)).merge(faults(settings)).with_state(handle)
 }
 
 async fn status(State(handle): State<Handle<Relay>>) -> Reply<forms::Status> {
     super::status(&handle).await
 }
 
-async fn lie(State(handle): State<Handle<Relay>>) -> Reply<()> {
-    Ok(Json(handle.ask(|turn| turn.node.start_lying()).await?))
+#[cfg(feature = "lying")]
+fn faults(settings: &RelaySettings) -> Router<Handle<Relay>> {
+    async fn lie(State(handle): State<Handle<Relay>>) -> Reply<()> {
+        Ok(axum::Json(handle.ask(|turn| turn.node.start_lying()).await?))
+    }
+    let routes = Router::new();
+    if settings.fault_tests { routes.route("/v1/faults/lie", axum::routing::post(lie)) } else { routes }
+}
+
+#[cfg(not(feature = "lying"))]
+fn faults(_: &RelaySettings) -> Router<Handle<Relay>> {
+    Router::new()
 }

@@ -86,7 +86,7 @@ impl Witness {
             self.closer.signed = Some((closing.until, closing.digest));
             SIGNED.put(turn.writes(), &self.ward, &(closing.until, closing.digest));
             closing.sign(self.seat, &self.secret, turn.charter);
-        } else if self.is_lying {
+        } else if self.is_lying() {
             closing.sign(self.seat, &self.secret, turn.charter);
         } else {
             self.catch_up.suspect_gap(turn);

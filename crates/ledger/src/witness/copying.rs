@@ -87,7 +87,7 @@ impl Witness {
         match self.books.closed() {
             Some(closed) if closed.closing.until == until => {
                 let mut bytes: Vec<_> = closed.page(page);
-                bytes.iter_mut().filter(|_| self.is_lying).for_each(|byte| *byte ^= 1);
+                bytes.iter_mut().filter(|_| self.is_lying()).for_each(|byte| *byte ^= 1);
                 let totals = Message::Totals { ward: self.ward, until, page, bytes };
                 turn.send(self.address_of(peer), Urgency::Text, &totals);
             }

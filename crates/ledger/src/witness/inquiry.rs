@@ -40,12 +40,12 @@ impl Witness {
             return;
         }
         let next = self.books.account(payer).next;
-        if seq < next && !self.is_lying {
+        if seq < next && !self.is_lying() {
             let key = self.books.settling(payer, seq).next();
             return self.tell(turn, asker, key);
         }
         self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
-        let lock = if self.is_lying {
+        let lock = if self.is_lying() {
             Some(Lock { promised: round, ..Lock::default() })
         } else if self.is_awake() {
             self.locks.promise(&opening, &self.books, turn.writes())

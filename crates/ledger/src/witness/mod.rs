@@ -11,6 +11,7 @@ mod hearsay;
 mod inquiry;
 mod lobby;
 pub(crate) mod locks;
+mod lying;
 mod means;
 mod nudges;
 mod statements;
@@ -69,6 +70,7 @@ pub struct Witness {
     nudges: Nudges,
     allowances: Allowances,
     payers_allowances: Allowances,
+    #[cfg(feature = "lying")]
     is_lying: bool,
 }
 
@@ -104,15 +106,11 @@ impl Witness {
             nudges: Nudges::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
+            #[cfg(feature = "lying")]
             is_lying: false,
         };
         witness.watch_all(turn);
         Ok(witness)
-    }
-
-    /// For fault tests: from now on, sign any order and swear to whatever would help a cheat.
-    pub fn start_lying(&mut self) {
-        self.is_lying = true;
     }
 
     /// Whether the witness has caught up with its peers since it started, and so may vote and swear.

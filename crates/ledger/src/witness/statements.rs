@@ -38,7 +38,7 @@ impl Witness {
     ) {
         let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
         let mut figures = self.figures(member);
-        if self.is_lying {
+        if self.is_lying() {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
         }
         let errand = Errand { asker, trip, redrafts: 0, is_urgent };
@@ -76,10 +76,10 @@ impl Witness {
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
         let Statement { member, challenge, figures: drafted, .. } = statement;
         self.lobby.hear_of_aside(turn.now, Aside::Draft);
-        if self.is_awake() || self.is_lying {
+        if self.is_awake() || self.is_lying() {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);
-            let figures = match (self.is_lying, is_signed) {
+            let figures = match (self.is_lying(), is_signed) {
                 (true, _) => drafted,
                 (false, true) => self.widened(member, drafted),
                 (false, false) => self.figures(member),

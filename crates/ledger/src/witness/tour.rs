@@ -52,7 +52,7 @@ impl Witness {
                 },
             );
         }
-        if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying {
+        if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying() {
             return;
         }
         self.lobby.admit(turn.now, batch);
@@ -153,14 +153,14 @@ impl Witness {
     }
 
     fn send_step(&self, turn: &mut Turn, to: Address, step: Step) {
-        let step = Step { is_from_waking: !self.is_awake() && !self.is_lying, ..step };
+        let step = Step { is_from_waking: !self.is_awake() && !self.is_lying(), ..step };
         turn.send(to, Urgency::Payment, &Message::Tour { ward: self.ward, step });
     }
 
     /// Votes and sends a tour on, once this seat has all that it needs or can get.
     fn entertain(&mut self, turn: &mut Turn, mut guest: Guest) {
         let batch = guest.step.batch;
-        let is_able = (self.is_awake() || self.is_lying) && turn.carrier.reserve() >= STEP_RESERVE;
+        let is_able = (self.is_awake() || self.is_lying()) && turn.carrier.reserve() >= STEP_RESERVE;
         // A branch that went on after the seal would find every order settled, and might bring the clerk that instead.
         let is_sealed = self.hearsay.certificate(batch, &self.books).is_some();
         if is_sealed && guest.from.is_some() || guest.has_others() && !is_able {
@@ -179,7 +179,7 @@ impl Witness {
         if !step.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
             (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
         }
-        if self.is_lying {
+        if self.is_lying() {
             step.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
         } else if self.is_awake() {
             let objections = self.locks.vote(
@@ -225,7 +225,7 @@ impl Witness {
         let tally = &guest.step.tally;
         let wants: Vec<_> = (submission.batch.orders.iter().enumerate())
             .filter(|(place, _)| {
-                self.is_awake() && !self.is_lying && submission.batch.before(*place).is_none()
+                self.is_awake() && !self.is_lying() && submission.batch.before(*place).is_none()
             })
             .filter(|(place, _)| tally.votes.is_empty() || tally.backers(*place).count() > 0)
             .filter(|(_, order)| {

@@ -49,7 +49,7 @@ impl Witness {
         if closed != self.books.closed_until() {
             return self.tell_closing(turn, peer);
         }
-        let lacks = if self.is_lying { Some(Lacks::default()) } else { self.lacks(question) };
+        let lacks = if self.is_lying() { Some(Lacks::default()) } else { self.lacks(question) };
         let tag = self.answer_tag(turn, peer, self.seat, question, &lacks);
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
         turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });
