@@ -52,7 +52,7 @@ impl Cast for Stewardship {
             is_due(desk.poll_timeout()).then(|| desk.handle_timeout(turn));
             if cue & 1 == 0 {
                 crier.handle_overheard(turn, from, &message);
-                let load = Load { airtime_left_percent: 50, queued: 0 };
+                let load = Load { airtime_left_percent: 50, queued: 0, battery_percent: None };
                 crier.handle_message(turn, from, message, witnesses, load)
             } else {
                 desk.handle_message(turn, reader, from, &message);

@@ -64,6 +64,16 @@ test("a steward broadcasts a notice, and sees the relays on a map", async ({ val
   await expect(desk.getByText("airtime left ·")).toHaveCount(8);
   await inspect(desk, "steward-relays");
   await follow(desk, "quarry");
+  const fact = (name) => desk.getByRole("row", { name }).getByRole("cell");
+  await expect(fact("Version")).toHaveText((await harrow(["--version"])).split(" ")[1].trim());
+  await expect(fact("Clock")).toContainText("Agrees");
+  writeFileSync(join((await valley.handset("Sam")).folder, "..", "quarry", "battery-percent"), "12\n");
+  for (const order of ["kill", "start"]) await valley.mischief({ do: order, node: "quarry" });
+  await press(desk, "Ask for fresh reports");
+  await expect(fact("Battery")).toHaveText("12%");
+  await expect(desk.getByText("Battery low")).toBeVisible();
+  await inspect(desk, "steward-relay");
+  await follow(desk, "replace it");
   await desk.getByLabel("The new relay's card").fill("relay:00");
   await press(desk, "Replace this relay");
   await expect(problem(desk)).toContainText("without proof");

@@ -104,6 +104,11 @@ export async function saved(page, button) {
   return { path, text: readFileSync(path, "utf8") };
 }
 
+function brokenTabs() {
+  const lines = (words, range = new Range()) => (range.selectNode(words), range.getClientRects().length);
+  return [...document.querySelectorAll("nav a")].filter((link) => lines(link.lastChild) > 1).map((link) => link.textContent);
+}
+
 /**
  * At a desk's width and a phone's, the page must pass axe's accessibility rules and not spill sideways.
  * If HARROW_SHOTS names a folder, a picture of each goes there.
@@ -118,5 +123,6 @@ export async function inspect(page, name) {
     expect.soft(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${name}, ${width}: ${id}: ${html}`))).toEqual([]);
     const spills = () => [...document.querySelectorAll("html, main, .scroller")].some((box) => box.scrollWidth > box.clientWidth);
     expect.soft(await page.evaluate(spills), `${name} spills sideways on a ${width}`).toBe(false);
+    expect.soft(await page.evaluate(brokenTabs), `${name} has tabs on two lines on a ${width}`).toEqual([]);
   }
 }

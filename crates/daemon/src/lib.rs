@@ -5,6 +5,7 @@
 
 pub mod api;
 pub mod backup;
+mod battery;
 mod client;
 mod clock;
 pub mod driver;

@@ -44,6 +44,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
+    crate::battery::watch(folder.path().into(), handle.clone())?;
     serve(folder, &settings, api::relay::routes(handle, own))?;
     driver.run().with_context(|| place.to_string())
 }

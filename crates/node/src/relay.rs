@@ -26,6 +26,7 @@ pub struct Relay {
     key: PublicKey,
     /// Where the charter names a steward.
     crier: Option<Crier>,
+    battery_percent: Option<u8>,
 }
 
 impl Relay {
@@ -46,7 +47,7 @@ impl Relay {
         })?;
         let key = secret.enrol().key;
         let crier = chassis.with_turn(boot.now, |turn| Crier::new(turn, id, secret, boot.start));
-        let mut relay = Self { chassis, witnesses, id, key, crier };
+        let mut relay = Self { chassis, witnesses, id, key, crier, battery_percent: None };
         relay.retire_if_replaced();
         Ok(relay)
     }

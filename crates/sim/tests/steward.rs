@@ -99,6 +99,10 @@ fn the_map_shows_each_relay_that_answers_and_which_one_does_not() {
             .report(relay)
             .is_some_and(|(_, it)| it.is_awake && (50..=100).contains(&it.airtime_left_percent));
         assert_eq!((is_well, desk.awaits(relay)), (relay != RelayId(4), relay == RelayId(4)), "{relay:?}");
+        // The clocks are right to two seconds, so each pair is within four.
+        let is_on_time =
+            desk.vitals(relay).map(|it| it.clock_ahead_s()).map(|[least, most]| least <= 4 && most >= -4);
+        assert_eq!(is_on_time, is_well.then_some(true), "{relay:?}");
     }
 }
 

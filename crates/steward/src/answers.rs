@@ -10,15 +10,17 @@ use harrow_ledger::{Turn, Witness};
 
 use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short};
 use crate::pace::if_idle;
+use crate::vitals::Vitals;
 
 /// An answer to the auditor stops at the certificate that takes it past this: about three frames.
 const PAGE_BYTES: usize = 320;
 
-/// How hard the relay's radio is working.
+/// How hard the relay's radio is working, and on how much charge.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub airtime_left_percent: u8,
     pub queued: u16,
+    pub battery_percent: Option<u8>,
 }
 
 pub struct Answerer {
@@ -44,7 +46,7 @@ impl Answerer {
 
     pub fn answer(&self, turn: &mut Turn, question: &Question, witnesses: &[Witness], load: Load) {
         let (Some(steward), Some(answer)) =
-            (turn.charter.steward(), look_up(turn.charter, question, witnesses, load))
+            (turn.charter.steward(), look_up(turn, question, witnesses, load))
         else {
             return;
         };
@@ -54,10 +56,13 @@ impl Answerer {
     }
 }
 
-fn look_up(charter: &Charter, question: &Question, witnesses: &[Witness], load: Load) -> Option<Answer> {
+fn look_up(turn: &Turn, question: &Question, witnesses: &[Witness], load: Load) -> Option<Answer> {
+    let charter = turn.charter;
     let witness_of = |ward| witnesses.iter().find(|witness| witness.ward() == ward);
     Some(match *question {
-        Question::Report => Answer::Report(report(charter, witnesses, load)),
+        Question::Report => {
+            Answer::Report(report(charter, witnesses, load), Vitals::own(turn.now, load.battery_percent))
+        }
         Question::Books { ward, from, until, ref held } => {
             Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref()))
         }
@@ -68,7 +73,11 @@ fn look_up(charter: &Charter, question: &Question, witnesses: &[Witness], load: 
     })
 }
 
-fn report(charter: &Charter, witnesses: &[Witness], Load { airtime_left_percent, queued }: Load) -> Report {
+fn report(
+    charter: &Charter,
+    witnesses: &[Witness],
+    Load { airtime_left_percent, queued, .. }: Load,
+) -> Report {
     let (edition, is_awake) = (charter.edition(), witnesses.iter().all(Witness::is_awake));
     let log_check = log_check(charter, edition).unwrap_or_default();
     Report { edition, log_check, is_awake, airtime_left_percent, queued }

@@ -19,6 +19,7 @@ mod notice;
 mod pace;
 mod reader;
 mod tree;
+pub mod vitals;
 
 pub use answers::Load;
 pub use crier::Crier;

@@ -13,6 +13,7 @@ use harrow_ledger::papers::{Certificate, Closing, RecordKey, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;
+use crate::vitals::Vitals;
 
 /// These messages share the ledger's port, and no message of the ledger's starts with eight zeros.
 const LEAD: u8 = 0;
@@ -74,7 +75,7 @@ impl Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    Report(Report),
+    Report(Report, Vitals),
     Books(Page),
     Totals { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> },
 }

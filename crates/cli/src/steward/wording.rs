@@ -1,6 +1,6 @@
 //! The desk's answers in plain words.
 
-use harrow_daemon::api::steward::forms::{Audit, Entry, Member, Overview, Relay, Report, Witness};
+use harrow_daemon::api::steward::forms::{Audit, Entry, Member, Overview, Relay, Report, Vitals, Witness};
 use harrow_daemon::money;
 
 use crate::member::handset::lines;
@@ -25,7 +25,7 @@ pub fn member(Member { member, village, limit, frozen }: &Member) -> String {
     format!("{member}, {village}: limit {}{}", money::show(*limit), if *frozen { ", FROZEN" } else { "" })
 }
 
-pub fn relay(Relay { relay, village, awaited, report, .. }: &Relay) -> String {
+pub fn relay(Relay { relay, village, awaited, report, vitals, .. }: &Relay) -> String {
     let said = report.as_ref().map_or("no report yet".into(), |report| {
         let Report { heard_s, airtime_left_percent, queued, awake, behind, differs } = *report;
         let troubles = [(!awake, ", catching up"), (behind > 0, ", lacks amendments"), (differs, ", HOLDS OTHER AMENDMENTS")];
@@ -37,7 +37,13 @@ pub fn relay(Relay { relay, village, awaited, report, .. }: &Relay) -> String {
             minutes % 60
         )
     });
+    let said = said + &vitals.as_ref().map_or(String::new(), machine);
     format!("{relay}, {village}: {said}{}", if *awaited { " (asked, and no answer yet)" } else { "" })
+}
+
+fn machine(Vitals { battery_percent, clock_ahead_s: [least, most], version, .. }: &Vitals) -> String {
+    let battery = battery_percent.map_or("no battery gauge".into(), |percent| format!("battery {percent}%"));
+    format!("; {battery}, clock {least:+} to {most:+} s from the desk's, version {version}")
 }
 
 pub fn audit(Audit { payments, sum, balances, findings, witnesses, .. }: &Audit) -> String {

@@ -17,6 +17,11 @@ impl Relay {
         self.chassis.atlas.charter()
     }
 
+    /// For its reports. `None` if there is no gauge.
+    pub fn set_battery(&mut self, percent: Option<u8>) {
+        self.battery_percent = percent;
+    }
+
     /// Says whether the event was the steward's business.
     pub(super) fn hear_of_steward(&mut self, now: Time, event: &Event) -> bool {
         let Some(crier) = &mut self.crier else { return false };
@@ -34,6 +39,7 @@ impl Relay {
         let load = Load {
             airtime_left_percent: (100.0 * (1.0 - spent)) as u8,
             queued: queued.try_into().unwrap_or(u16::MAX),
+            battery_percent: self.battery_percent,
         };
         let amended = self
             .chassis

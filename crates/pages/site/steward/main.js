@@ -7,7 +7,7 @@ import { run } from "../shared/shell.js";
 import { audit } from "./audit.js";
 import { amendmentRow, choice, desk, refreshDesk } from "./desk.js";
 import { admit, member, members, move } from "./members.js";
-import { relays, replace } from "./relays.js";
+import { relay, relays, replace } from "./relays.js";
 
 const TABS = [
   { view: "members", label: "Members", icon: "M12 11a4 4 0 1 0 0-8 4 4 0 0 0 0 8M4 21a8 7 0 0 1 16 0" },
@@ -50,4 +50,4 @@ function log() {
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");
 const corner = h("a", { href: "/" }, "My account");
-run({ views: { members, admit, member, move, relays, replace, notices, audit, log }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });
+run({ views: { members, admit, member, move, relays, relay, replace, notices, audit, log }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });

@@ -2,8 +2,8 @@
 
 import { get, post } from "../shared/api.js";
 import { action, badge, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
-import { duration } from "../shared/format.js";
-import { link } from "../shared/shell.js";
+import { duration, plural } from "../shared/format.js";
+import { go, link } from "../shared/shell.js";
 import { SLIP, amend, desk } from "./desk.js";
 
 const MAP_WIDTH = 600;
@@ -11,12 +11,19 @@ const MARGIN = 44;
 /** With more relays than this, names would cover each other. */
 const NAMED_MAX = 20;
 const SHORT_PERCENT = 20;
+const BATTERY_LOW_PERCENT = 25;
+/** Each clock should be right to two seconds. */
+const CLOCKS_APART_S = 4;
+
+const isClockWrong = ([least, most]) => least > CLOCKS_APART_S || most < -CLOCKS_APART_S;
 
 /** A tone and its words. */
-function health({ awaited, report }) {
+function health({ awaited, report, vitals }) {
   if (report?.differs) return ["bad", "Other amendments"];
   if (awaited) return ["waiting", "No answer yet"];
   if (!report) return ["quiet", "Not asked yet"];
+  if ((vitals?.battery_percent ?? 100) < BATTERY_LOW_PERCENT) return ["bad", "Battery low"];
+  if (vitals && isClockWrong(vitals.clock_ahead_s)) return ["bad", "Clock wrong"];
   if (!report.awake || report.behind) return ["waiting", "Catching up"];
   return report.airtime_left_percent < SHORT_PERCENT ? ["bad", "Short of airtime"] : ["good", "Well"];
 }
@@ -28,7 +35,7 @@ function map(relays) {
   const [scale, isNamed] = [MAP_WIDTH / Math.max(across, down, 0.1), relays.length <= NAMED_MAX];
   const r = isNamed ? 17 : 6;
   const dot = (relay, index) =>
-    svg("g", { class: health(relay)[0], transform: `translate(${(xs[index] - left) * scale} ${(ys[index] - top) * scale})` },
+    svg("g", { class: health(relay)[0], onclick: () => go("relay", { name: relay.relay }), transform: `translate(${(xs[index] - left) * scale} ${(ys[index] - top) * scale})` },
       svg("title", {}, relay.relay),
       svg("circle", { r }),
       svg("circle", { r, class: "left", pathLength: 100, "stroke-dasharray": `${relay.report?.airtime_left_percent ?? 0} 100`, transform: "rotate(-90)" }),
@@ -39,7 +46,7 @@ function map(relays) {
 
 function row({ relay, village, witness, report, ago, state }) {
   const said = report ? `${report.airtime_left_percent}% airtime left · ${report.queued} queued · heard ${ago}` : "No report yet";
-  return h("li", {}, h("a.row", { href: link("replace", { relay }) },
+  return h("li", {}, h("a.row", { href: link("relay", { name: relay }) },
     h("div.grow", {}, h("span", {}, h("strong", {}, theirs(relay)), " ", h("small", {}, theirs(village), witness && " · witness")), h("small.wraps", {}, said)),
     h("div.end", {}, badge(...state))));
 }
@@ -60,9 +67,44 @@ export function relays() {
   return { title: "Relays", refresh, body: [picture, asking, h("small", {}, "Otherwise each reports about once a day, to save airtime."), list] };
 }
 
+function clockWords([least, most]) {
+  if (least > CLOCKS_APART_S) return `At least ${duration(least)} ahead of this handset’s. Set one of them right.`;
+  if (most < -CLOCKS_APART_S) return `At least ${duration(-most)} behind this handset’s. Set one of them right.`;
+  return `Agrees with this handset’s, to within ${duration(Math.max(-least, most))}`;
+}
+
+function facts({ village, witness, report, vitals, ago }) {
+  const fact = (name, words) => h("tr", {}, h("th", { scope: "row" }, name), h("td", {}, words));
+  return h("table.facts", {}, h("tbody", {},
+    fact("Place", theirs(village)),
+    fact("Work", witness ? "Witnesses payments, and forwards" : "Forwards"),
+    fact("Heard", report ? ago : "No report yet"),
+    vitals && [
+      fact("Battery", vitals.battery_percent === null ? "It has no gauge" : `${vitals.battery_percent}%`),
+      fact("Clock", clockWords(vitals.clock_ahead_s)),
+      fact("Version", [vitals.version, vitals.outdated && ", which is older than this handset’s"])],
+    report && [
+      fact("Airtime", `${report.airtime_left_percent}% of the hour’s is left`),
+      fact("Queue", `${report.queued} waiting to be sent`),
+      fact("Charter", report.differs ? "It holds other amendments, and must be wiped" : report.behind ? `Lacks ${plural(report.behind, "amendment")}` : "Up to date")]));
+}
+
+export function relay({ name }) {
+  const card = h("div.card");
+  async function refresh() {
+    const found = (await get("/v1/steward/relays")).find(({ relay }) => relay === name);
+    if (!found) throw new Error("no relay has that name: go back and pick one");
+    const seen = { ...found, ago: found.report && ago(found.report.heard_s) };
+    show(card, seen, () => [h("p", {}, badge(...health(seen))), facts(seen)]);
+  }
+  const asking = action("Ask for fresh reports", () => post("/v1/steward/relays"), ".plain");
+  const replacing = h("a", { href: link("replace", { relay: name }) }, "It is dead or stolen: replace it");
+  return { title: theirs(name), back: link("relays"), tab: "relays", refresh, body: [card, asking, replacing] };
+}
+
 export const replace = ({ relay }) => ({
   title: ["Replace ", theirs(relay)],
-  back: link("relays"),
+  back: link("relay", { name: relay }),
   tab: "relays",
   body: [
     h("p", {}, "For a relay that is dead or stolen. Its key stops counting, and a new one on the same roof takes its place. This cannot be undone."),

@@ -5,10 +5,11 @@ mod notices;
 mod reckoning;
 mod reports;
 
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk};
+use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
@@ -22,12 +23,16 @@ use self::reports::Reports;
 use crate::gossip::accept;
 use crate::message::{Answer, Message, Question, Report};
 use crate::tree::keeper;
+use crate::vitals::Sample;
 use crate::{NOTICE_BYTES_MAX, Notice, Reader};
 
 /// A member is told of their own limit or freeze, once they have had the chance to hear it cried.
 const CRY_WAIT: Duration = Duration::from_secs(40);
 /// A serial counts these.
 const SERIAL_MICROS: u64 = 100_000;
+const SERIALS_PER_S: u64 = 1_000_000 / SERIAL_MICROS;
+
+const VITALS: Table<RelayId, Sample> = Table::new(0x7e);
 
 /// What a steward can ask of their desk.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,6 +90,7 @@ impl Asker {
 pub struct Desk {
     asker: Asker,
     reports: Reports,
+    vitals: BTreeMap<RelayId, Sample>,
     auditor: Auditor,
     notices: Notices,
 }
@@ -94,6 +100,7 @@ impl Desk {
         Ok(Self {
             asker: Asker { secret, serial: 0 },
             reports: Reports::load(turn, disk, start)?,
+            vitals: VITALS.load(disk)?,
             auditor: Auditor::load(disk)?,
             notices: Notices::load(disk)?,
         })
@@ -174,8 +181,12 @@ impl Desk {
         answer: &Answer,
     ) {
         match *answer {
-            Answer::Report(report) => {
+            Answer::Report(report, vitals) => {
                 if self.reports.hear(turn, relay, serial, report) {
+                    let (asked_s, heard_s) = (serial / SERIALS_PER_S, turn.now.as_secs());
+                    let sample = Sample { vitals, asked_s: asked_s.min(heard_s), heard_s };
+                    VITALS.put(turn.writes(), &relay, &sample);
+                    self.vitals.insert(relay, sample);
                     self.level_with(turn, reader, relay, report.edition);
                 }
             }
@@ -236,6 +247,11 @@ impl Desk {
     /// The relay's last report, and when it came.
     pub fn report(&self, relay: RelayId) -> Option<(Time, Report)> {
         self.reports.last(relay)
+    }
+
+    /// What came with the relay's last report.
+    pub fn vitals(&self, relay: RelayId) -> Option<Sample> {
+        self.vitals.get(&relay).copied()
     }
 
     /// Whether the relay has been asked for a report, and has not answered yet.

@@ -7,6 +7,7 @@ use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_steward::Desk;
 use harrow_steward::desk::{self, Verdict};
+use harrow_steward::vitals::{Sample, own_version};
 use serde::{Deserialize, Serialize};
 
 use crate::Clock;
@@ -172,6 +173,30 @@ pub struct Relay {
     /// It has been asked for a report, and has not answered.
     pub awaited: bool,
     pub report: Option<Report>,
+    pub vitals: Option<Vitals>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    /// Null if the relay has no gauge.
+    pub battery_percent: Option<u8>,
+    /// The least and the most by which its clock can be ahead of the desk's.
+    pub clock_ahead_s: [i64; 2],
+    pub version: String,
+    /// Its software is older than the desk's.
+    pub outdated: bool,
+}
+
+impl From<Sample> for Vitals {
+    fn from(sample: Sample) -> Self {
+        let version @ [major, minor, patch] = sample.vitals.version;
+        Self {
+            battery_percent: sample.vitals.battery_percent,
+            clock_ahead_s: sample.clock_ahead_s(),
+            version: format!("{major}.{minor}.{patch}"),
+            outdated: version < own_version(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,6 +229,7 @@ impl Relay {
             y_km: site.y_km,
             witness: charter.wards.iter().any(|ward| ward.seats.contains(&id)),
             awaited: desk.awaits(id),
+            vitals: report.as_ref().and(desk.vitals(id)).map(Into::into),
             report,
         }
     }
