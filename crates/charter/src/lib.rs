@@ -12,6 +12,7 @@ mod directory;
 mod file;
 pub mod keys;
 mod numbers;
+mod path_loss;
 pub mod signature;
 pub mod stewardship;
 mod survey;
@@ -24,4 +25,5 @@ pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, 
 pub use directory::Directory;
 pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
+pub use path_loss::estimate_snr_db;
 pub use survey::{Link, Site, Survey};

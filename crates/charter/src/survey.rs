@@ -6,7 +6,12 @@ use alloc::vec::Vec;
 use harrow_base::radio::SpreadingFactor;
 use serde::{Deserialize, Serialize};
 
-use crate::SiteId;
+use crate::{SiteId, estimate_snr_db};
+
+/// An estimated link that is weaker than this is left out. It is 5 dB below what SF10 can receive.
+const ESTIMATE_MIN_DB: f32 = -20.0;
+/// The loss that an estimated link is taken to have.
+const ESTIMATED_LOSS: f32 = 0.06;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Site {
@@ -73,6 +78,20 @@ impl Survey {
             }
         }
         markets
+    }
+
+    /// Replaces every link with an estimate from the map. The first `relays` sites stand on roofs.
+    pub fn estimate_links(&mut self, relays: usize) {
+        for from in 0..self.sites.len() {
+            let link = |to: usize| {
+                let roofs = usize::from(from < relays) + usize::from(to < relays);
+                let snr_db = estimate_snr_db(self.km(SiteId::at(from), SiteId::at(to)), roofs);
+                Link { to: SiteId::at(to), snr_db, loss: ESTIMATED_LOSS }
+            };
+            // Handsets at one spot hear each other, but a relay has no link to itself.
+            let others = (0..self.sites.len()).filter(|&to| to != from || from >= relays);
+            self.sites[from].links = others.map(link).filter(|link| link.snr_db >= ESTIMATE_MIN_DB).collect();
+        }
     }
 
     pub fn km(&self, from: SiteId, to: SiteId) -> f64 {

@@ -169,6 +169,8 @@ impl Keeper {
                     self.copy_disk().await?;
                 }
             }
+            // It goes into the settings at the next start, since a destroyed node has none.
+            Step::SetClock(_) => {}
             Step::Freeze => {
                 self.process.iter().for_each(|process| process.signal(Signal::SIGSTOP));
                 self.is_frozen = true;
@@ -208,6 +210,7 @@ impl Keeper {
             process.signal(Signal::SIGCONT);
             return Ok(());
         }
+        self.stage.set_clock(self.node, self.script.clock(self.played))?;
         let kind = if self.stage.scenario.is_relay(self.node) { "relay" } else { "handset" };
         let log = self.stage.log(self.stage.name(self.node));
         self.process = Some(Process::start([kind.as_ref(), self.client.0.path()], log)?);
@@ -228,7 +231,7 @@ impl Keeper {
     }
 
     fn note(&mut self, Dated { number, at, notice }: Dated) -> Result<()> {
-        let own = Time::ZERO + at.since(self.stage.scenario.clock_at_start);
+        let own = self.script.clock(self.played).time_of(at);
         let at = own.max(self.not_before);
         let at = self.not_after.map_or(at, |down_at| at.min(down_at));
         self.cursor = number;

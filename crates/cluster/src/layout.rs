@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use harrow_base::{Duration, Time};
 use harrow_daemon::Clock;
 use harrow_radio::Plan;
-use harrow_scenario::{NodeId, Scenario};
+use harrow_scenario::{NodeClock, NodeId, Scenario};
 
 /// Below the ports that the system hands out by itself.
 const PORTS: std::ops::Range<usize> = 20_000..32_000;
@@ -67,6 +67,12 @@ impl Layout {
     /// Reads the scenario's time.
     pub fn clock(&self) -> Clock {
         Clock { start_unix_s: self.start_unix_s, start_reading_s: 0.0, speed: self.speed }
+    }
+
+    /// The settings with which a daemon's clock reads as the scenario says.
+    pub fn node_clock(&self, NodeClock { set_at, set_to, drift }: NodeClock) -> Clock {
+        let start_reading_s = set_to.as_secs_f64() - set_at.as_secs_f64() * (1.0 + drift);
+        Clock { start_reading_s, speed: self.speed * (1.0 + drift), ..self.clock() }
     }
 
     pub async fn sleep_until(&self, time: Time) {

@@ -2,7 +2,7 @@
 
 use harrow_base::Time;
 use harrow_node::Request;
-use harrow_scenario::{Action, NodeId, Part, Scenario};
+use harrow_scenario::{Action, NodeClock, NodeId, Part, Scenario};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
@@ -10,6 +10,8 @@ pub enum Step {
     Furnish,
     Start,
     Kill,
+    /// Sets the clock of a node that is off.
+    SetClock(NodeClock),
     Freeze,
     Thaw,
     Backup,
@@ -43,16 +45,23 @@ impl Power {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Script {
     first_power: Power,
+    first_clock: NodeClock,
     pub steps: Vec<(Time, Step)>,
+}
+
+/// It is right, unless the scenario says otherwise.
+pub(crate) fn first_clock(scenario: &Scenario, node: NodeId) -> NodeClock {
+    scenario.clock(node, Time::ZERO, scenario.node(node).clock_error_s.unwrap_or(0.0))
 }
 
 impl Script {
     pub fn of(scenario: &Scenario, node: NodeId) -> Self {
+        let first_clock = first_clock(scenario, node);
         // A handset that is nobody's has no key to start with.
         if let Part::Handset(handset) = scenario.node(node).part
             && scenario.charter.handset(handset).members.is_empty()
         {
-            return Self { first_power: Power::Off, steps: Vec::new() };
+            return Self { first_power: Power::Off, first_clock, steps: Vec::new() };
         }
         let is_clone = matches!(scenario.node(node).part, Part::Clone(_));
         let first_power = if is_clone { Power::Off } else { Power::On };
@@ -76,6 +85,9 @@ impl Script {
                 (Action::On(_), Power::Off) => vec![Step::Start],
                 (Action::Pause(_), Power::On) => vec![Step::Freeze],
                 (Action::Resume(_) | Action::On(_), Power::Frozen) => vec![Step::Thaw],
+                (&Action::Clock(_, error_s), Power::Off) => {
+                    vec![Step::SetClock(scenario.clock(node, event.at, error_s))]
+                }
                 (Action::Backup(_), _) => vec![Step::Backup],
                 (Action::Restore(_), _) => vec![Step::Restore],
                 (Action::Wipe(_), _) => vec![Step::Wipe],
@@ -89,12 +101,19 @@ impl Script {
             }
             steps.extend(due.into_iter().map(|step| (event.at, step)));
         }
-        Self { first_power, steps }
+        Self { first_power, first_clock, steps }
     }
 
     /// The node's state once this many steps have been played.
     pub fn power(&self, played: usize) -> Power {
         self.steps[..played].iter().fold(self.first_power, |power, (_, step)| power.after(step))
+    }
+
+    /// The node's clock once this many steps have been played.
+    pub fn clock(&self, played: usize) -> NodeClock {
+        let set =
+            |(_, step): &(Time, Step)| if let Step::SetClock(clock) = step { Some(*clock) } else { None };
+        self.steps[..played].iter().rev().find_map(set).unwrap_or(self.first_clock)
     }
 
     /// When the node next goes down.

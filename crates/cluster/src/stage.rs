@@ -8,11 +8,12 @@ use anyhow::{Context, Result, ensure};
 use harrow_base::Start;
 use harrow_base::radio::TURNAROUND;
 use harrow_daemon::settings::{HandsetSettings, RelaySettings, Settings};
-use harrow_daemon::{Clock, Folder, Keys, sync_parent, write_charter, write_durably};
+use harrow_daemon::{Folder, Keys, sync_parent, write_charter, write_durably};
 use harrow_radio::kiss::Port;
-use harrow_scenario::{NodeId, Part, Scenario};
+use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 
 use crate::layout::{self, Layout};
+use crate::script::first_clock;
 
 const CHARTER: &str = "charter.bin";
 /// Says which rehearsal the folders beside it belong to.
@@ -76,13 +77,20 @@ impl Stage {
         self.root.join(DIARIES).join(name)
     }
 
+    /// Takes effect when the node next starts.
+    pub fn set_clock(&self, node: NodeId, clock: NodeClock) -> Result<()> {
+        let (folder, clock) = (self.folder(node), self.layout.node_clock(clock));
+        let settings = folder.settings()?;
+        if settings.clock == clock { Ok(()) } else { folder.set_settings(&Settings { clock, ..settings }) }
+    }
+
     /// Gives a node its settings and its keys.
     pub fn furnish(&self, node: NodeId, start: Start) -> Result<()> {
         let Self { scenario, layout, .. } = self;
         let mut settings = Settings {
             charter: Path::new("../..").join(CHARTER),
             api_port: 0,
-            clock: Clock { start_reading_s: scenario.clock_at_start.as_secs_f64(), ..layout.clock() },
+            clock: layout.node_clock(first_clock(scenario, node)),
             plan: layout::plan(scenario),
             relay: None,
             handset: None,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Clock {
     /// When the clock starts, which is the midnight before the exchange's founding. Until then it stands still.
     pub start_unix_s: u64,
-    /// What it reads then. Above 0 only in rehearsals, which start at any time of day.
+    /// What it reads then. Not 0 only in rehearsals, which start at any time of day and may set a clock wrong.
     #[serde(default)]
     pub start_reading_s: f64,
     /// Above 1 only in rehearsals, where the radio is `harrow air`.
@@ -27,22 +27,19 @@ impl Clock {
     }
 
     pub fn now(&self) -> Time {
-        self.first_reading() + Self::unix_now().saturating_sub(self.start()).mul_f64(self.speed)
+        let elapsed = Self::unix_now().saturating_sub(self.start());
+        Time::from_secs_f64(self.start_reading_s + elapsed.as_secs_f64() * self.speed)
     }
 
     /// How long the machine must sleep for this clock to reach `time`.
     pub fn until(&self, time: Time) -> Duration {
-        (self.start() + time.since(self.first_reading()).div_f64(self.speed)).saturating_sub(Self::unix_now())
+        self.date(time.as_secs_f64()).duration_since(SystemTime::now()).unwrap_or_default()
     }
 
     /// The machine's time at one of this clock's readings.
     pub fn date(&self, reading_s: f64) -> SystemTime {
         let since = Duration::try_from_secs_f64((reading_s - self.start_reading_s) / self.speed);
         UNIX_EPOCH + self.start() + since.unwrap_or_default()
-    }
-
-    fn first_reading(&self) -> Time {
-        Time::from_secs_f64(self.start_reading_s)
     }
 
     fn start(&self) -> Duration {

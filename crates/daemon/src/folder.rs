@@ -68,6 +68,10 @@ impl Folder {
         if start == Start::Founding {
             write_durably(&self.0.join(UNUSED), b"")?;
         }
+        self.set_settings(settings)
+    }
+
+    pub fn set_settings(&self, settings: &Settings) -> Result<()> {
         write_durably(&self.0.join(SETTINGS), toml::to_string(settings)?.as_bytes())
     }
 

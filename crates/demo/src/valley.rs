@@ -73,7 +73,15 @@ pub fn draft(visitors: &[String]) -> Draft {
     // A clone is the one way for a scenario to have a radio that is no household's.
     let spare = Verb::Clone { member: SHOPPER.into(), handset: SPARE.into(), spot: MARKET.into() };
     Draft {
-        settings: Settings { seed: 1, start_hour: 9.0, end_s: 365.0 * 86_400.0, nearby_km: 8.0, radio },
+        settings: Settings {
+            seed: 1,
+            start_hour: 9.0,
+            end_s: 365.0 * 86_400.0,
+            nearby_km: 8.0,
+            clock_drift_ppm: 0.0,
+            radio,
+        },
+        survey: None,
         links: links.collect(),
         handsets,
         members,

@@ -55,12 +55,12 @@ impl Siting {
         });
         for (other, Link { snr_db, loss, .. }) in &self.links {
             for (from, to) in [(&name, other), (other, &name)] {
-                draft.links.push(LinkRow {
-                    from: from.clone(),
-                    to: to.clone(),
-                    snr_db: *snr_db,
-                    loss: *loss,
-                });
+                let link = LinkRow { from: from.clone(), to: to.clone(), snr_db: *snr_db, loss: *loss };
+                // A survey with no rows is estimated from the map, which now has the new site.
+                if let Some(survey) = draft.survey.as_mut().filter(|rows| !rows.is_empty()) {
+                    survey.push(link.clone());
+                }
+                draft.links.push(link);
             }
         }
         name

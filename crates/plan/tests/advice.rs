@@ -32,7 +32,15 @@ fn two_towns() -> Draft {
     let people = [("ann", "west-green"), ("bob", "west-green"), ("eve", "east-green")];
     let radio = Band::EU868;
     Draft {
-        settings: Settings { seed: 1, start_hour: 8.0, end_s: 36_000.0, nearby_km: 6.0, radio },
+        settings: Settings {
+            seed: 1,
+            start_hour: 8.0,
+            end_s: 36_000.0,
+            nearby_km: 6.0,
+            clock_drift_ppm: 0.0,
+            radio,
+        },
+        survey: None,
         links: links.map(link).collect(),
         sites,
         handsets: people.map(|(name, home)| HandsetRow { handset: name.into(), home: home.into() }).into(),

@@ -13,7 +13,10 @@ use crate::error::{Placed, ScenarioError};
 pub struct Draft {
     pub settings: Settings,
     pub sites: Vec<SiteRow>,
+    /// The links as they truly are.
     pub links: Vec<LinkRow>,
+    /// The links as the steward believes them to be, if that differs. With no rows, there is only the map.
+    pub survey: Option<Vec<LinkRow>>,
     pub handsets: Vec<HandsetRow>,
     pub members: Vec<MemberRow>,
     pub events: Vec<Line>,
@@ -25,6 +28,9 @@ pub struct Settings {
     pub start_hour: f64,
     pub end_s: f64,
     pub nearby_km: f64,
+    /// Each clock gains or loses at a steady rate of its own, up to this.
+    #[serde(default)]
+    pub clock_drift_ppm: f64,
     pub radio: Band,
 }
 
@@ -112,6 +118,10 @@ pub enum Verb {
     On {
         node: String,
     },
+    Clock {
+        node: String,
+        error_s: f64,
+    },
     Pause {
         node: String,
     },
@@ -154,6 +164,7 @@ pub enum Verb {
 pub(crate) const SETTINGS: &str = "scenario.toml";
 pub(crate) const SITES: &str = "sites.csv";
 pub(crate) const LINKS: &str = "links.csv";
+pub(crate) const SURVEY: &str = "survey.csv";
 pub(crate) const HANDSETS: &str = "handsets.csv";
 pub(crate) const MEMBERS: &str = "members.csv";
 pub(crate) const EVENTS: &str = "events.jsonl";
@@ -172,6 +183,7 @@ impl Draft {
             settings,
             sites: read_table(folder, SITES)?,
             links: read_table(folder, LINKS)?,
+            survey: folder.join(SURVEY).exists().then(|| read_table(folder, SURVEY)).transpose()?,
             handsets: read_table(folder, HANDSETS)?,
             members: read_table(folder, MEMBERS)?,
             events,
@@ -183,6 +195,14 @@ impl Draft {
         fs::write(folder.join(SETTINGS), toml::to_string(&self.settings).at(SETTINGS)?).at(SETTINGS)?;
         write_table(&folder.join(SITES), &self.sites)?;
         write_table(&folder.join(LINKS), &self.links)?;
+        let survey = folder.join(SURVEY);
+        match self.survey.as_deref() {
+            // A table's header is written with its first row.
+            Some([]) => fs::write(survey, "from,to,snr_db,loss\n").at(SURVEY)?,
+            Some(rows) => write_table(&survey, rows)?,
+            None if survey.exists() => fs::remove_file(survey).at(SURVEY)?,
+            None => {}
+        }
         write_table(&folder.join(HANDSETS), &self.handsets)?;
         write_table(&folder.join(MEMBERS), &self.members)?;
         let lines = self.events.iter().map(|line| Ok(serde_json::to_string(line)? + "\n"));

@@ -12,6 +12,7 @@ use crate::names::Names;
 use crate::scenario::{Directory, Node, NodeId, Part, Scenario, derive};
 
 const TEXT_BYTES_MAX: usize = 1000;
+const CLOCK_AHEAD_S_MAX: f64 = 1e10;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Event {
@@ -26,6 +27,8 @@ pub enum Action {
     Move(NodeId, SiteId),
     Off(NodeId),
     On(NodeId),
+    /// Its clock now reads the true time plus this many seconds. It is off, or the run has just begun.
+    Clock(NodeId, f64),
     Pause(NodeId),
     Resume(NodeId),
     Backup(NodeId),
@@ -50,6 +53,7 @@ impl Action {
             | Self::Move(node, _)
             | Self::Off(node)
             | Self::On(node)
+            | Self::Clock(node, _)
             | Self::Pause(node)
             | Self::Resume(node)
             | Self::Backup(node)
@@ -81,7 +85,7 @@ pub(crate) fn resolve(
         let at = Time::from_secs_f64(*t);
         demand(*t >= last, "`t` goes back: sort the events by time, from 0").at_line(EVENTS, line)?;
         demand(at <= resolver.scenario.end, "`t` is after the end: raise `end_s`").at_line(EVENTS, line)?;
-        let action = resolver.action(verb).at_line(EVENTS, line)?;
+        let action = resolver.action(at, verb).at_line(EVENTS, line)?;
         resolver.scenario.events.push(Event { at, action });
         last = *t;
     }
@@ -97,7 +101,7 @@ struct Resolver<'a> {
 }
 
 impl Resolver<'_> {
-    fn action(&mut self, verb: &Verb) -> Result<Action, String> {
+    fn action(&mut self, at: Time, verb: &Verb) -> Result<Action, String> {
         let action = match verb {
             Verb::Text { id, sender, recipient, body } => self.text(id, sender, recipient, body)?,
             Verb::Pay { id, payer, payee, amount, handset } => {
@@ -112,6 +116,7 @@ impl Resolver<'_> {
             }
             Verb::Off { node } => Action::Off(self.node(node)?),
             Verb::On { node } => Action::On(self.node(node)?),
+            Verb::Clock { node, error_s } => self.clock(at, node, *error_s)?,
             Verb::Pause { node } => Action::Pause(self.node(node)?),
             Verb::Resume { node } => Action::Resume(self.node(node)?),
             Verb::Backup { node } => Action::Backup(self.node(node)?),
@@ -123,7 +128,12 @@ impl Resolver<'_> {
                 let (member, site) = (self.directory.members.get(member)?, self.directory.spots.get(spot)?);
                 let id = NodeId(self.scenario.nodes.len() as u32);
                 self.directory.nodes.add(handset, id)?;
-                self.scenario.nodes.push(Node { name: handset.clone(), part: Part::Clone(member), site });
+                self.scenario.nodes.push(Node {
+                    name: handset.clone(),
+                    part: Part::Clone(member),
+                    site,
+                    clock_error_s: None,
+                });
                 Action::Clone(id)
             }
             Verb::Lie { node } => Action::Lie(self.relay(node)?),
@@ -152,6 +162,17 @@ impl Resolver<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn clock(&mut self, at: Time, node: &str, error_s: f64) -> Result<Action, String> {
+        let node = self.node(node)?;
+        demand(error_s < CLOCK_AHEAD_S_MAX, "keep `error_s` below 1e10")?;
+        if at == Time::ZERO {
+            self.scenario.nodes[node.index()].clock_error_s = Some(error_s);
+        } else {
+            demand(self.off.contains(&node), "a clock is set only at t = 0, or while its node is off")?;
+        }
+        Ok(Action::Clock(node, error_s))
     }
 
     fn text(&mut self, id: &str, sender: &str, recipient: &str, body: &str) -> Result<Action, String> {

@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use crate::draft::{Draft, LINKS, MEMBERS, SITES, Settings, read_table};
 use crate::error::{Placed, ScenarioError, demand};
-use crate::scenario::{Directory, check_settings, survey};
+use crate::scenario::{Directory, check_settings, map, surveyed};
 
 const EXCHANGE: &str = "exchange.toml";
 const RELAYS: &str = "relays.csv";
@@ -58,14 +58,29 @@ pub fn found(folder: &Path, network_key: [u8; 32], steward: PublicKey) -> Result
         && currency.chars().all(char::is_alphabetic);
     demand(is_word, "set `currency` to one word of up to 16 letters").at(EXCHANGE)?;
     demand(exchange.vacancies_per_spot <= VACANCIES_MAX, "keep `vacancies_per_spot` to 1000").at(EXCHANGE)?;
-    let settings = Settings { seed: 0, start_hour: 0.0, end_s: 0.0, nearby_km: *nearby_km, radio: *radio };
+    let settings = Settings {
+        seed: 0,
+        start_hour: 0.0,
+        end_s: 0.0,
+        nearby_km: *nearby_km,
+        clock_drift_ppm: 0.0,
+        radio: *radio,
+    };
     check_settings(&settings).at(EXCHANGE)?;
 
     let (sites, links) = (read_table(folder, SITES)?, read_table(folder, LINKS)?);
-    let draft =
-        Draft { settings, sites, links, handsets: Vec::new(), members: Vec::new(), events: Vec::new() };
+    let draft = Draft {
+        settings,
+        sites,
+        links,
+        survey: None,
+        handsets: Vec::new(),
+        members: Vec::new(),
+        events: Vec::new(),
+    };
     let (mut directory, mut relay_nodes, mut keys) = (Directory::new(), Vec::new(), BTreeSet::new());
-    let survey = survey(&draft, &mut directory, &mut relay_nodes)?;
+    let map = map(&draft, &mut directory, &mut relay_nodes)?;
+    let survey = surveyed(map, relay_nodes.len(), &draft.links, LINKS, &directory)?;
     let mut is_fresh =
         |key: &PublicKey| keys.insert(key.signing.compressed()).then_some(()).ok_or(AmendmentError::KeyTaken);
 

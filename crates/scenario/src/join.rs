@@ -6,7 +6,7 @@ use harrow_base::Dice;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::draft::{Draft, LinkRow, SETTINGS, SiteKind, SiteRow, Verb};
+use crate::draft::{Draft, LinkRow, SETTINGS, SURVEY, SiteKind, SiteRow, Verb};
 use crate::error::{Placed, ScenarioError, demand};
 
 /// A link across the join is copied from one of this many pairs that are most like it in length.
@@ -28,6 +28,8 @@ impl Draft {
                 "give it the same `start_hour`, `nearby_km` and `[radio]` as the first",
             )
             .at(format_args!("{SETTINGS} of scenario {number}"))?;
+            demand(valley.survey.is_none(), "only valleys with exact surveys can be joined: remove it")
+                .at(format_args!("{SURVEY} of scenario {number}"))?;
             settings.end_s = settings.end_s.max(own.end_s);
             valley.name_market();
             valley.number_names(number);
@@ -212,6 +214,7 @@ fn names_in(verb: &mut Verb) -> Vec<&mut String> {
         Verb::Recover { handset } => vec![handset],
         Verb::Off { node }
         | Verb::On { node }
+        | Verb::Clock { node, .. }
         | Verb::Pause { node }
         | Verb::Resume { node }
         | Verb::Backup { node }

@@ -4,6 +4,7 @@
 //! A folder is read into a [`Draft`], which is checked and founded as a [`Scenario`]. A runner plays its
 //! events and fills a [`Record`], from which come the [`Figures`].
 
+mod clock;
 pub mod draft;
 pub mod draw;
 mod error;
@@ -19,6 +20,7 @@ mod scale;
 mod scenario;
 mod stewardship;
 
+pub use clock::NodeClock;
 pub use draft::Draft;
 pub use error::ScenarioError;
 pub use events::{Action, Event};

@@ -11,7 +11,7 @@ use harrow_charter::{
 };
 use harrow_node::Owner;
 
-use crate::draft::{Draft, HANDSETS, LINKS, MEMBERS, SETTINGS, SITES, Settings, SiteKind};
+use crate::draft::{Draft, HANDSETS, LINKS, LinkRow, MEMBERS, SETTINGS, SITES, SURVEY, Settings, SiteKind};
 use crate::error::{Placed, ScenarioError, demand};
 use crate::events::{self, Event};
 use crate::names::Names;
@@ -48,6 +48,8 @@ pub struct Node {
     pub part: Part,
     /// Where it starts.
     pub site: SiteId,
+    /// How far out its clock starts, if the scenario says.
+    pub clock_error_s: Option<f64>,
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +59,9 @@ pub struct Scenario {
     pub clock_at_start: Time,
     /// Like every time in a scenario or a record, this counts from the start of the run.
     pub end: Time,
+    pub clock_drift_ppm: f64,
+    /// The links as they truly are. They are for the medium alone: a node gets the charter's survey.
+    pub terrain: Survey,
     pub charter: Arc<Charter>,
     pub nodes: Vec<Node>,
     pub events: Vec<Event>,
@@ -97,13 +102,20 @@ impl Scenario {
         check_settings(settings).at(SETTINGS)?;
         let mut directory = Directory::new();
         let mut nodes = Vec::new();
-        let survey = survey(draft, &mut directory, &mut nodes)?;
+        let map = map(draft, &mut directory, &mut nodes)?;
+        let terrain = with_links(map.clone(), &draft.links, LINKS, &directory)?;
+        let survey = match &draft.survey {
+            Some(rows) => surveyed(map, nodes.len(), rows, SURVEY, &directory)?,
+            None => terrain.clone(),
+        };
         let charter = Arc::new(charter(draft, survey, &mut directory, &mut nodes)?);
         let mut scenario = Self {
             seed: settings.seed,
             // A day is added so that a slow clock has somewhere to be.
             clock_at_start: Time::from_secs_f64(DAY_S + settings.start_hour * 3600.0),
             end: Time::from_secs_f64(settings.end_s),
+            clock_drift_ppm: settings.clock_drift_ppm,
+            terrain,
             charter,
             nodes,
             events: Vec::new(),
@@ -166,11 +178,12 @@ pub(crate) fn derive(seed: u64, purpose: &str, name: &str) -> [u8; 32] {
 }
 
 pub(crate) fn check_settings(
-    Settings { start_hour, end_s, nearby_km, radio, .. }: &Settings,
+    Settings { start_hour, end_s, nearby_km, clock_drift_ppm, radio, .. }: &Settings,
 ) -> Result<(), String> {
     demand((0.0..=24.0).contains(start_hour), "set `start_hour` from 0 to 24")?;
     demand((0.0..1e10).contains(end_s), "set `end_s` to the seconds that the run lasts")?;
     demand(*nearby_km >= 0.0, "set `nearby_km` to 0 or more")?;
+    demand((0.0..=100_000.0).contains(clock_drift_ppm), "set `clock_drift_ppm` from 0 to 100000")?;
     demand(radio.channels >= 1, "set `channels` to 1 or more")?;
     demand(
         (1..=255).contains(&radio.max_frame_bytes),
@@ -181,7 +194,8 @@ pub(crate) fn check_settings(
     demand((0.0..100.0).contains(&radio.fading_db), "set `fading_db` to 0 or more, and below 100")
 }
 
-pub(crate) fn survey(
+/// The sites and their positions, with no links yet.
+pub(crate) fn map(
     draft: &Draft,
     directory: &mut Directory,
     nodes: &mut Vec<Node>,
@@ -197,7 +211,12 @@ pub(crate) fn survey(
             .at_row(SITES, row)?;
         if site.kind == SiteKind::Relay {
             directory.nodes.add(&name, RelayId(id.0).into()).at_row(SITES, row)?;
-            nodes.push(Node { name: name.clone(), part: Part::Relay(RelayId(id.0)), site: id });
+            nodes.push(Node {
+                name: name.clone(),
+                part: Part::Relay(RelayId(id.0)),
+                site: id,
+                clock_error_s: None,
+            });
         } else {
             directory.spots.add(&name, id).at_row(SITES, row)?;
         }
@@ -217,12 +236,35 @@ pub(crate) fn survey(
             market: site.market.clone(),
         });
     }
-    for (row, link) in draft.links.iter().enumerate() {
-        let from = directory.sites.get(&link.from).at_row(LINKS, row)?;
-        let to = directory.sites.get(&link.to).at_row(LINKS, row)?;
-        demand(link.snr_db.is_finite(), "give `snr_db` as a number").at_row(LINKS, row)?;
+    Ok(Survey { sites })
+}
+
+/// What a steward believes the links to be: these rows, or with none, an estimate from the map.
+pub(crate) fn surveyed(
+    mut map: Survey,
+    relays: usize,
+    rows: &[LinkRow],
+    file: &str,
+    directory: &Directory,
+) -> Result<Survey, ScenarioError> {
+    if rows.is_empty() {
+        map.estimate_links(relays);
+    }
+    with_links(map, rows, file, directory)
+}
+
+fn with_links(
+    Survey { mut sites }: Survey,
+    rows: &[LinkRow],
+    file: &str,
+    directory: &Directory,
+) -> Result<Survey, ScenarioError> {
+    for (row, link) in rows.iter().enumerate() {
+        let from = directory.sites.get(&link.from).at_row(file, row)?;
+        let to = directory.sites.get(&link.to).at_row(file, row)?;
+        demand(link.snr_db.is_finite(), "give `snr_db` as a number").at_row(file, row)?;
         demand((0.0..=1.0).contains(&link.loss), "`loss` is a chance: set it from 0 to 1")
-            .at_row(LINKS, row)?;
+            .at_row(file, row)?;
         // Where a link is listed twice, the later row stands.
         let (links, link) =
             (&mut sites[from.index()].links, Link { to, snr_db: link.snr_db, loss: link.loss });
@@ -249,7 +291,12 @@ fn charter(
         let (name, site) = (&handset.handset, directory.spots.get(&handset.home).at_row(HANDSETS, row)?);
         handset_ids.add(name, HandsetId::at(row)).at_row(HANDSETS, row)?;
         directory.nodes.add(name, NodeId(nodes.len() as u32)).at_row(HANDSETS, row)?;
-        nodes.push(Node { name: name.clone(), part: Part::Handset(HandsetId::at(row)), site });
+        nodes.push(Node {
+            name: name.clone(),
+            part: Part::Handset(HandsetId::at(row)),
+            site,
+            clock_error_s: None,
+        });
         handsets.push((name.clone(), site));
     }
 

@@ -21,7 +21,15 @@ fn valley() -> Draft {
     let radio = Band::EU868;
     let member = |n| MemberRow { member: format!("m{n}"), handset: format!("h{n}"), credit_limit: 100 };
     Draft {
-        settings: Settings { seed: 1, start_hour: 8.0, end_s: 3600.0, nearby_km: 6.0, radio },
+        settings: Settings {
+            seed: 1,
+            start_hour: 8.0,
+            end_s: 3600.0,
+            nearby_km: 6.0,
+            clock_drift_ppm: 0.0,
+            radio,
+        },
+        survey: None,
         links: links.collect(),
         sites,
         handsets: (0..40).map(|n| HandsetRow { handset: format!("h{n}"), home: "market".into() }).collect(),

@@ -10,7 +10,7 @@ use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::RelayId;
 use harrow_charter::keys::Secret;
 use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Relay, Request};
-use harrow_scenario::{NodeId, Part, Scenario};
+use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 use rand::Rng;
 
 use crate::mischief::Trip;
@@ -67,9 +67,10 @@ impl Machine {
 
 pub struct Station {
     pub machine: Option<Machine>,
-    /// What its clock read when the run began.
-    clock_at_start: Duration,
-    skew_micros: i64,
+    /// Its clock as the scenario has it.
+    pub crystal: NodeClock,
+    /// The same, with the extra skew that it had at its last start.
+    clock: NodeClock,
     /// More skew, from its next start.
     pub extra_skew_s: i32,
     pub is_paused: bool,
@@ -95,11 +96,13 @@ pub struct Station {
 }
 
 impl Station {
-    pub fn new(dice: &mut Dice, meter: Meter) -> Self {
+    pub fn new(scenario: &Scenario, id: NodeId, dice: &mut Dice, meter: Meter) -> Self {
+        let skew_s = dice.random_range(-SKEW_MICROS_MAX..=SKEW_MICROS_MAX) as f64 / 1e6;
+        let crystal = scenario.clock(id, Time::ZERO, scenario.node(id).clock_error_s.unwrap_or(skew_s));
         Self {
             machine: None,
-            clock_at_start: Duration::ZERO,
-            skew_micros: dice.random_range(-SKEW_MICROS_MAX..=SKEW_MICROS_MAX),
+            crystal,
+            clock: crystal,
             extra_skew_s: 0,
             is_paused: false,
             lies: false,
@@ -141,7 +144,7 @@ impl Station {
             self.outputs.push_back(output);
         }
         let reading = self.running().and_then(|machine| machine.node().poll_timeout());
-        self.due = reading.map(|reading| (reading - self.clock_at_start).max(now));
+        self.due = reading.map(|reading| self.clock.time_of(reading).max(now));
         self.spins = if self.due == Some(now) { self.spins.saturating_add(1) } else { 0 };
         if self.is_spinning() {
             self.due = Some(now + SPIN_PENALTY);
@@ -158,7 +161,7 @@ impl Station {
     }
 
     pub fn clock(&self, now: Time) -> Time {
-        now + self.clock_at_start
+        self.clock.reading(now)
     }
 
     pub fn running(&mut self) -> Option<&mut Machine> {
@@ -178,9 +181,7 @@ impl Station {
         (start, entropy): (Start, [u8; 32]),
         now: Time,
     ) -> Result<(), Damaged> {
-        let skew = self.skew_micros + 1_000_000 * i64::from(self.extra_skew_s);
-        self.clock_at_start =
-            Duration::from_micros(scenario.clock_at_start.as_micros().saturating_add_signed(skew));
+        self.clock = self.crystal.shifted(self.extra_skew_s.into());
         let now = self.clock(now);
         let (atlas, verifier) = (self.own_atlas.as_ref().unwrap_or(atlas), &self.meter);
         let start_from = |disk: &Disk| {

@@ -3,7 +3,8 @@
 use std::process::Command;
 
 use harrow_cluster::Layout;
-use harrow_daemon::Clock;
+use harrow_daemon::{Clock, Folder};
+use harrow_scenario::Scenario;
 use serde_json::{Value, json};
 
 use crate::{Rehearsal, Running, eventually, harrow, succeeds};
@@ -56,6 +57,32 @@ fn every_promise_is_kept_through_every_kind_of_event() {
     let summary = succeeds(&mut rehearsal.cluster("run", &["--speed", "60"]));
     assert!(summary.contains("all was settled") && summary.contains("every promise was kept"), "{summary}");
     assert_eq!(rehearsal.processes(), []);
+}
+
+#[test]
+fn nodes_get_the_survey_and_their_own_clocks_and_the_record_keeps_true_time() {
+    let rehearsal = Rehearsal::of(&[
+        (0.0, json!({"do": "clock", "node": "h0", "error_s": -25})),
+        (0.0, befall("off", "h1")),
+        (30.0, json!({"do": "clock", "node": "h1", "error_s": -20})),
+        (40.0, befall("on", "h1")),
+        (300.0, pay("one", "m1", "m0")),
+    ]);
+    let path = |name: &str| rehearsal.0.path().join(name);
+    std::fs::write(path("scenario/survey.csv"), "from,to,snr_db,loss\n").unwrap();
+    let summary = succeeds(&mut rehearsal.cluster("run", &["--speed", "60"]));
+    assert!(summary.contains("every promise was kept"), "{summary}");
+
+    let folder = |node: &str| Folder::at(path("run/nodes").join(node));
+    let reading_s = |node| folder(node).settings().unwrap().clock.start_reading_s;
+    assert_eq!(["h0", "h1"].map(|node| reading_s(node) - reading_s("h2")), [-25.0, -20.0]);
+    let (scenario, given) =
+        (Scenario::load(&path("scenario"), None).unwrap(), folder("r0").charter().unwrap());
+    assert!(given.survey == scenario.charter.survey && given.survey != scenario.terrain);
+    let history = std::fs::read_to_string(path("run/history.jsonl")).unwrap();
+    let rows = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let signed: Vec<_> = rows.filter(|row| row["saw"] == "signed").collect();
+    assert!(!signed.is_empty() && signed.iter().all(|row| row["t"].as_f64() >= Some(300.0)), "{history}");
 }
 
 #[test]

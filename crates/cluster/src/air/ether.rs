@@ -34,7 +34,7 @@ impl<'a> Ether<'a> {
         diary: &'a mut Diary,
         onlooker: Option<Onlooker>,
     ) -> Self {
-        let mut medium = Medium::new(&scenario.charter.survey, scenario.charter.band, scenario.seed);
+        let mut medium = Medium::new(&scenario.terrain, scenario.charter.band, scenario.seed);
         for node in &scenario.nodes {
             let kind = if matches!(node.part, Part::Relay(_)) { Kind::Relay } else { Kind::Handset };
             let radio = medium.add_radio(kind, node.site);

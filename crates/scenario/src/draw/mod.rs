@@ -22,7 +22,8 @@ impl Drawer {
     fn blank(seed: u64, start_hour: f64, channels: u8) -> Self {
         let radio = Band { channels, ..Band::EU868 };
         let draft = Draft {
-            settings: Settings { seed, start_hour, end_s: 0.0, nearby_km: 6.0, radio },
+            settings: Settings { seed, start_hour, end_s: 0.0, nearby_km: 6.0, clock_drift_ppm: 0.0, radio },
+            survey: None,
             sites: Vec::new(),
             links: Vec::new(),
             handsets: Vec::new(),

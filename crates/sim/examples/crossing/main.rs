@@ -95,7 +95,7 @@ impl Bench {
     fn new(scenario: Scenario, forwards: bool) -> Self {
         let (charter, count) = (scenario.charter.clone(), scenario.nodes.len());
         Self {
-            medium: Medium::new(&charter.survey, charter.band, scenario.seed),
+            medium: Medium::new(&scenario.terrain, charter.band, scenario.seed),
             atlas: Arc::new(Atlas::new(charter)),
             forwards,
             has_rushes: false,

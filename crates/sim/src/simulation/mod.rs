@@ -62,7 +62,7 @@ enum Source {
 impl<'a, W: Watcher> Simulation<'a, W> {
     pub fn new(scenario: &'a Scenario, mischief: Mischief, watcher: W) -> Self {
         let mut dice = Dice::seed_from_u64(scenario.seed);
-        let mut medium = Medium::new(&scenario.charter.survey, scenario.charter.band, scenario.seed);
+        let mut medium = Medium::new(&scenario.terrain, scenario.charter.band, scenario.seed);
         for id in scenario.node_ids() {
             medium.add_radio(
                 if scenario.is_relay(id) { Kind::Relay } else { Kind::Handset },
@@ -71,8 +71,9 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         }
         let founding = mischief.founding.clone().unwrap_or_else(|| scenario.charter.clone());
         let (verifier, meters_now) = (Arc::<Memo>::default(), Arc::<AtomicU64>::default());
-        let station = |_| Station::new(&mut dice, Meter::new(verifier.clone(), meters_now.clone()));
-        let stations = scenario.nodes.iter().map(station).collect();
+        let station =
+            |id| Station::new(scenario, id, &mut dice, Meter::new(verifier.clone(), meters_now.clone()));
+        let stations = scenario.node_ids().map(station).collect();
         let mut simulation = Self {
             scenario,
             mischief,

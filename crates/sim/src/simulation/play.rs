@@ -27,6 +27,9 @@ impl<W: Watcher> Simulation<'_, W> {
             Action::Move(id, site) => self.medium.carry(self.now, RadioId(id.0), site),
             Action::Off(id) => self.switch_off(id),
             Action::On(id) | Action::Recover(id) | Action::Clone(id) => self.switch_on(id, Start::Restart),
+            Action::Clock(id, error_s) => {
+                self.stations[id.index()].crystal = self.scenario.clock(id, self.now, error_s)
+            }
             Action::Pause(id) => {
                 self.stations[id.index()].is_paused = self.stations[id.index()].machine.is_some();
                 self.medium.pause(RadioId(id.0));
