@@ -22,7 +22,7 @@ const NODES: &str = "nodes";
 const BACKUPS: &str = "backups";
 const LOGS: &str = "logs";
 pub const DIARIES: &str = "diaries";
-/// Node names are one word, so none can be this.
+/// No node may have this name.
 pub const AIR: &str = "the air";
 
 pub struct Stage {
@@ -34,7 +34,7 @@ pub struct Stage {
 impl Stage {
     /// Keeps what is there if it is from this same rehearsal, and clears away any other's.
     pub fn set(scenario: Scenario, layout: Layout, root: &Path) -> Result<Self> {
-        let is_plain = |name: &String| !name.contains('/') && !name.starts_with('.');
+        let is_plain = |name: &String| !name.contains('/') && !name.starts_with('.') && name != AIR;
         let odd = scenario.nodes.iter().map(|node| &node.name).find(|name| !is_plain(name));
         ensure!(odd.is_none(), "`{}` cannot name a node's folder: rename it", odd.map_or("", String::as_str));
 

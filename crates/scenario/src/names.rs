@@ -15,8 +15,9 @@ impl<T: Copy> Names<T> {
     }
 
     pub fn add(&mut self, name: &str, number: T) -> Result<(), String> {
-        if name.is_empty() || name.contains(char::is_whitespace) {
-            return Err(format!("`{name}` cannot name a {}: use one word", self.what));
+        if name.is_empty() || name.trim() != name || name.contains(char::is_control) {
+            let cure = "write it on one line, with no space at either end";
+            return Err(format!("`{name}` cannot name a {}: {cure}", self.what));
         }
         match self.numbers.insert(name.into(), number) {
             Some(_) => Err(format!("there is already a {} named `{name}`: rename one", self.what)),

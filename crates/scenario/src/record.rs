@@ -62,7 +62,8 @@ impl Record {
             table.write_record(["member", "witnesses"])?;
             for member in &charter.members {
                 let seats = charter.ward(member.ward).seats.map(|relay| charter.relay_name(relay));
-                table.write_record([&member.name, &seats.join(" ")])?;
+                let between = if seats.iter().any(|name| name.contains(' ')) { "; " } else { " " };
+                table.write_record([&member.name, &seats.join(between)])?;
             }
             table.flush()
         })?;

@@ -12,7 +12,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let charter = Scenario::load(&args.scenario, None)?.charter;
     for (number, ward) in charter.wards.iter().enumerate() {
-        let seats = ward.seats.map(|relay| charter.relay_name(relay)).join(" ");
+        let seats = ward.seats.map(|relay| charter.relay_name(relay)).join(", ");
         println!("ward {number}: {} members, witnessed by {seats}", ward.members.len());
     }
     Ok(())

@@ -11,7 +11,7 @@ pub struct Args {
     /// Have nobody pay or text but you
     #[arg(long)]
     quiet: bool,
-    /// Bring one more member to the market. The name is one word
+    /// Bring one more member to the market
     #[arg(long, value_name = "NAME")]
     visitor: Vec<String>,
 }
