@@ -1,4 +1,6 @@
-import { enterWords, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
+import {
+  choosePin, copyWords, enterWords, expect, follow, harrow, heading, inspect, preparePayment, press, problem, saved, scanCode, tab, test,
+} from "./valley.js";
 
 const DESK = "/site/steward/";
 const NEWCOMER = `<img src=x onerror="alert(3)"> O'Néill`;
@@ -14,35 +16,55 @@ async function handOver(steward, blank, words) {
   await press(blank, "Unlock");
 }
 
-test("a newcomer makes their own words, is admitted by the steward, and pays and is found", async ({ valley }) => {
-  const newcomer = await valley.open("spare");
-  await press(newcomer, "I want to join");
-  await press(newcomer, "Make my words");
-  await expect(newcomer.getByRole("listitem")).toHaveCount(24);
-  const words = (await newcomer.getByRole("listitem").allTextContents()).join(" ");
-  await inspect(newcomer, "new-words");
-  await press(newcomer, "I have written them down");
-  await newcomer.getByLabel("Recovery words").fill(words.replace(/\w+$/, "chedar"));
-  await press(newcomer, "Check");
-  await expect(problem(newcomer)).toContainText("Word 24 is not right");
-  await newcomer.getByLabel("Recovery words").fill(words);
-  await press(newcomer, "Check");
-  const slip = await newcomer.getByLabel("Your slip").inputValue();
-  expect((await saved(newcomer, "Save the slip")).text).toBe(slip);
-  await inspect(newcomer, "slip");
+async function apply(blank, name) {
+  await press(blank, "I want to join");
+  await blank.getByLabel("Your name").fill(name);
+  await press(blank, "Make my words");
+}
 
-  const steward = await valley.open("Sam", "more");
-  await follow(steward, "Open the steward’s pages");
-  await follow(steward, "Admit a member");
-  await steward.getByLabel("Name").fill("Bruno");
+/** Others join meanwhile, so that a blank handset's charter is out of date. */
+async function admitOthers(valley, homes) {
+  for (const [number, home] of homes.entries()) {
+    const { slip } = JSON.parse(await harrow(["keys", "apply", "--json"]));
+    await valley.cli("Sam", ["steward", "admit", `Early Bird ${number}`, slip, "--home", home]);
+  }
+}
+
+test("a newcomer makes their own words, shows a code, scans the steward's, and pays and is found", async ({ valley }) => {
+  const blank = await valley.open("spare");
+  await apply(blank, "Bruno");
+  await expect(blank.getByRole("listitem")).toHaveCount(24);
+  const words = (await blank.getByRole("listitem").allTextContents()).join(" ");
+  await inspect(blank, "new-words");
+  await press(blank, "I have written them down");
+  await blank.getByLabel("Recovery words").fill(words.replace(/\w+$/, "chedar"));
+  await press(blank, "Check");
+  await expect(problem(blank)).toContainText("Word 24 is not right");
+  await blank.getByLabel("Recovery words").fill(words);
+  await press(blank, "Check");
+  await expect(heading(blank, "Show this code to the steward")).toBeVisible();
+  for (const order of ["kill", "start"]) await valley.mischief({ do: order, node: "spare" });
+  const applicant = await valley.open("spare");
+  await expect(heading(applicant, "Show this code to the steward")).toBeVisible();
+  await inspect(applicant, "application");
+
+  const stranger = await scanCode(applicant, "Your code", await valley.open("Ada"));
+  await expect(stranger.getByText("It is for the steward to scan")).toBeVisible();
+  const steward = await scanCode(applicant, "Your code", await valley.open("Sam"));
+  await expect(steward.getByLabel("Name")).toHaveValue("Bruno");
   await steward.getByLabel("Home").selectOption("market");
   await steward.getByLabel("Credit limit").fill("50");
-  await steward.getByLabel("Application").fill(slip);
   await press(steward, "Admit");
   await expect(problem(steward)).toContainText("has that name already");
+  await inspect(steward, "admit");
   await steward.getByLabel("Name").fill(NEWCOMER);
   await press(steward, "Admit");
-  await handOver(steward, newcomer, words);
+  await expect(steward.getByRole("img", { name: "Welcome code" })).toBeVisible();
+  await inspect(steward, "welcome");
+  const newcomer = await scanCode(steward, "Welcome code", applicant);
+  await expect(newcomer.getByText(NEWCOMER)).toBeVisible();
+  await inspect(newcomer, "admitted");
+  await choosePin(newcomer, "2468", "Start");
 
   await preparePayment(newcomer, "Bruno", "4.50");
   await press(newcomer, "Pay 4.50");
@@ -59,6 +81,52 @@ test("a newcomer makes their own words, is admitted by the steward, and pays and
   await press(hugo, "Send");
   await tab(newcomer, "Texts");
   await expect(newcomer.getByText("Welcome to the valley")).toBeVisible();
+});
+
+test("a handset that is several admissions behind takes the codes in order, as text, and refuses a forged one", async ({ valley }) => {
+  await admitOthers(valley, ["farm", "farm", "farm", "cottages"]);
+  const [blank, steward] = [await valley.open("spare"), await valley.open("Sam", "admit", DESK)];
+  await apply(blank, "Mary Jane");
+  await copyWords(blank);
+  await steward.getByLabel("Their code, as text").fill(await blank.getByLabel("Your code, as text").inputValue());
+  await press(steward, "Continue");
+  await press(steward, "Admit");
+  await expect(steward.getByText("there are 2 codes")).toBeVisible();
+  await inspect(steward, "welcome-in-parts");
+  const first = await steward.getByLabel("Welcome code, as text").inputValue();
+  await press(steward, "Next code");
+  const second = await steward.getByLabel("Welcome code, as text").inputValue();
+
+  const paste = async (text) => {
+    await blank.getByLabel("The steward’s code, as text").fill(text);
+    await press(blank, "Continue");
+  };
+  await blank.getByText("Paste the steward’s code").click();
+  await paste(second);
+  await expect(problem(blank)).toContainText("scan them in order");
+  await paste(first.replace(/(=.{40})(.)/, (_, before, letter) => before + (letter === "A" ? "B" : "A")));
+  await expect(problem(blank)).toContainText("not from the steward");
+  await press(steward, "First code again");
+  await expect((await scanCode(steward, "Welcome code", blank)).getByText("Scan the steward’s next one")).toBeVisible();
+  await paste(second);
+  await choosePin(blank, "2468", "Start");
+  await tab(blank, "Pay");
+  await expect(blank.getByText("Early Bird 3")).toBeVisible();
+});
+
+test("a handset that is too far behind for codes is given the charter as a file", async ({ valley }) => {
+  await admitOthers(valley, [...Array(4).fill("farm"), ...Array(4).fill("cottages"), ...Array(3).fill("market")]);
+  for (let limit = 1; limit <= 30; limit++) await valley.cli("Sam", ["steward", "limit", "Ada", limit]);
+  const blank = await valley.open("spare");
+  await apply(blank, "Late Comer");
+  await copyWords(blank);
+  const steward = await scanCode(blank, "Your code", await valley.open("Sam"));
+  await press(steward, "Admit");
+  await press(blank, "The steward gave me a file");
+  await blank.getByLabel("Charter file").setInputFiles((await saved(steward, "Save today's charter")).path);
+  await press(blank, "Continue");
+  await choosePin(blank, "2468", "Start");
+  await expect(blank.getByRole("navigation")).toBeVisible();
 });
 
 test("a stolen handset is frozen, and its member moves their account to a new one", async ({ valley }) => {

@@ -10,6 +10,8 @@ export default {
   use: {
     actionTimeout: Number(process.env.HARROW_PATIENCE_MS ?? 300_000),
     viewport: { width: 375, height: 700 },
+    // As on a phone, where a dense code has several pixels to a square.
+    deviceScaleFactor: 2,
     screenshot: "only-on-failure",
     launchOptions: { executablePath: process.env.HARROW_CHROMIUM ?? "/usr/bin/chromium" },
   },

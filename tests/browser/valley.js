@@ -8,6 +8,8 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { test as base, expect } from "@playwright/test";
 import axe from "axe-core";
+import jsQR from "jsqr";
+import { PNG } from "pngjs";
 
 export { expect };
 
@@ -93,9 +95,37 @@ export async function preparePayment(page, payee, amount, note = "") {
 
 export async function enterWords(page, words, pin) {
   await page.getByLabel("Recovery words").fill(words);
+  await choosePin(page, pin, "Continue");
+}
+
+export async function choosePin(page, pin, button) {
   await page.getByLabel("New PIN", { exact: true }).fill(pin);
   await page.getByLabel("New PIN again").fill(pin);
-  await press(page, "Continue");
+  await press(page, button);
+}
+
+/** From the list of new recovery words to the step after they have been typed back. */
+export async function copyWords(page, button = "Check") {
+  const list = page.getByRole("list", { name: "Your recovery words" }).getByRole("listitem");
+  await expect(list).toHaveCount(24);
+  const words = (await list.allTextContents()).join(" ");
+  await press(page, "I have written them down");
+  await page.getByLabel("Recovery words").fill(words);
+  await press(page, button);
+  return words;
+}
+
+/**
+ * Reads a code off one screen, as a camera would, and opens its link in a new tab of the phone that shows `phone`.
+ * Real handsets all have one address. Here each has its own, so the link is given that of the phone's handset.
+ */
+export async function scanCode(screen, label, phone) {
+  await screen.bringToFront();
+  const { data, width, height } = PNG.sync.read(await screen.getByRole("img", { name: label }).screenshot());
+  const { pathname, hash } = new URL(jsQR(data, width, height).data);
+  const opened = await phone.context().newPage();
+  await opened.goto(new URL(pathname + hash, phone.url()).href);
+  return opened;
 }
 
 export async function saved(page, button) {

@@ -5,6 +5,7 @@
 
 pub mod account;
 pub mod blank;
+mod code;
 pub mod forms;
 mod guard;
 pub mod handset;

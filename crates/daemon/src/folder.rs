@@ -12,6 +12,7 @@ use harrow_base::Start;
 use harrow_charter::Charter;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::Amendment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -124,9 +125,16 @@ impl Folder {
 
     /// Takes from a charter's file the amendments that follow on from this folder's charter, and nothing else.
     pub(crate) fn amend_charter(&self, file: &[u8]) -> Result<Charter> {
-        let (mut charter, offered) = (self.charter()?, Charter::from_file(file)?);
+        let (charter, offered) = (self.charter()?, Charter::from_file(file)?);
         ensure!(offered.id == charter.id, "it is the charter of another exchange");
-        for amendment in offered.amendments().iter().skip(charter.edition() as usize) {
+        self.take_amendments(offered.amendments())
+    }
+
+    /// Takes those that follow on from this folder's charter, if the steward has signed them all.
+    pub(crate) fn take_amendments(&self, amendments: &[Amendment]) -> Result<Charter> {
+        let mut charter = self.charter()?;
+        let held = charter.edition();
+        for amendment in amendments.iter().filter(|amendment| amendment.number > held) {
             charter = charter.amended(amendment, &Pairings)?;
         }
         write_charter(&self.0.join(LATER_CHARTER), &charter).map(|()| charter)

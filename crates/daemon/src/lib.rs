@@ -18,6 +18,7 @@ pub mod settings;
 pub mod statement;
 mod store;
 pub mod till;
+pub mod welcome;
 pub mod words;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -4,6 +4,8 @@
 //! Only a blank handset takes a backup. On one in use, that would let a member throw away texts that
 //! another has received.
 
+mod joining;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
@@ -68,6 +70,7 @@ pub fn routes(
         .route("/v1/recovery/move", post(prove_move))
         .route("/v1/recovery/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
         .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
+        .merge(joining::routes())
         .with_state(Arc::new(Mutex::new(Blank {
             folder,
             charter,
@@ -98,6 +101,12 @@ impl Blank {
         })
     }
 
+    fn adopt(&mut self, amended: Charter) {
+        self.charter = Arc::new(amended);
+        // Any of them may be a key that has now been moved.
+        self.seeds.clear();
+    }
+
     fn door(&self) -> Door {
         let resident = |own| Resident { member: self.name(own), has_pin: self.seeds.contains_key(&own) };
         let members = self.household().iter().copied().map(resident).collect();
@@ -105,7 +114,7 @@ impl Blank {
     }
 }
 
-/// The words are not kept: the newcomer gives them again once they have been admitted.
+/// The words are not kept.
 async fn apply() -> Json<Value> {
     let made = Words(entropy());
     Json(json!({ "words": words::of(&made), "slip": made.apply().to_slip() }))
@@ -122,9 +131,8 @@ async fn prove_move(blank: Shared, form: Result<Json<Proof>, JsonRejection>) -> 
 async fn take_charter(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
     let (file, mut blank) = (file?, hold(&blank));
     let cure = |error| Problem::invalid(format!("charter: {error}: get a copy from the steward"));
-    blank.charter = Arc::new(blank.folder.amend_charter(&file).map_err(cure)?);
-    // Any of them may be a key that has now been moved.
-    blank.seeds.clear();
+    let amended = blank.folder.amend_charter(&file).map_err(cure)?;
+    blank.adopt(amended);
     Ok(Json(blank.door()))
 }
 
@@ -161,6 +169,7 @@ async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Doo
         Store::open(&path)?.keep(&rows)?;
     }
     blank.folder.recover(&keys)?;
+    joining::forget_applicant(&blank.folder);
     blank.finished.notify_one();
     Ok(Json(Door { blank: false, ..blank.door() }))
 }

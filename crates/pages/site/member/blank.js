@@ -1,10 +1,12 @@
-// A handset with no keys. Every way through ends alike: recovery words, perhaps a backup, and a start.
-// Joining, and moving a stolen account, first need a slip taken to the steward and a charter brought back.
+// A handset with no keys. A newcomer joins by codes. Anyone else enters their recovery words, and perhaps a backup.
+// Moving a stolen account first needs a slip taken to the steward and a charter brought back.
 
 import { get, post, save } from "../shared/api.js";
-import { action, field, form, h, theirs } from "../shared/dom.js";
+import { action, field, form, h, sentence, theirs } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
-import { newPinFields, withOnePin, wordsField } from "./door.js";
+import { wordsField } from "../shared/words.js";
+import { enter, newPinFields, withOnePin } from "./door.js";
+import { joiningSteps } from "./joining.js";
 
 const START_WAIT_MS = 200;
 
@@ -23,37 +25,17 @@ function chosen(name, file) {
   return file;
 }
 
-function welcome() {
+const file = () => choice("The steward gave me a file", () => askCharter());
+const joining = joiningSteps({ turnTo, ways: { back, file }, finish: startAsNewcomer });
+
+async function welcome() {
+  const applied = await get("/v1/joining");
   turnTo("This handset is blank. What brings you to it?",
+    applied && h("button", { onclick: () => joining.resume(applied) }, "Go on joining as ", theirs(applied.name)),
+    choice("I want to join", joining.apply),
     choice("I lost my handset", () => askWords([])),
     choice("My handset was stolen", moveAccount),
-    choice("I want to join", apply),
-    choice("The steward gave me a file", () => askCharter()));
-}
-
-function apply() {
-  turnTo("Joining",
-    h("p", {}, "The handset will make 24 secret words for you, and a slip for the steward. Have pen and paper ready."),
-    action("Make my words", async () => showWords(await post("/v1/recovery/application"))), back());
-}
-
-function showWords(made) {
-  turnTo("Write these words on paper",
-    h("p", {}, "They are your account. They are kept nowhere else, and nobody should see them, not even the steward."),
-    h("ol.card.words", { "aria-label": "Your recovery words" }, made.words.split(" ").map((word) => h("li", {}, word))),
-    h("button", { onclick: () => checkWords(made) }, "I have written them down"));
-}
-
-/** A slip of the pen that came to light after admission would leave an account that nobody could open. */
-function checkWords(made) {
-  const submit = ({ words }) => {
-    const typed = words.toLowerCase().match(/\p{L}+/gu) ?? [];
-    const wrong = made.words.split(" ").findIndex((word, place) => typed[place] !== word);
-    if (wrong >= 0) throw new Error(`words: word ${wrong + 1} is not right: check your paper`);
-    askCharter(made.slip);
-  };
-  turnTo("Now type them from your paper",
-    form(submit, wordsField("Recovery words"), h("button", {}, "Check")), choice("Show them again", () => showWords(made)));
+    file());
 }
 
 function moveAccount() {
@@ -64,13 +46,17 @@ function moveAccount() {
 }
 
 function askCharter(slip) {
-  const submit = async ({ charter }) => carryOn(await post("/v1/recovery/charter", chosen("charter", charter)));
+  async function submit({ charter }) {
+    const [door, applied] = [await post("/v1/recovery/charter", chosen("charter", charter)), await get("/v1/joining")];
+    if (applied?.admitted) joining.resume(applied);
+    else carryOn(door);
+  }
   const copy = slip && field("Your slip", { class: "slip", rows: 5, readonly: true, onfocus: (event) => event.target.select() },
     "The steward needs all of it. There is nothing secret in it.");
   copy?.querySelector("textarea").append(slip);
   turnTo(slip ? "Take this to the steward" : "The steward’s file", copy,
     slip && choice("Save the slip", () => save("slip.txt", new Blob([slip]))),
-    form(submit, field("Charter file", { name: "charter", type: "file" }, "The steward gives you it in return for your slip."), h("button", {}, "Continue")),
+    form(submit, field("Charter file", { name: "charter", type: "file" }, "It is called charter.bin."), h("button", {}, "Continue")),
     back());
 }
 
@@ -83,12 +69,23 @@ function askWords(members) {
     !members.length && back());
 }
 
-async function start(backup) {
+async function boot(backup) {
   await post("/v1/recovery/finish", backup);
   const isUp = () => get("/v1/household").then((household) => !household.blank, () => false);
   while (!(await isUp())) await new Promise((resolve) => setTimeout(resolve, START_WAIT_MS));
+}
+
+async function start(backup) {
+  await boot(backup);
   history.replaceState(null, "", link("recovering"));
   location.reload();
+}
+
+/** A newcomer has no backup. Founding members may share a handset, and then the others enter their words. */
+async function startAsNewcomer(door, pin) {
+  if (door.members.length > 1) return carryOn(door);
+  await boot(new Blob());
+  await enter("/v1/unlock", { member: door.members[0].member, pin }, link("home"));
 }
 
 function askBackup(members) {
@@ -101,8 +98,16 @@ function askBackup(members) {
 
 const carryOn = ({ members }) => (members.length && members.every((own) => own.has_pin) ? askBackup : askWords)(members);
 
-export function blank(household) {
+async function resume(household) {
+  const applied = await get("/v1/joining");
   if (household.members.length) carryOn(household);
-  else welcome();
+  else if (applied) joining.resume(applied);
+  else await welcome();
+}
+
+/** `amendments` comes from the steward's code, when the phone's camera has opened it. */
+export async function blank(household, { amendments }) {
+  const refused = (error) => turnTo("That code did not work", h("p.problem", {}, sentence(error)), choice("Go back", () => resume(household)));
+  await (amendments ? joining.takeWelcome(amendments).catch(refused) : resume(household));
   return { title: "A new handset", body: step };
 }

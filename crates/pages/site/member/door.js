@@ -3,6 +3,7 @@
 import { post } from "../shared/api.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
+import { wordsField } from "../shared/words.js";
 import { avatar } from "./me.js";
 
 const IDLE_MS = 5 * 60_000;
@@ -11,10 +12,6 @@ const WATCHED = /^#\/(till|sale|code)\b/;
 
 export const pinField = (label, name, more = {}, hint = null) =>
   field(label, { name, type: "password", inputmode: "numeric", maxlength: 12, ...more }, hint);
-
-export const wordsField = (label) =>
-  field(label, { name: "words", rows: 6, autocapitalize: "none", spellcheck: "false", autofocus: true },
-    "All 24, in order, with spaces between.");
 
 export const newPinFields = () => [
   pinField("New PIN", "new_pin", {}, "From 4 to 12 digits."),

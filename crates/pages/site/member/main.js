@@ -8,7 +8,7 @@ import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle } from "./door.js";
 import { home, statement } from "./home.js";
 import { me } from "./me.js";
-import { more, pin } from "./more.js";
+import { admit, more, pin } from "./more.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
 import { receipt, refund } from "./receipt.js";
@@ -50,7 +50,7 @@ function onRefusal({ status }) {
 
 async function start() {
   const household = await get("/v1/household");
-  if (household.blank) return run({ views: { blank: () => blank(household) } });
+  if (household.blank) return run({ views: { blank: (values) => blank(household, values) } });
   const isOpen = household.members.length === 1 && !household.members[0].has_pin;
   if (isOpen) Object.assign(sessionStorage, await post("/v1/unlock"));
   const own = household.members.find(({ member }) => member === sessionStorage.member);
@@ -60,7 +60,7 @@ async function start() {
   if (own.has_pin) lockWhenIdle();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, statement, texts, write, chat, pay, confirm, payment, till, ask, sale, code, receipt, refund };
-  return run({ views: { ...views, more, pin, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, more, pin, admit, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

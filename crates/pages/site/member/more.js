@@ -30,3 +30,11 @@ export function pin() {
   const old = me.hasPin && pinField("Old PIN", "pin", { autofocus: true });
   return { title: "PIN", back: link("more"), tab: "more", body: form(submit, old, newPinFields(), h("button", {}, "Set PIN")) };
 }
+
+/** A newcomer's code opens here, where the PIN is asked for, and goes on to the steward's pages. */
+export async function admit(shown) {
+  const atDesk = await isSteward();
+  if (atDesk) location.replace(`/site/steward/${link("admit", shown)}`);
+  const words = atDesk ? "Opening the steward’s pages." : "This is a newcomer’s code. It is for the steward to scan, with the phone that is paired with the steward’s handset.";
+  return { title: "A newcomer’s code", back: link("home"), tab: "home", body: h("p.note", {}, words) };
+}

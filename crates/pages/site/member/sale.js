@@ -1,22 +1,18 @@
 // One sale: its code, or its request by radio, until it is paid.
 
 import { get, post } from "../shared/api.js";
-import { action, field, form, h, show, svg, theirs } from "../shared/dom.js";
+import { qr } from "../shared/code.js";
+import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, verdict } from "./me.js";
 
-/** A reader needs this many light squares all round a code. */
-const MARGIN = 4;
-
 async function drawCode(price) {
-  const { link: address, rows } = await get("/v1/code", price);
-  const d = rows.flatMap((row, y) => [...row.matchAll(/#+/g)].map((run) => `M${run.index} ${y}h${run[0].length}v1h-${run[0].length}z`));
-  const viewBox = [-MARGIN, -MARGIN, rows.length + 2 * MARGIN, rows.length + 2 * MARGIN].join(" ");
+  const made = await get("/v1/code", price);
   // A page that frames this one, as the demo does, has no camera to read the code with.
-  if (parent !== window) parent.postMessage({ code: address }, "*");
-  return svg("svg", { class: "qr", viewBox, role: "img", "aria-label": "Code to scan" }, svg("path", { d: d.join("") }));
+  if (parent !== window) parent.postMessage({ code: made.link }, "*");
+  return qr(made);
 }
 
 export const code = async () => ({
@@ -49,7 +45,7 @@ export function ask({ id, amount, customer }) {
 
 export async function sale({ id }) {
   const { amount, note } = await get(`/v1/sales/${id}`);
-  const qr = await drawCode({ amount, note });
+  const picture = await drawCode({ amount, note });
   const isTwin = (other) => String(other.id) !== id && other.amount === amount && !other.customer;
   const hasTwin = (await get("/v1/till", { limit: 0 })).waiting.some(isTwin);
   const [sign, choices] = [h("div", { role: "status" }), h("div.stack")];
@@ -57,7 +53,7 @@ export async function sale({ id }) {
   const draw = ({ state, customer }) => {
     if (state === "paid") return verdict("good", "Paid", figure(), h("p", {}, "by ", h("strong", {}, theirs(customer))));
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
-    return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), qr,
+    return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), picture,
       h("p", {}, customer ? ["Asked of ", theirs(customer), " by radio."] : "Scan this to pay."));
   };
   const cancel = () => post(`/v1/sales/${id}/cancel`).then(wake);

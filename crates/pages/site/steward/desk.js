@@ -37,7 +37,7 @@ const DEEDS = {
   replace: () => "Relay replaced",
 };
 
-function state({ kind, in_force, witnesses }) {
+export function state({ kind, in_force, witnesses }) {
   if (in_force) return badge("good", "In force");
   return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 know`);
 }

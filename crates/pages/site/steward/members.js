@@ -4,7 +4,7 @@ import { get } from "../shared/api.js";
 import { action, badge, field, form, h, showEach, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { link } from "../shared/shell.js";
-import { SLIP, amend, choice, desk } from "./desk.js";
+import { SLIP, amend } from "./desk.js";
 
 const LISTED_MAX = 50;
 
@@ -23,18 +23,6 @@ export async function members() {
   find("");
   const search = field("Find a member", { type: "search", oninput: (event) => find(event.target.value) });
   return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count] };
-}
-
-export function admit() {
-  const homes = Object.entries(desk.vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
-  const body = form((typed) => amend("admit", { ...typed, name: typed.name.trim(), limit: readMoney(typed.limit, "limit") }),
-    field("Name", { name: "name", autofocus: true }, "As everyone will see it in the directory."),
-    choice("Home", "home", homes),
-    field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
-    field("Application", { name: "application", ...SLIP }, "It begins with “apply:”. They make it themselves. Never ask for their recovery words."),
-    h("button", {}, "Admit"));
-  const full = h("p.note.waiting", {}, "Every vacancy that was set aside at the founding has been filled.");
-  return { title: "Admit a member", back: link("members"), tab: "members", body: homes.length ? body : full };
 }
 
 export async function member({ name }) {

@@ -1,6 +1,7 @@
 //! What a steward can ask of their handset, and what any member can of the steward's doing.
 
 pub mod forms;
+mod welcoming;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward", get(overview))
         .route("/v1/steward/members", get(members))
         .route("/v1/steward/admit", post(admit))
+        .route("/v1/steward/welcome", post(welcoming::welcome))
         .route("/v1/steward/limit", post(limit))
         .route("/v1/steward/freeze", post(freeze))
         .route("/v1/steward/move", post(move_account))

@@ -1,0 +1,71 @@
+// Admitting a newcomer: scan their code, say where they live, and show them a code in return.
+
+import { download, post } from "../shared/api.js";
+import { largeCode, valuesIn } from "../shared/code.js";
+import { action, field, form, h, show, theirs } from "../shared/dom.js";
+import { readMoney } from "../shared/format.js";
+import { go, link } from "../shared/shell.js";
+import { SLIP, choice, desk, state } from "./desk.js";
+
+const FRAME = { back: link("members"), tab: "members" };
+
+const welcomeFor = ({ application, edition }) => post("/v1/steward/welcome", { application, edition: Number(edition) || 0 });
+
+function askCode() {
+  async function submit({ application }) {
+    const shown = valuesIn(application, "admit") ?? { application };
+    await welcomeFor(shown);
+    go("admit", shown);
+  }
+  return [
+    h("p.note", {}, "Ask them to press “I want to join” on their blank handset, and scan the code that it shows with this phone’s camera."),
+    form(submit,
+      field("Their code, as text", { name: "application", ...SLIP }, "If you have no camera. Never ask for their recovery words."),
+      h("button", {}, "Continue")),
+  ];
+}
+
+function terms({ name, application, edition }) {
+  const homes = Object.entries(desk.vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
+  if (!homes.length) return h("p.note.waiting", {}, "Every vacancy that was set aside at the founding has been filled.");
+  async function submit(typed) {
+    await post("/v1/steward/admit", { name: typed.name.trim(), home: typed.home, limit: readMoney(typed.limit, "limit"), application });
+    go("welcome", { application, edition }, { replace: true });
+  }
+  return form(submit,
+    field("Name", { name: "name", value: name }, "As everyone will see it in the directory."),
+    choice("Home", "home", homes),
+    field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
+    h("button", {}, "Admit"));
+}
+
+/** A code that has been admitted already leads to its welcome again. */
+export async function admit(shown) {
+  if (shown.application && (await welcomeFor(shown))) return welcome(shown);
+  return { title: "Admit a member", ...FRAME, body: shown.application ? terms(shown) : askCode() };
+}
+
+function codesInTurn(codes) {
+  const step = h("div.stack");
+  const turnTo = (place) => show(step, place, () => [
+    h("p", {}, codes.length > 1 ? `Their handset has missed some news, so there are ${codes.length} codes for them to scan. This is number ${place + 1}.`
+      : "Now they scan this with their phone’s camera."),
+    largeCode(codes[place], "Welcome code"),
+    codes.length > 1 && h("button.plain", { onclick: () => turnTo((place + 1) % codes.length) }, place + 1 < codes.length ? "Next code" : "First code again"),
+  ]);
+  turnTo(0);
+  return step;
+}
+
+const asFile = () => [
+  h("p", {}, "Their handset’s charter is too old for a code to bring it up to date. Send this file to their phone, for “The steward gave me a file”."),
+  action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain"),
+];
+
+export async function welcome(shown) {
+  const found = await welcomeFor(shown);
+  if (!found) throw new Error("nobody has been admitted with that code: scan it again");
+  const progress = h("p.spread", { role: "status" });
+  const refresh = () => show(progress, desk.amendments[found.number - 1], (entry) => [h("strong", {}, theirs(found.name), " is admitted"), entry && state(entry)]);
+  return { title: "Welcome", ...FRAME, refresh, body: [progress, found.codes.length ? codesInTurn(found.codes) : asFile()] };
+}
