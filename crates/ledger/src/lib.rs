@@ -16,6 +16,7 @@ extern crate alloc;
 pub mod audit;
 pub mod message;
 pub mod papers;
+pub mod proposal;
 pub mod rules;
 mod turn;
 pub mod wallet;

@@ -20,7 +20,7 @@ use crate::papers::{
     Certificate, Closing, Opening, Record, Reference, Reports, Seats, SignedOrder, Stamp, Statement,
     Submission, Tally, Wire,
 };
-use crate::rules::Seq;
+use crate::rules::{Round, Seq};
 
 /// Declares the messages once, and derives from that how each is written: its number, then its fields.
 macro_rules! messages {
@@ -105,6 +105,10 @@ messages! {
     13 Inquiry Retries { opening: Opening, asker: Address, trip: Trip, reports: Option<Reports> }
     /// The last witness to the key holder.
     14 Reported Retries { reports: Reports }
+    /// A key holder to a witness that reported a vote in this round: show me that I signed it.
+    40 WantPaper Retries { payer: MemberId, seq: Seq, round: Round }
+    /// The answer to `WantPaper`.
+    41 Paper Retries { submission: Submission }
     /// A witness to a member's own handset: this number needs its attention.
     15 Nudge Upkeep { payer: MemberId, seq: Seq }
 

@@ -117,64 +117,42 @@ impl Thresholds {
     }
 }
 
-/// Reports from different witnesses, offered to show that a vote cannot contradict a certificate.
+/// Reports, offered to show that a vote cannot contradict a certificate.
 #[derive(Clone, Copy, Debug)]
 pub struct Proof<'a, V> {
-    pub reports: &'a [Lock<V>],
+    /// Each inquiry has reports from different witnesses. What one has ruled out stays ruled out, so an old one
+    /// stands in for witnesses that have died since. Reports of different inquiries are never counted together.
+    pub inquiries: &'a [Vec<Lock<V>>],
     pub thresholds: Thresholds,
 }
 
 impl<V: Clone + Eq> Proof<'_, V> {
     /// Whether every value but `value` is ruled out for every round before `round`.
     pub fn clears(&self, round: Round, value: &V) -> bool {
-        (0..round)
-            .all(|earlier| self.is_backed_after(earlier, value) || self.rivals_are_forsworn(earlier, value))
+        (0..round).all(|earlier| self.rules_out_rivals(earlier, value))
+    }
+
+    /// Whether no value but `value` can ever be certified in `round`.
+    pub fn rules_out_rivals(&self, round: Round, value: &V) -> bool {
+        self.inquiries.iter().any(|reports| {
+            self.is_backed_after(reports, round, value) || self.rivals_are_forsworn(reports, round, value)
+        })
     }
 
     /// One of the backers is honest, and was shown that the rivals of `value` were ruled out for `round`.
-    fn is_backed_after(&self, round: Round, value: &V) -> bool {
+    fn is_backed_after(&self, reports: &[Lock<V>], round: Round, value: &V) -> bool {
         let backs =
             |report: &&Lock<V>| report.votes.iter().any(|(later, voted)| *later > round && voted == value);
-        self.reports.iter().filter(backs).count() >= self.thresholds.backers
+        reports.iter().filter(backs).count() >= self.thresholds.backers
     }
 
-    fn rivals_are_forsworn(&self, round: Round, value: &V) -> bool {
+    fn rivals_are_forsworn(&self, reports: &[Lock<V>], round: Round, value: &V) -> bool {
         // A report says nothing about a round in which its witness may yet vote.
-        let sworn = || self.reports.iter().filter(|report| report.promised > round);
+        let sworn = || reports.iter().filter(|report| report.promised > round);
         let oaths_against = |rival| sworn().filter(|report| report.vote_in(round) != Some(rival)).count();
         let mut rivals = sworn().filter_map(|report| report.vote_in(round)).filter(|voted| *voted != value);
         // The first count is of the oaths against any rival that nobody reports.
         sworn().count() >= self.thresholds.oaths
             && rivals.all(|rival| oaths_against(rival) >= self.thresholds.oaths)
     }
-}
-
-/// What the key holder signs for a round after the first.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proposal<V> {
-    pub value: V,
-    pub admits_split: bool,
-}
-
-/// The key holder's choice for `round`: `wish` if the reports allow it, or else the value that they force.
-/// `None` if more witnesses must be heard first.
-///
-/// The key may be on a device that has forgotten what it signed. So it believes that it signed a value
-/// only when more witnesses say so than can be lying.
-pub fn propose<V: Clone + Eq>(round: Round, wish: &V, reports: &[Lock<V>]) -> Option<Proposal<V>> {
-    let is_vouched = |(round, value): &&(Round, V)| {
-        reports.iter().filter(|report| report.vote_in(*round) == Some(value)).count()
-            >= Thresholds::USUAL.backers
-    };
-    let signed: Vec<_> = reports.iter().flat_map(|report| &report.votes).filter(is_vouched).collect();
-    let is_split =
-        signed.iter().any(|(round, value)| signed.iter().any(|other| other.0 == *round && other.1 != *value));
-    let first_cleared = |admits_split| {
-        let proof = Proof { reports, thresholds: Thresholds::given(admits_split) };
-        let mut candidates = [wish].into_iter().chain(signed.iter().map(|(_, value)| value));
-        candidates
-            .find(|value| proof.clears(round, value))
-            .map(|value| Proposal { value: value.clone(), admits_split })
-    };
-    first_cleared(false).or_else(|| if is_split { first_cleared(true) } else { None })
 }

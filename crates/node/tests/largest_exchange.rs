@@ -20,6 +20,7 @@ use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
     Submission, Tally, Wire,
 };
+use harrow_ledger::proposal::Report;
 use harrow_ledger::rules::Lock;
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
@@ -113,9 +114,10 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let figures =
         Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
     let statement = Statement::unsigned(ward, member, 1, figures);
-    let opening = Opening::sign(payer, seq, 1, &secret(), charter);
+    let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
     let lock = Lock { promised: 1, votes: vec![(0, order.order)] };
-    let reports = Reports { payer, seq, locks: [(6, lock)].into(), signature: Signature::NONE };
+    let reports =
+        Reports { payer, seq, by_seat: [(6, Report { lock, opener: 1 })].into(), signature: Signature::NONE };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
     let holding = Holding { salt: tag, from: LOG_END, until: Some(LOG_END), sketch: vec![batch] };
     let lacks = Lacks { records: vec![batch], rest: Some(LOG_END), open: vec![batch] };
@@ -146,6 +148,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::WantReceipt { payer, seq, payee: payer },
         Message::Delayed { queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },
+        Message::WantPaper { payer, seq, round: u16::MAX },
+        Message::Paper { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },
         Message::Cry { certificate: certificate.clone(), spare: Some(Spare::PLENTY) },

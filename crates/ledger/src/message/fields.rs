@@ -37,6 +37,16 @@ impl Wire for u32 {
     }
 }
 
+impl Wire for u16 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number((*self).into(), 1);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.small(1)
+    }
+}
+
 impl Wire for u8 {
     fn emit(&self, to: &mut Writer, _: &Charter) {
         to.fixed((*self).into(), 8);

@@ -5,12 +5,12 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::{Duration, Time};
 use harrow_charter::signature::{Signature, Verifier};
-use harrow_charter::{Charter, WardId};
+use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::columns::Columns;
-use super::{Grounds, Order, SignedOrder, Wire};
-use crate::rules::Round;
+use super::{Grounds, Order, Reports, SignedOrder, Wire};
+use crate::rules::{Round, Seq};
 
 /// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,6 +94,11 @@ impl Batch {
     pub fn is_from_market(&self) -> bool {
         const MARKET_PAYERS: usize = 6;
         self.chains().count() >= MARKET_PAYERS
+    }
+
+    /// This payer's order at this number, and its place.
+    pub fn order_of(&self, payer: MemberId, seq: Seq) -> Option<(usize, &Order)> {
+        self.orders.iter().enumerate().find(|(_, order)| (order.payer, order.seq) == (payer, seq))
     }
 
     /// The order that the one at this place follows in a chain.
@@ -181,25 +186,32 @@ impl Submission {
         })
     }
 
-    /// Whether every payer signed their order for this round, and every witness its report.
+    pub fn admits_split(&self) -> bool {
+        self.grounds.as_ref().is_some_and(|grounds| grounds.admits_split)
+    }
+
+    pub fn inquiries(&self) -> &[Reports] {
+        self.grounds.as_ref().map_or(&[], |grounds| &grounds.inquiries)
+    }
+
+    /// Whether every payer signed their order for this round.
+    pub fn is_signed(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let claim = |chain| Order::chain_claim(chain, self.batch.round, self.admits_split(), charter);
+        verifier.verify(&self.batch.chains().map(claim).collect::<Vec<_>>(), &self.signature)
+    }
+
+    /// Whether it is signed, and every witness signed its report.
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         let Batch { round, orders, .. } = &self.batch;
-        let admits_split = self.grounds.as_ref().is_some_and(|grounds| grounds.admits_split);
-        let claims: Vec<_> = self
-            .batch
-            .chains()
-            .map(|chain| Order::chain_claim(chain, *round, admits_split, charter))
-            .collect();
         let is_grounded = match (&self.grounds, orders.as_slice()) {
             (None, _) => *round == 0,
-            (Some(Grounds { reports, .. }), [order]) => {
-                (reports.payer, reports.seq) == (order.payer, order.seq)
-                    && super::unlocking::may_use(order.payer, *round, charter)
-                    && reports.are_genuine(charter, verifier)
+            (Some(Grounds { inquiries, .. }), [order]) => {
+                super::unlocking::may_use(order.payer, *round, charter)
+                    && inquiries.iter().all(|it| it.is_about(order) && it.are_genuine(charter, verifier))
             }
             (Some(_), _) => false,
         };
-        is_grounded && verifier.verify(&claims, &self.signature)
+        is_grounded && self.is_signed(charter, verifier)
     }
 }
 

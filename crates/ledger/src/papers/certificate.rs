@@ -147,7 +147,7 @@ impl Certificate {
 
     /// This payer's order at this number, and its place, certified or not.
     pub fn order_of(&self, payer: MemberId, seq: Seq) -> Option<(usize, &Order)> {
-        self.batch.orders.iter().enumerate().find(|(_, order)| (order.payer, order.seq) == (payer, seq))
+        self.batch.order_of(payer, seq)
     }
 }
 

@@ -11,10 +11,11 @@ use rand::seq::IteratorRandom;
 use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
+use super::proposer::{Proposer, Step};
 use super::purse::Purse;
 use crate::message::Message;
-use crate::papers::{Batch, Grounds, Opening, Order, Reports, Stamp, Submission};
-use crate::rules::{self, Objection, Round, Thresholds};
+use crate::papers::{Order, Reports, Stamp, Submission};
+use crate::rules::Objection;
 use crate::turn::{Backoff, Turn, rest_after};
 
 /// A clerk that has missed so many turns to say that a batch is in hand has gone.
@@ -65,8 +66,7 @@ pub struct Attempt {
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
     is_unlocking: bool,
-    /// The round that was opened, while the device has yet to sign anything in it.
-    opened: Option<Round>,
+    proposer: Option<Proposer>,
 }
 
 impl Attempt {
@@ -83,7 +83,7 @@ impl Attempt {
             objections: 0,
             told_settled: 0,
             is_unlocking,
-            opened: None,
+            proposer: None,
         }
     }
 
@@ -149,7 +149,7 @@ pub fn ask_nearby(turn: &mut Turn, order: &Order) {
 impl Purse {
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
-        let must_unlock = self.account.round > 0 || self.wish() != Some(order);
+        let must_unlock = self.account.round > 0 || self.wish() != Some(order) || self.must_read_first();
         let is_walking = self.is_walking();
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
         if turn.now < attempt.due {
@@ -261,12 +261,13 @@ impl Purse {
 
     fn open_round(&mut self, turn: &mut Turn) {
         let Some(attempt) = &mut self.attempt else { return };
-        // A round in which nothing has been signed can be asked about again.
-        let round = *attempt.opened.get_or_insert(self.account.round.saturating_add(1));
+        let proposer = (attempt.proposer)
+            .get_or_insert_with(|| Proposer::new(self.member, self.account.next, turn.dice.random()));
+        let opening = proposer.open(self.account.round, &self.secret, turn.charter);
         let wait = turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
         attempt.due = turn.after_about(wait.max(rest_after(turn.now.since(attempt.answered_at))));
         let tries = attempt.tries;
-        self.account.round = round;
+        self.account.round = opening.round;
         self.save(turn);
 
         let any_seat = turn.charter.ward(self.ward).seats[turn.dice.random_range(0..SEATS)];
@@ -276,40 +277,50 @@ impl Purse {
             self.show_last(turn, to);
             self.ask_if_closed(turn);
         }
-        let opening = Opening::sign(self.member, self.account.next, round, &self.secret, turn.charter);
         turn.send(to, Urgency::Payment, &Message::Open { opening });
     }
 
     pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {
+        let proposer = self.attempt.as_mut().and_then(|it| it.proposer.as_mut());
+        if proposer.is_some_and(|it| it.hear_reports(reports, turn.charter, turn.verifier)) {
+            self.propose(turn);
+        }
+    }
+
+    /// Says whether the paper was one that this purse was waiting for.
+    pub(super) fn hear_paper(&mut self, turn: &mut Turn, paper: &Submission) -> bool {
+        let last = self.account.last.as_ref();
+        let before = last.and_then(|it| Some(it.order_of(self.member, self.account.next.checked_sub(1)?)?.1));
+        let proposer = self.attempt.as_mut().and_then(|it| it.proposer.as_mut());
+        let is_evidence =
+            proposer.is_some_and(|it| it.hear_paper(paper, before, turn.charter, turn.verifier));
+        if is_evidence {
+            self.propose(turn);
+        }
+        is_evidence
+    }
+
+    fn propose(&mut self, turn: &mut Turn) {
         let (Some(wish), Some(attempt)) = (self.wish(), &mut self.attempt) else { return };
-        let Some(round) = attempt.opened.filter(|_| reports.seq == wish.seq) else { return };
-        if !reports.are_genuine(turn.charter, turn.verifier) {
-            return;
+        let Some(proposer) = &mut attempt.proposer else { return };
+        match proposer.step(&wish, Stamp::at(turn.now), &self.secret, turn.charter) {
+            Step::Wait => {}
+            Step::Reopen => attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries)),
+            Step::Fetch(votes) => {
+                for (round, seats) in votes {
+                    let Some(seat) = seats.iter().choose(turn.dice) else { continue };
+                    let to = Address::Relay(turn.charter.ward(self.ward).seats[seat]);
+                    turn.send(
+                        to,
+                        Urgency::Payment,
+                        &Message::WantPaper { payer: wish.payer, seq: wish.seq, round },
+                    );
+                }
+            }
+            Step::Submit(submission) => {
+                (attempt.began, attempt.answered_at) = (Some(turn.now), turn.now);
+                self.handover = Some(Handover::Ballot(submission));
+            }
         }
-        let locks = reports.to_locks();
-        // Another device has been in this round or beyond, say more witnesses than can be lying. Go past it.
-        let mut first_free: Vec<_> = locks
-            .iter()
-            .map(|lock| lock.promised.saturating_add(lock.vote_in(lock.promised).is_some().into()))
-            .collect();
-        first_free.sort_unstable();
-        if let Some(&later) =
-            first_free.iter().nth_back(Thresholds::USUAL.backers - 1).filter(|&&free| free > round)
-        {
-            attempt.opened = Some(later);
-            attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries));
-            return;
-        }
-        let Some(rules::Proposal { value: order, admits_split }) = rules::propose(round, &wish, &locks)
-        else {
-            return;
-        };
-        (attempt.opened, attempt.began, attempt.answered_at) = (None, Some(turn.now), turn.now);
-        let submission = Submission {
-            batch: Batch { ward: self.ward, stamp: Stamp::at(turn.now), round, orders: [order].into() },
-            signature: self.secret.sign(&order.claim(round, admits_split, turn.charter).message),
-            grounds: Some(Grounds { reports: reports.clone(), admits_split }),
-        };
-        self.handover = Some(Handover::Ballot(submission));
     }
 }

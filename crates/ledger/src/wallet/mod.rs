@@ -16,6 +16,7 @@ mod line;
 mod narrow;
 mod pace;
 mod payments;
+mod proposer;
 mod purse;
 mod reading;
 mod receipts;

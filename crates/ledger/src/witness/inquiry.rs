@@ -1,6 +1,7 @@
 //! The first half of an unlocking round: the key holder's opening goes round all seven seats, and each
 //! promises and reports.
 
+use harrow_base::Duration;
 use harrow_charter::{Address, QUORUM, SEATS, Urgency};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -9,12 +10,16 @@ use super::Witness;
 use super::lobby::Aside;
 use super::locks::Paper;
 use crate::message::{Message, Trip};
-use crate::papers::{Opening, Reports, Seats};
+use crate::papers::{Opening, Reference, Reports, Seats};
+use crate::proposal::Report;
 use crate::rules::Lock;
 use crate::turn::Turn;
 
 /// How often an inquiry that is being tried again leaves two seats out. A split may need all seven.
 const SHORT_CUT_CHANCE: f64 = 0.4;
+/// A copy of an inquiry is dropped as a duplicate only within a window of this length. A device sends the very
+/// same opening until it gets enough reports, which may be when a dead relay has been replaced.
+const DUPLICATE_WINDOW: Duration = Duration::from_secs(300);
 
 impl Witness {
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
@@ -45,8 +50,8 @@ impl Witness {
             return self.tell(turn, asker, key);
         }
         self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
-        let lock = if self.is_lying() {
-            Some(Lock { promised: round, ..Lock::default() })
+        let report = if self.is_lying() {
+            Some(Report { lock: Lock { promised: round, ..Lock::default() }, opener: opening.opener })
         } else if self.is_awake() {
             self.locks.promise(&opening, &self.books, turn.writes())
         } else {
@@ -61,17 +66,24 @@ impl Witness {
             (reports.payer, reports.seq) == (payer, seq) && reports.are_genuine(turn.charter, turn.verifier)
         };
         let mut reports = reports.filter(is_sound);
-        if let Some(lock) = lock {
+        if let Some(report) = report {
             reports.get_or_insert(Reports::none(payer, seq)).sign(
                 self.seat,
-                lock,
+                report,
                 &self.secret,
                 turn.charter,
             );
         }
         let (trip, signatures) =
-            (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.locks.len()));
-        if self.trips.is_ahead(turn.now, Paper::Opening(opening).reference(), trip, signatures) {
+            (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.by_seat.len()));
+        let Reference([a, b, c]) = Paper::Opening(opening).reference();
+        let window = (turn.now.as_secs() / DUPLICATE_WINDOW.as_secs()).to_le_bytes();
+        if self.trips.is_ahead(
+            turn.now,
+            Reference([a ^ window[0], b ^ window[1], c ^ window[2]]),
+            trip,
+            signatures,
+        ) {
             self.pass_inquiry(turn, opening, asker, trip, reports);
         }
     }

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::books::Books;
 use super::terms::Footing;
-use crate::papers::{Objections, Opening, Order, Reference, Stamp, Submission};
+use crate::papers::{Objections, Opening, Order, Reference, Reports, Stamp, Submission};
+use crate::proposal::Report;
 use crate::rules::{Lock, Objection, Proof, Round, Seq, Thresholds};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
@@ -166,10 +167,9 @@ impl Locks {
         charter: &Charter,
         writes: &mut Writes,
     ) -> Objections {
-        let Submission { batch, grounds, .. } = submission;
-        let reports = grounds.as_ref().map(|grounds| grounds.reports.to_locks()).unwrap_or_default();
-        let thresholds = Thresholds::given(grounds.as_ref().is_some_and(|grounds| grounds.admits_split));
-        let proof = Proof { reports: &reports, thresholds };
+        let batch = &submission.batch;
+        let inquiries: Vec<_> = submission.inquiries().iter().map(Reports::to_locks).collect();
+        let proof = Proof { inquiries: &inquiries, thresholds: Thresholds::given(submission.admits_split()) };
         let reference = batch.reference();
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders) {
@@ -219,9 +219,14 @@ impl Locks {
         objections
     }
 
-    /// Makes the promise that a genuine opening asks for, and returns the lock to report.
+    /// Makes the promise that a genuine opening asks for, and returns what to report.
     /// `None` unless the number is the account's next.
-    pub fn promise(&mut self, opening: &Opening, books: &Books, writes: &mut Writes) -> Option<Lock<Order>> {
+    pub fn promise(
+        &mut self,
+        opening: &Opening,
+        books: &Books,
+        writes: &mut Writes,
+    ) -> Option<Report<Order>> {
         if books.account(opening.payer).next != opening.seq {
             return None;
         }
@@ -234,7 +239,21 @@ impl Locks {
             self.save(opening.payer, open.clone(), writes);
             self.drop_unused_papers(writes);
         }
-        Some(open.lock)
+        let opener = match open.opening.and_then(|it| self.papers.get(&it)) {
+            Some(Paper::Opening(granted)) => granted.opener,
+            _ => 0,
+        };
+        Some(Report { lock: open.lock, opener })
+    }
+
+    /// The paper behind the vote in this round at an open number.
+    pub fn paper_behind(&self, payer: MemberId, seq: Seq, round: Round) -> Option<&Submission> {
+        let open = self.open.get(&payer).filter(|open| open.seq == seq)?;
+        let place = open.lock.votes.iter().position(|(voted_in, _)| *voted_in == round)?;
+        match self.papers.get(open.batches.get(place)?)? {
+            Paper::Submission(submission) => Some(submission),
+            Paper::Opening(_) => None,
+        }
     }
 
     /// Lets go of every number that has been settled.

@@ -172,6 +172,11 @@ impl Witness {
                 self.tell(turn, from, key.filter(|_| seq < self.books.account(payer).next));
             }
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
+            Message::WantPaper { payer, seq, round } => {
+                if let Some(submission) = self.locks.paper_behind(payer, seq, round).cloned() {
+                    turn.send(from, Urgency::Payment, &Message::Paper { submission });
+                }
+            }
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
@@ -308,7 +313,9 @@ impl Witness {
             | Message::Awake { ward }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
-            Message::Missed { payer, .. } => turn.charter.member(*payer).ward,
+            Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
+                turn.charter.member(*payer).ward
+            }
             Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward

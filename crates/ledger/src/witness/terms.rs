@@ -10,7 +10,8 @@ use harrow_charter::Charter;
 
 use super::books::Books;
 use crate::papers::{Deed, Order, Submission};
-use crate::rules::{Lock, Objection, Standing, Thresholds};
+use crate::proposal::Report;
+use crate::rules::{Objection, Standing, Thresholds};
 
 /// Why a witness is weighing an order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,9 +28,10 @@ impl Submission {
     /// Whether more witnesses than can be lying report a vote for its one order. Only such an order can
     /// be impossible to void.
     pub(super) fn is_under_way(&self) -> bool {
-        let (Some(grounds), [order]) = (&self.grounds, self.batch.orders.as_slice()) else { return false };
-        let has_voted = |lock: &&Lock<Order>| lock.votes.iter().any(|(_, voted)| voted == order);
-        grounds.reports.locks.values().filter(has_voted).count() >= Thresholds::USUAL.backers
+        let [order] = self.batch.orders.as_slice() else { return false };
+        let has_voted = |report: &&Report<Order>| report.lock.votes.iter().any(|(_, voted)| voted == order);
+        (self.inquiries().iter())
+            .any(|reports| reports.by_seat.values().filter(has_voted).count() >= Thresholds::USUAL.backers)
     }
 }
 

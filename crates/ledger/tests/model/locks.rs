@@ -25,7 +25,8 @@ pub struct Locks {
 
 impl Locks {
     pub fn explore(rounds: Round) -> Self {
-        let anything_goes = Proof { reports: &[], thresholds: Thresholds { oaths: 0, backers: 0 } };
+        let anything_goes =
+            Proof { inquiries: &[Vec::new()], thresholds: Thresholds { oaths: 0, backers: 0 } };
         let asks =
             (0..rounds).map(Ask::Promise).chain(iproduct!(0..rounds, VALUES).map(Ask::Vote)).collect_vec();
         let mut locks = Self { all: vec![Lock::default()], steps: Vec::new() };

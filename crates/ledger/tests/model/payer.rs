@@ -1,11 +1,12 @@
 //! An honest payer signs one value a round, and may since have forgotten which. Two liars must not
 //! make it admit a split, which would lower the thresholds to where they can undo a certificate. Nor
-//! may they make it sign an order that it never made.
+//! may they make it sign an order that it never made. They can show it whatever it did sign, or hide that.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use harrow_charter::SEATS;
-use harrow_ledger::rules::{Round, propose};
+use harrow_ledger::proposal::{Ballot, Evidence, propose};
+use harrow_ledger::rules::Round;
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
@@ -25,8 +26,14 @@ struct Tricked {
 /// Tries every set of answers, from any of the honest witnesses and with any lies.
 fn trick(liars: usize, lies: &[Lock]) -> Tricked {
     let (admits_split, buys_eggs) = (AtomicBool::new(false), AtomicBool::new(false));
-    let ask = |reports: &mut Vec<Lock>| {
-        for proposal in [Cheese, Void].iter().filter_map(|wish| propose(ROUND, wish, reports)) {
+    let ask = |past: [Value; 2], reports: &mut Vec<Lock>| {
+        let signed =
+            [0, 1].map(|round| Ballot { round, value: past[usize::from(round)], admits_split: false });
+        let shown = [&signed[..0], &signed[..1], &signed[1..], &signed];
+        let proposals = iproduct!([Cheese, Void], shown).filter_map(|(wish, ballots)| {
+            propose(ROUND, &wish, reports, Evidence { ballots, ..Evidence::NONE })
+        });
+        for proposal in proposals.map(|it| it.ballot) {
             for (tricked, found) in
                 [(proposal.admits_split, &admits_split), (proposal.value == Eggs, &buys_eggs)]
             {
@@ -40,8 +47,8 @@ fn trick(liars: usize, lies: &[Lock]) -> Tricked {
     let answer = |mut reports: Vec<Lock>| {
         let mut answers = 0;
         for (past, honest) in iproduct!(PASTS, 0..=SEATS - liars) {
-            answers +=
-                each_with_more(&mut reports, honest, &every_record(&[&past[..1], &past[1..]], ROUND), &ask);
+            let kinds = every_record(&[&past[..1], &past[1..]], ROUND);
+            answers += each_with_more(&mut reports, honest, &kinds, &|reports| ask(past, reports));
         }
         answers
     };

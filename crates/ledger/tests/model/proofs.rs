@@ -1,7 +1,8 @@
 //! A cheat may show any report that a witness ever gave, or leave it out, and a liar may sign any at
 //! all. The search tries only one proof: every newest report, and each liar's best lie. That loses
 //! nothing if what a proof clears stays cleared when a report is added, renewed or made that lie, and
-//! when the thresholds are the lower ones.
+//! when the thresholds are the lower ones. That is checked round by round, so it also holds of a proof
+//! that takes each round from a different inquiry.
 
 use harrow_base::Dice;
 use harrow_charter::SEATS;
@@ -17,9 +18,10 @@ use crate::{Lock, VALUES, Value, every_record};
 /// Checks every change to one of `reports`. `renewals` gives what an honest witness may report next.
 fn stays_cleared(rounds: Round, reports: &[Lock], renewals: &impl Fn(&Lock) -> Vec<Lock>) {
     let lie = best_lie(rounds, Value::Cheese);
-    for (round, admits_split) in iproduct!(1..rounds, [false, true]) {
+    for (round, admits_split) in iproduct!(0..rounds - 1, [false, true]) {
         let clears = |reports: &[Lock], admits_split| {
-            Proof { reports, thresholds: Thresholds::given(admits_split) }.clears(round, &Value::Cheese)
+            Proof { inquiries: &[reports.into()], thresholds: Thresholds::given(admits_split) }
+                .rules_out_rivals(round, &Value::Cheese)
         };
         if !clears(reports, admits_split) {
             continue;

@@ -98,7 +98,7 @@ impl<'a> Search<'a> {
         let Ask::Vote((round, value)) = ask else { return true };
         reports.truncate(self.honest);
         reports.resize(SEATS, best_lie(self.world.rounds, value));
-        let proof = Proof { reports, thresholds: self.world.thresholds };
+        let proof = Proof { inquiries: std::slice::from_ref(reports), thresholds: self.world.thresholds };
         reports[seat].clone().vote(round, &value, &proof).is_ok()
     }
 

@@ -2,7 +2,8 @@
 //! of votes that seven locks can hold, reachable or not, so it does not matter who lied or forgot before.
 
 use harrow_charter::SEATS;
-use harrow_ledger::rules::{Proof, Round, Thresholds, propose};
+use harrow_ledger::proposal::{Evidence, propose};
+use harrow_ledger::rules::{Proof, Round, Thresholds};
 use itertools::Itertools;
 use rayon::prelude::*;
 
@@ -16,8 +17,13 @@ fn always_settles(choices: &[&[Value]], wishes: &[Value]) {
     kinds.iter_mut().for_each(|lock| lock.promise(round));
     let settles = |locks: &mut Vec<Lock>| {
         for wish in wishes {
-            let proposal = propose(round, wish, locks).unwrap_or_else(|| panic!("stuck with {locks:?}"));
-            let proof = Proof { reports: locks, thresholds: Thresholds::given(proposal.admits_split) };
+            let proposal = propose(round, wish, locks, Evidence::NONE)
+                .unwrap_or_else(|| panic!("stuck with {locks:?}"))
+                .ballot;
+            let proof = Proof {
+                inquiries: std::slice::from_ref(locks),
+                thresholds: Thresholds::given(proposal.admits_split),
+            };
             for lock in locks.iter().dedup() {
                 assert_eq!(lock.clone().vote(round, &proposal.value, &proof), Ok(()), "{locks:?}");
             }
@@ -49,7 +55,7 @@ fn whatever_three_rounds_have_left_the_next_one_settles() {
 }
 
 fn can_be_cleared(round: Round, reports: &[Lock], thresholds: Thresholds) -> bool {
-    VALUES.iter().any(|value| Proof { reports, thresholds }.clears(round, value))
+    VALUES.iter().any(|value| Proof { inquiries: &[reports.into()], thresholds }.clears(round, value))
 }
 
 #[test]
@@ -62,15 +68,15 @@ fn without_the_lower_thresholds_four_against_three_would_stick() {
 
 #[test]
 fn without_backers_one_forgotten_oath_would_stick() {
-    let no_proof = Proof { reports: &[], thresholds: Thresholds::SPLIT };
+    let no_proof = Proof { inquiries: &[], thresholds: Thresholds::SPLIT };
     let mut locks = vec![Lock::default(); SEATS];
     for (lock, value) in locks.iter_mut().zip([Cheese, Cheese, Cheese, Eggs, Eggs, Eggs]) {
         lock.vote(0, &value, &no_proof).unwrap();
     }
     locks.iter_mut().for_each(|lock| lock.promise(1));
-    let reports = locks.clone();
+    let inquiries = [locks.clone()];
     for lock in &mut locks[..4] {
-        lock.vote(1, &Void, &Proof { reports: &reports, ..no_proof }).unwrap();
+        lock.vote(1, &Void, &Proof { inquiries: &inquiries, ..no_proof }).unwrap();
     }
     // The last witness loses its disk, and then the first order reaches it after all.
     locks[6] = Lock::default();
@@ -78,5 +84,5 @@ fn without_backers_one_forgotten_oath_would_stick() {
     locks.iter_mut().for_each(|lock| lock.promise(2));
 
     assert!(!can_be_cleared(2, &locks, Thresholds { backers: SEATS + 1, ..Thresholds::SPLIT }));
-    assert_eq!(propose(2, &Cheese, &locks).unwrap().value, Void);
+    assert_eq!(propose(2, &Cheese, &locks, Evidence::NONE).unwrap().ballot.value, Void);
 }

@@ -161,7 +161,7 @@ fn a_member_who_floods_the_ward_is_soon_ignored() {
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
-fn chain(exchange: &Exchange, orders: &[Order]) -> Submission {
+pub fn chain(exchange: &Exchange, orders: &[Order]) -> Submission {
     let signed = orders[0].sign_with(&orders[1..], &secret(orders[0].payer), &exchange.charter);
     Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap()
 }

@@ -41,6 +41,11 @@ pub fn relay_secret(relay: RelayId) -> Secret {
     Secret::from_seed(&[relay.0 as u8; 32])
 }
 
+/// The key of a relay that the steward puts in another's place.
+pub fn successor_secret() -> Secret {
+    Secret::from_seed(&[201; 32])
+}
+
 pub fn amount(hundredths: u64) -> Amount {
     hundredths.try_into().unwrap()
 }
@@ -93,6 +98,8 @@ enum Machine {
     Witness(Box<Witness>),
     Wallet(Wallet),
 }
+
+pub struct Paused(Address, Machine);
 
 /// Prefers low seats, so that a story knows who votes.
 struct Network {
@@ -210,6 +217,15 @@ impl Exchange {
         self.running.remove(&node);
     }
 
+    /// Out of reach, and known to be, but with no restart to follow.
+    pub fn pause(&mut self, node: Address) -> Paused {
+        Paused(node, self.running.remove(&node).unwrap())
+    }
+
+    pub fn resume(&mut self, Paused(node, machine): Paused) {
+        self.running.insert(node, machine);
+    }
+
     /// The guest has Ann's key.
     pub fn switch_on(&mut self, node: Address) {
         self.boot(node, Start::Restart);
@@ -228,9 +244,9 @@ impl Exchange {
                 let seat =
                     |ward| Some((ward, turn.charter.ward(ward).seats.iter().position(|&it| it == relay)?));
                 let (ward, seat) = ward.into_iter().find_map(seat).unwrap();
-                Machine::Witness(
-                    Witness::new(turn, ward, seat, relay_secret(relay), &disk, start).unwrap().into(),
-                )
+                let is_seated = |secret: &Secret| secret.enrol().key == turn.charter.relay(relay).key;
+                let secret = Some(successor_secret()).filter(is_seated).unwrap_or(relay_secret(relay));
+                Machine::Witness(Witness::new(turn, ward, seat, secret, &disk, start).unwrap().into())
             }
             _ => {
                 let member = if let Address::Handset(handset) = node { MemberId(handset.0) } else { ANN };

@@ -9,6 +9,7 @@ use harrow_ledger::papers::{
     Batch, Endorsement, Figures, Grounds, Opening, Order, Record, Reports, SignedOrder, Stamp, Statement,
     Submission,
 };
+use harrow_ledger::proposal::Report;
 use harrow_ledger::rules::Lock;
 use harrow_ledger::wallet::Outcome::Completed;
 
@@ -22,7 +23,7 @@ fn submit(exchange: &mut Exchange, signed: SignedOrder) {
 }
 
 /// Ann gets five votes for a chain, and the only witness that knows of it goes down. Four are left locked.
-fn with_hidden_certificate(first: Order, ahead: &[Order]) -> Exchange {
+pub fn with_hidden_certificate(first: Order, ahead: &[Order]) -> Exchange {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
     exchange.switch_off(handset(ANN));
@@ -70,7 +71,12 @@ fn a_later_round_undoes_no_certificate_on_true_forged_borrowed_or_missing_report
         let mut reports = Reports::none(payer, seq);
         for (seat, &relay) in charter.witnesses(ANN).iter().enumerate() {
             let votes = Vec::from_iter((seat < voters).then_some((0, paid)));
-            reports.sign(seat, Lock { promised: 1, votes }, &relay_secret(relay), &charter);
+            reports.sign(
+                seat,
+                Report { lock: Lock { promised: 1, votes }, opener: 0 },
+                &relay_secret(relay),
+                &charter,
+            );
         }
         reports
     };
@@ -82,7 +88,7 @@ fn a_later_round_undoes_no_certificate_on_true_forged_borrowed_or_missing_report
         let submission = Submission {
             batch: Batch { ward: charter.member(ANN).ward, stamp: Stamp(0), round: 1, orders: vec![rival] },
             signature: secret(ANN).sign(&rival.claim(1, admits_split, &charter).message),
-            grounds: reports.map(|reports| Grounds { reports, admits_split }),
+            grounds: reports.map(|reports| Grounds { inquiries: vec![reports], admits_split }),
         };
         exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
         exchange.wait_s(60);
@@ -95,7 +101,7 @@ fn only_the_key_holder_can_make_witnesses_promise_and_then_they_keep_to_it() {
     for (signer, payments) in [(BEN, 1), (ANN, 0)] {
         let mut exchange = Exchange::new();
         exchange.switch_off(handset(ANN));
-        let opening = Opening::sign(ANN, 0, 1, &secret(signer), &exchange.charter);
+        let opening = Opening::sign(ANN, 0, 1, 0, &secret(signer), &exchange.charter);
         exchange.say(handset(signer), exchange.witnesses(ANN)[0], Message::Open { opening });
         exchange.wait_s(30);
         submit_everywhere(&mut exchange, order(ANN, 0, BEN, 1), ANN);

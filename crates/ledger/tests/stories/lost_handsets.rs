@@ -99,7 +99,12 @@ fn the_members_own_handset_learns_what_a_guest_spent() {
 fn witnesses_split_four_to_three_are_unlocked_and_the_money_is_spent_once() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
+    // A guest reads before it writes, until it has paid once. A copy of its disk cannot tell that it should.
     exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 0);
+    exchange.wait_s(60);
+    exchange.restart_from(handset(ANN), exchange.disks[&GUEST].clone());
+    exchange.said.clear();
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
     let requests = [exchange.pay(ANN, BEN, LIMIT), exchange.pay_from(GUEST, ANN, CAT, LIMIT)];
     exchange.wait_s(5);

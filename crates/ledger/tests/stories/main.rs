@@ -2,7 +2,9 @@
 
 mod cheats;
 mod closing_the_books;
+mod dead_witnesses;
 mod exchange;
+mod fault_envelope;
 mod forged_papers;
 mod impostors;
 mod lost_handsets;

@@ -12,20 +12,20 @@ use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 
 use crate::exchange::*;
 
-const WORDS: Words = Words([9; 32]);
+pub const WORDS: Words = Words([9; 32]);
 
 fn steward() -> Secret {
     Secret::from_seed(&[200; 32])
 }
 
-fn exchange() -> Exchange {
+pub fn exchange() -> Exchange {
     let mut exchange = Exchange::new();
     exchange.charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(DAN.0) }, 0);
     exchange.charter.stewardship.recovery.insert(ANN, WORDS.fingerprint());
     exchange
 }
 
-fn amend(exchange: &mut Exchange, change: Change, unaware: &[Address]) {
+pub fn amend(exchange: &mut Exchange, change: Change, unaware: &[Address]) {
     let amendment = Amendment::sign(change, &steward(), &exchange.charter);
     exchange.adopt(exchange.charter.amended(&amendment, &Pairings).unwrap(), unaware);
 }
@@ -34,7 +34,7 @@ fn limit(hundredths: u64) -> Change {
     Change::Limit { member: ANN, limit: amount(hundredths) }
 }
 
-fn freeze(is_frozen: bool) -> Change {
+pub fn freeze(is_frozen: bool) -> Change {
     Change::Freeze { member: ANN, is_frozen }
 }
 
@@ -218,7 +218,7 @@ fn a_witness_that_has_forgotten_a_freeze_does_not_wake() {
 fn old_certificates_outlive_a_replaced_relay_and_its_stolen_key_adds_to_no_new_one() {
     let mut exchange = exchange();
     let (before, seats) = (exchange.charter.clone(), *exchange.charter.witnesses(ANN));
-    let successor = Secret::from_seed(&[201; 32]);
+    let successor = successor_secret();
     amend(&mut exchange, Change::Replace { relay: seats[0], card: Card::of(&successor) }, &[]);
     let (after, batch) = (&exchange.charter, submission(&exchange, pays_ben(0, 100), &secret(ANN)).batch);
     let verifies = |first: (&Secret, &Charter), others: &Charter| {

@@ -1,10 +1,12 @@
 //! One member's account, as their device walks along it one number at a time.
 //!
-//! The device may be an old backup, or one of several with the key, and cannot tell. Three habits make
+//! The device may be an old backup, or one of several with the key, and cannot tell. Four habits make
 //! that harmless:
 //!
 //! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
 //!   the ward answers with the certificate, and the device moves on by one.
+//! - When it knows that another device or a forgotten life has been at work, it reads before it writes: it
+//!   opens a round and hears five reports. Its own order in the first round could split the witnesses.
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
 //!   mark. So a backup that brings the request back also finds out what became of it.
 //! - After every start it settles one number with a mark made since, a *fence* if there is nothing to pay.
@@ -87,6 +89,8 @@ pub struct Purse {
     /// The place of the first payment keyed in since the start.
     first_fresh: usize,
     nudged_at: Option<Time>,
+    /// The latest number at which a witness said that it holds a lock.
+    nudged_about: Option<Seq>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
     /// The next payment waits for the market to have room for it.
@@ -125,6 +129,7 @@ impl Purse {
             fence_at: (is_restart && !is_guest).then(|| turn.after_about(FENCE_DELAY)),
             fence_mark: turn.dice.random(),
             nudged_at: None,
+            nudged_about: None,
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
         })
@@ -210,6 +215,7 @@ impl Purse {
                 paid.iter().filter(|it| it.payer == member).for_each(|it| self.hear_receipt(turn, it.tag));
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
+            Message::Paper { submission } => return self.hear_paper(turn, submission),
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
             Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
                 self.hear_statement(turn, statement);
@@ -255,7 +261,7 @@ impl Purse {
         }
         self.nudged_at = Some(turn.now);
         if seq >= self.account.next {
-            self.fence_at = Some(turn.now);
+            (self.fence_at, self.nudged_about) = (Some(turn.now), Some(seq));
         } else if matches!(witness, Address::Relay(_)) {
             self.show_last(turn, witness);
         }
@@ -270,6 +276,11 @@ impl Purse {
     /// Whether the device is most likely still behind, and only signs to be told the next certificate.
     pub(super) fn is_walking(&self) -> bool {
         self.account.last_was_foreign
+    }
+
+    /// Whether the witnesses may hold an order at the open number that this device does not know of.
+    pub(super) fn must_read_first(&self) -> bool {
+        self.account.last_was_foreign || self.nudged_about == Some(self.account.next)
     }
 
     pub(super) fn save(&self, turn: &mut Turn) {
