@@ -13,7 +13,7 @@ import { PNG } from "pngjs";
 
 export { expect };
 
-const PROGRAM = process.env.HARROW ?? fileURLToPath(new URL("../../target/debug/harrow", import.meta.url));
+export const PROGRAM = process.env.HARROW ?? fileURLToPath(new URL("../../target/debug/harrow", import.meta.url));
 const WIDTHS = { desktop: { width: 1200, height: 760 }, phone: { width: 375, height: 700 } };
 
 /** A formula to a spreadsheet, markup to a page, and more of a query to an address. */
@@ -35,7 +35,7 @@ export async function call(link, path, body, headers = {}) {
   return { status: answer.status, body: await answer.json() };
 }
 
-async function addressOf(demo) {
+export async function addressOf(demo) {
   for await (const line of createInterface({ input: demo.stdout })) {
     if (line.includes("http://")) return line.trim();
   }

@@ -105,11 +105,11 @@ impl Stage {
                 [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
             }
             Part::Handset(handset) => {
-                settings.handset = Some(HandsetSettings { modem, forwards: true, guest: false });
+                settings.handset = Some(HandsetSettings { modem, forwards: true, guest: false, wifi: None });
                 scenario.charter.handset(handset).members.iter().map(key).collect()
             }
             Part::Clone(member) => {
-                settings.handset = Some(HandsetSettings { modem, forwards: false, guest: true });
+                settings.handset = Some(HandsetSettings { modem, forwards: false, guest: true, wifi: None });
                 [member].iter().map(key).collect()
             }
         };

@@ -11,6 +11,8 @@ mod guard;
 pub mod handset;
 mod household;
 pub mod locks;
+mod phone_guard;
+pub mod phones;
 mod problem;
 pub mod relay;
 pub mod steward;
@@ -21,6 +23,7 @@ pub use guard::guarded;
 use harrow_node::Node;
 use household::Caller;
 pub use household::{Household, SESSION_HEADER};
+pub use phone_guard::for_phones;
 pub use problem::Problem;
 
 use crate::driver::Handle;

@@ -12,13 +12,16 @@ pub mod driver;
 mod folder;
 mod journal;
 pub mod money;
+pub mod phones;
 pub mod pins;
 mod run;
+mod server;
 pub mod settings;
 pub mod statement;
 mod store;
 pub mod till;
 pub mod welcome;
+pub mod wifi;
 pub mod words;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

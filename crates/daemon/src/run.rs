@@ -1,11 +1,10 @@
 //! From a folder to a running node.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use axum::Router;
 use harrow_base::disk::Disk;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
@@ -20,6 +19,7 @@ use tokio::sync::Notify;
 use crate::driver::{Driver, say};
 use crate::folder::entropy;
 use crate::pins::Pins;
+use crate::server::Server;
 use crate::settings::{HandsetSettings, Settings};
 use crate::{Folder, api};
 
@@ -45,7 +45,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
     crate::battery::watch(folder.path().into(), handle.clone())?;
-    serve(folder, &settings, api::relay::routes(handle, own))?;
+    Server::listen(folder, &settings)?.spawn(api::relay::routes(handle, own));
     driver.run().with_context(|| place.to_string())
 }
 
@@ -54,9 +54,9 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let place = folder.path().display();
     let own =
         settings.handset.as_ref().with_context(|| format!("{place}: add [handset] to settings.toml"))?;
-    let listener = listen(folder, &settings)?;
+    let server = Server::listen(folder, &settings)?;
     if folder.is_blank()? {
-        await_keys(folder, &settings, &charter, listener.try_clone()?)?;
+        await_keys(folder, &settings, &charter, &server)?;
         charter = Arc::new(folder.charter()?);
     }
     let members = members_of(folder, &charter)?;
@@ -84,27 +84,19 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         clock,
         pins,
     };
-    serve_on(listener, folder, api::handset::routes(household))?;
+    let routes = api::handset::routes(household, server.pairing.clone());
+    server.spawn(routes);
     driver.run().with_context(|| place.to_string())
 }
 
 /// Serves a blank handset's pages until its household has entered their recovery words.
-fn await_keys(
-    folder: &Folder,
-    settings: &Settings,
-    charter: &Arc<Charter>,
-    listener: TcpListener,
-) -> Result<()> {
+fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, server: &Server) -> Result<()> {
     say(&format!("this handset has no keys: run `harrow open --handset {}`", folder.path().display()));
     let (finished, pins) = (Arc::new(Notify::new()), Pins::load(folder)?);
     let routes = api::blank::routes(folder.clone(), charter.clone(), settings.clock, pins, finished.clone());
-    let routes = api::guarded(routes, listener.local_addr()?, &folder.token()?);
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let serving = axum::serve(tokio::net::TcpListener::from_std(listener)?, routes);
-        tokio::spawn(serving.into_future());
+    server.serve(routes.merge(api::phones::routes(server.pairing.clone())), async {
         finished.notified().await;
         tokio::time::sleep(LAST_ANSWER_WAIT).await;
-        Ok(())
     })
 }
 
@@ -173,35 +165,4 @@ fn steward_of(folder: &Folder, owner: &Owner, charter: &Charter) -> Result<Optio
     let cure = "the charter names another key or handset as the steward's: remove steward.key";
     ensure!(charter.steward().is_some_and(is_appointed), "{}: {cure}", folder.path().display());
     Ok(Some(secret))
-}
-
-fn serve(folder: &Folder, settings: &Settings, routes: Router) -> Result<()> {
-    serve_on(listen(folder, settings)?, folder, routes)
-}
-
-fn listen(folder: &Folder, settings: &Settings) -> Result<TcpListener> {
-    let (place, port) = (folder.path().display(), settings.api_port);
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
-        .with_context(|| format!("{place}: cannot listen on port {port}: change api_port"))?;
-    let address = listener.local_addr()?;
-    // A client that finds the address must find the token too, or it would make another.
-    folder.token()?;
-    if folder.address() != Some(address) {
-        folder.set_address(address)?;
-    }
-    listener.set_nonblocking(true)?;
-    Ok(listener)
-}
-
-fn serve_on(listener: TcpListener, folder: &Folder, routes: Router) -> Result<()> {
-    let routes = api::guarded(routes, listener.local_addr()?, &folder.token()?);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    std::thread::spawn(move || {
-        let served = runtime
-            .block_on(async { axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await });
-        if let Err(error) = served {
-            say(&format!("the API has stopped: {error}"));
-        }
-    });
-    Ok(())
 }

@@ -46,4 +46,22 @@ pub struct HandsetSettings {
     /// A second device with one member's key, used only to pay.
     #[serde(default)]
     pub guest: bool,
+    /// Without it, only this machine can reach the handset's pages.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wifi: Option<WifiSettings>,
+}
+
+/// Where paired phones reach the handset.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WifiSettings {
+    /// The access point's. Nothing that arrives on another is answered.
+    pub interface: String,
+    /// Only a rehearsal changes it: stalls' codes lead to the usual one.
+    #[serde(default = "usual_address")]
+    pub address: SocketAddr,
+}
+
+fn usual_address() -> SocketAddr {
+    crate::wifi::ADDRESS
 }

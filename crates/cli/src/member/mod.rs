@@ -2,6 +2,7 @@
 
 pub mod handset;
 mod keeping;
+mod pairing;
 mod paying;
 mod selling;
 mod texting;
@@ -19,6 +20,8 @@ pub enum Command {
     Selling(selling::Command),
     #[command(flatten)]
     Keeping(keeping::Command),
+    #[command(flatten)]
+    Pairing(pairing::Command),
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -28,6 +31,7 @@ pub fn run(command: Command) -> Result<()> {
             Command::Texting(command) => texting::run(command).await,
             Command::Selling(command) => selling::run(command).await,
             Command::Keeping(command) => keeping::run(command).await,
+            Command::Pairing(command) => pairing::run(command).await,
         }
     })
 }

@@ -6,7 +6,7 @@ use super::handset::{Handset, Request, lines, with_query};
 use super::paying::payment;
 
 /// A reader needs this many light squares all round a code.
-const CODE_MARGIN: usize = 4;
+pub const CODE_MARGIN: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -99,7 +99,7 @@ fn till(Till { count, total, refunded, waiting, paid, .. }: &Till) -> String {
 }
 
 /// The light squares are the ones drawn, for a dark terminal.
-fn code(Code { link, rows }: &Code) -> String {
+pub fn code(Code { link, rows }: &Code) -> String {
     let (margin, edge) = (" ".repeat(CODE_MARGIN), vec![" ".repeat(rows.len()); CODE_MARGIN]);
     let draw = |row: &String| {
         [&margin, row, &margin].map(|part| part.replace(' ', "██").replace('#', "  ")).concat()

@@ -2,18 +2,20 @@
 
 use qrcode::{EcLevel, QrCode};
 
-use super::Problem;
 use super::forms::Code;
-use crate::Folder;
+use crate::wifi;
 
-/// `path` begins with a slash. `None` if it is too long for a code. A screen is seldom scratched, so the code has
-/// the least error correction, and with that the largest squares.
-pub(super) fn code(folder: &Folder, path: &str) -> Result<Option<Code>, Problem> {
-    let address = folder.address().ok_or_else(|| anyhow::anyhow!("the folder has lost its address"))?;
-    let link = format!("http://{address}{path}");
-    let Ok(code) = QrCode::with_error_correction_level(&link, EcLevel::L) else { return Ok(None) };
+/// A code that opens `path`, which begins with a slash, on the handset of whichever phone scans it.
+pub(super) fn code(path: &str) -> Option<Code> {
+    draw(format!("http://{}{path}", wifi::host(wifi::ADDRESS)))
+}
+
+/// `None` if it is too long for a code. A screen is seldom scratched, so the code has the least error
+/// correction, and with that the largest squares.
+pub(super) fn draw(link: String) -> Option<Code> {
+    let code = QrCode::with_error_correction_level(&link, EcLevel::L).ok()?;
     let squares = code.to_colors();
     let rows =
         squares.chunks(code.width()).map(|row| row.iter().map(|square| square.select('#', ' ')).collect());
-    Ok(Some(Code { link, rows: rows.collect() }))
+    Some(Code { link, rows: rows.collect() })
 }

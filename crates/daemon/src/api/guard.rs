@@ -1,4 +1,4 @@
-//! Who may use the API. Listening on loopback keeps out other machines, the token other users of this
+//! Who may use the API on this machine. Listening on loopback keeps out other machines, the token other users of this
 //! one, and the `Host` and `Origin` checks other web sites, even one whose name resolves to 127.0.0.1.
 
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 
 use super::Problem;
 
@@ -24,15 +24,31 @@ struct Guard {
 pub fn guarded(routes: Router, address: SocketAddr, token: &str) -> Router {
     let hosts = [address.to_string(), format!("localhost:{}", address.port())];
     let guard = Arc::new(Guard { hosts, token: blake3::hash(token.as_bytes()) });
-    routes
-        .fallback(unknown)
-        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .layer(from_fn_with_state(guard, admit))
+    complete(routes).layer(from_fn_with_state(guard, admit))
 }
 
-async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Result<Response, Problem> {
-    guard.check(request.headers(), harrow_pages::is_page(request.uri().path()))?;
-    Ok(next.run(request).await)
+/// Adds the answers to an unknown path and to a body that is too long.
+pub(super) fn complete(routes: Router) -> Router {
+    routes.fallback(unknown).layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+}
+
+/// Turns down a request that is for some other host than these, or comes from some other site's page.
+pub(super) fn check_site(headers: &HeaderMap, hosts: &[String]) -> Result<(), Problem> {
+    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let is_ours = |host: &str| hosts.iter().any(|ours| ours == host);
+    let is_own_page = |origin: &str| origin.strip_prefix("http://").is_some_and(is_ours);
+    if !text(header::HOST).is_some_and(is_ours) || !text(header::ORIGIN).is_none_or(is_own_page) {
+        let sentence = format!("other sites may not use this node: go to http://{}", hosts[0]);
+        return Err(Problem(StatusCode::FORBIDDEN, sentence));
+    }
+    Ok(())
+}
+
+async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+    match guard.check(request.headers(), harrow_pages::is_page(request.uri().path())) {
+        Ok(()) => next.run(request).await,
+        Err(problem) => ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
+    }
 }
 
 async fn unknown(uri: Uri) -> Problem {
@@ -42,14 +58,9 @@ async fn unknown(uri: Uri) -> Problem {
 impl Guard {
     /// A page holds no data, and a browser has to load one before it can send the token.
     fn check(&self, headers: &HeaderMap, is_page: bool) -> Result<(), Problem> {
-        let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        let is_ours = |host: &str| self.hosts.iter().any(|ours| ours == host);
-        let is_own_page = |origin: &str| origin.strip_prefix("http://").is_some_and(is_ours);
-        if !text(header::HOST).is_some_and(is_ours) || !text(header::ORIGIN).is_none_or(is_own_page) {
-            let sentence = format!("other sites may not use this node: go to http://{}", self.hosts[0]);
-            return Err(Problem(StatusCode::FORBIDDEN, sentence));
-        }
-        let token = text(header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
+        check_site(headers, &self.hosts)?;
+        let token =
+            headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
         if !is_page && token.is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {
             let sentence =
                 "send `Authorization: Bearer` and what is in the file `token` in the node's folder";

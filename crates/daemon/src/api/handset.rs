@@ -8,6 +8,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::middleware::from_extractor_with_state;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
@@ -15,6 +16,7 @@ use harrow_charter::{Amount, MemberId};
 use harrow_node::{Handset, Notice, OutboxEntry, Payment, Purchase, Request, Text};
 use serde::Deserialize;
 
+use super::phones::{self, Pairing};
 use super::{Caller, Household, Problem, Reply, account, forms, locks, steward, till};
 use crate::Dated;
 use crate::driver::Turn;
@@ -22,7 +24,10 @@ use crate::driver::Turn;
 const FEED_WAIT_MAX: Duration = Duration::from_secs(300);
 const FEED_PAGE_NOTICES: usize = 500;
 
-pub fn routes(household: Household) -> Router {
+pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
+    let household = Arc::new(household);
+    // Whoever finds a paired phone needs a PIN to pair another, or to shut the owner's out.
+    let unlocked = from_extractor_with_state::<Caller, _>(household.clone());
     Router::new()
         .route("/v1/status", get(status))
         .route("/v1/directory", get(directory))
@@ -35,9 +40,10 @@ pub fn routes(household: Household) -> Router {
         .route("/v1/feed", get(feed))
         .merge(account::routes())
         .merge(locks::routes())
+        .merge(phones::routes(pairing).route_layer(unlocked))
         .merge(steward::routes())
         .merge(till::routes())
-        .with_state(Arc::new(household))
+        .with_state(household)
         .merge(harrow_pages::routes("member"))
 }
 

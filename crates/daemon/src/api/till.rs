@@ -163,7 +163,7 @@ struct Price {
     note: Option<String>,
 }
 
-/// The link opens the payer's own pages, since every handset of an exchange serves them at one address.
+/// The link opens the payer's own pages, since every handset has the same address on its own Wi-Fi.
 async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Reply<forms::Code> {
     let Query(Price { member, amount, note }) = price?;
     let payee = Some(caller.name(caller.own("member", member.as_deref())?));
@@ -171,15 +171,8 @@ async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Re
     let given =
         values.into_iter().filter_map(|(name, value)| Some((name, value.filter(|it| !it.is_empty())?)));
     let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
-    let address =
-        caller.folder.address().ok_or_else(|| anyhow::anyhow!("the folder has lost its address"))?;
-    let link = format!("http://{address}/#/pay?{query}");
-    let code = qrcode::QrCode::new(&link)
-        .map_err(|_| Problem::invalid("note: it does not fit a code: shorten it"))?;
-    let squares = code.to_colors();
-    let rows =
-        squares.chunks(code.width()).map(|row| row.iter().map(|square| square.select('#', ' ')).collect());
-    Ok(Json(forms::Code { link, rows: rows.collect() }))
+    let code = super::code::code(&format!("/#/pay?{query}"));
+    code.map(Json).ok_or_else(|| Problem::invalid("note: it does not fit a code: shorten it"))
 }
 
 async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) -> Reply<forms::Payment> {

@@ -1,7 +1,7 @@
-// A handset is blank, locked or open, and each has its own views. It reloads to go from one to another,
-// so nothing that one member saw is left in the page for the next.
+// A handset is blank, locked, open or not paired with this phone, and each has its own views.
+// It reloads to go from one to another, so nothing that one member saw is left in the page for the next.
 
-import { LOCKED, get, post } from "../shared/api.js";
+import { LOCKED, UNPAIRED, get, post } from "../shared/api.js";
 import { h, sentence } from "../shared/dom.js";
 import { rest, run } from "../shared/shell.js";
 import { blank } from "./blank.js";
@@ -11,6 +11,7 @@ import { me } from "./me.js";
 import { admit, more, pin } from "./more.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
+import { invite, phones, unpair, unpaired } from "./phones.js";
 import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
@@ -43,7 +44,7 @@ async function pause(signal) {
 }
 
 function onRefusal({ status }) {
-  if (status !== LOCKED) return;
+  if (status !== LOCKED && status !== UNPAIRED) return;
   sessionStorage.clear();
   location.reload();
 }
@@ -60,10 +61,11 @@ async function start() {
   if (own.has_pin) lockWhenIdle();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, statement, texts, write, chat, pay, confirm, payment, till, ask, sale, code, receipt, refund };
-  return run({ views: { ...views, more, pin, admit, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {
-  document.body.prepend(h("main", {}, h("div.view", {}, h("h1", {}, "Harrow"), h("p.problem", {}, sentence(error)))));
   addEventListener("hashchange", () => location.reload());
+  if (error.status === UNPAIRED) return run({ views: { unpaired } });
+  document.body.prepend(h("main", {}, h("div.view", {}, h("h1", {}, "Harrow"), h("p.problem", {}, sentence(error)))));
 });

@@ -18,6 +18,7 @@ export const more = async () => ({
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
+    card("Phones", "Only the phones that are paired with this handset can open it.", way("phones", "Pair or unpair a phone")),
     card("Backup", "Your money needs no backup, but your texts, notes and receipts do. Only the household’s recovery words open the file.",
       action("Save a backup", () => download(`backup-${new Date().toISOString().slice(0, 10)}.harrow`, "/v1/backup"), ".plain")),
     card("Recovery words", "The 24 words that you wrote down on joining bring your account back. The handset does not keep them, so a thief cannot find them.",

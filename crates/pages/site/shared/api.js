@@ -1,5 +1,6 @@
 // The API of the node that served this page. `harrow open` prints a link that carries the node's token,
 // and the browser keeps it from then on. A view may follow it, as in `#token=…/till`.
+// A phone on a handset's Wi-Fi has no token: it is paired, and the browser sends its cookie.
 
 const [, token, view = ""] = location.hash.match(/^#token=(\w+)(\/.*)?$/) ?? [];
 if (token) {
@@ -9,6 +10,9 @@ if (token) {
 
 /** The status of a refusal for want of a PIN. */
 export const LOCKED = 423;
+
+/** The status of a refusal of a phone that is not paired. */
+export const UNPAIRED = 401;
 
 /** `status` is 0 if the node did not answer. */
 export class Refusal extends Error {
@@ -24,8 +28,8 @@ async function call(method, path, body, signal) {
   const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(() => {
     throw new Refusal(0, "this device is not answering: it is safe to try again");
   });
-  if (answer.status === 401) {
-    throw new Refusal(401, "this browser is not linked to the device: follow the link that “harrow open” prints");
+  if (answer.headers.get("WWW-Authenticate") === "Bearer") {
+    throw new Refusal(403, "this browser is not linked to the device: follow the link that “harrow open” prints");
   }
   if (!answer.ok) throw new Refusal(answer.status, (await answer.json()).error);
   return answer;

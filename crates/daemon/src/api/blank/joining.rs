@@ -93,7 +93,7 @@ impl Blank {
         let member = self.admitted(&applicant);
         let path = welcome::application_path(&applicant.name, self.charter.edition(), &applicant.slip);
         let name = member.map_or(applicant.name, |member| self.name(member));
-        Ok(Json(Some(Joining { name, admitted: member.is_some(), code: code(&self.folder, &path)? })))
+        Ok(Json(Some(Joining { name, admitted: member.is_some(), code: code(&path) })))
     }
 }
 

@@ -47,6 +47,6 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     let first = edition.min(number.saturating_sub(1));
     let paths = welcome::welcome_paths(&charter.amendments()[first as usize..number as usize]);
     let paths = if paths.len() <= welcome::PARTS_MAX { paths } else { Vec::new() };
-    let codes = paths.iter().map(|path| code(&steward.0.folder, path)).collect::<Result<Option<_>, _>>()?;
+    let codes = paths.iter().map(|path| code(path)).collect::<Option<_>>();
     Ok(Json(Some(Welcome { name: member.name.clone(), number, codes: codes.unwrap_or_default() })))
 }

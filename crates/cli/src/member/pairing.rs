@@ -1,0 +1,94 @@
+//! The phones that are a handset's screen.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use harrow_daemon::api::forms::Code;
+use harrow_daemon::api::phones::{Invitation, NewInvitation, Phone};
+use harrow_daemon::write_durably;
+use maud::{DOCTYPE, Markup, html};
+
+use super::handset::Handset;
+use super::selling::{CODE_MARGIN, code};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the codes that pair one phone with a running handset
+    Pair {
+        /// Write them as a page to print, which stays good for 90 days
+        #[arg(long, value_name = "FILE.html")]
+        card: Option<PathBuf>,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// List the phones that are paired
+    Phones(Handset),
+    /// Shut a phone out
+    Unpair {
+        /// As `harrow phones` gives it
+        number: u32,
+        #[command(flatten)]
+        handset: Handset,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Pair { card, handset } => {
+            let form = NewInvitation { printed: card.is_some() };
+            let invitation: Invitation =
+                handset.visit(async |visit| visit.post("/v1/phones/invitation", &form).await).await?;
+            let Some(file) = card else { return handset.print(&invitation, on_screen) };
+            write_durably(&file, on_paper(&invitation).into_string().as_bytes())?;
+            handset.print(&invitation, |_| format!("print {}, and keep it with the handset", file.display()))
+        }
+        Command::Phones(handset) => {
+            handset.list("/v1/phones", |phone: &Phone| format!("{}  {}", phone.number, phone.name)).await
+        }
+        Command::Unpair { number, handset } => {
+            let words = |phone: &Phone| format!("{} is unpaired", phone.name);
+            handset.post(&format!("/v1/phones/{number}/unpair"), &(), words).await
+        }
+    }
+}
+
+fn on_screen(Invitation { join, pair, valid_s, .. }: &Invitation) -> String {
+    let (join, pair, minutes) = (code(join), code(pair), valid_s / 60);
+    format!(
+        "1. Scan this to join the handset's Wi-Fi.\n{join}\n\n2. Scan this to pair. It works once, within {minutes} minutes.\n{pair}"
+    )
+}
+
+fn on_paper(Invitation { network, join, pair, valid_s }: &Invitation) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            meta charset="utf-8";
+            title { "Your Harrow handset" }
+            body style="max-width: 36rem; margin: 2rem auto; font-family: sans-serif" {
+                h1 { "Your Harrow handset" }
+                p { "Switch it on and wait a minute. Then scan these with your phone’s camera. Keep this card to yourself." }
+                h2 { "1. Join its Wi-Fi" }
+                (picture(join))
+                p { "Network " code { (network.name) } ", password " code { (network.passphrase) } "." }
+                p { "If the phone warns that this network has no internet, choose to stay connected." }
+                h2 { "2. Pair the phone" }
+                (picture(pair))
+                p { code { (pair.link) } }
+                p { "This one works once, within " (valid_s / 86_400) " days. Pair further phones from the first, under More." }
+            }
+        }
+    }
+}
+
+fn picture(Code { rows, .. }: &Code) -> Markup {
+    let squares = rows.iter().enumerate().flat_map(|(y, row)| {
+        row.match_indices('#').map(move |(x, _)| format!("M{} {}h1v1h-1z", x + CODE_MARGIN, y + CODE_MARGIN))
+    });
+    let side = rows.len() + 2 * CODE_MARGIN;
+    html! {
+        svg viewBox={ "0 0 " (side) " " (side) } width="220" role="img" aria-label="Code to scan" shape-rendering="crispEdges" {
+            path d=(squares.collect::<String>()) {}
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Who may use the API over the handset's Wi-Fi: paired phones, and nobody else. The folder's token is
+//! no good here.
+//!
+//! A phone's key is a cookie that scripts cannot read. Safari clears what scripts have stored after a week
+//! without a visit, which is just the time from one market to the next.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use serde::Deserialize;
+
+use super::Problem;
+use super::guard::{check_site, complete};
+use super::locks::read_words;
+use super::phones::{Asker, Pairing};
+use crate::phones::PairError;
+use crate::{Clock, Folder, hold, wifi, words};
+
+const PAIR_PATH: &str = "/v1/pair";
+/// Every page asks for this first, so its answer renews the cookie.
+const RENEWING_PATH: &str = "/v1/household";
+/// All handsets have one address, so a phone that is paired with two needs a name for each cookie.
+const COOKIE_PREFIX: &str = "harrow-phone-";
+/// The most that browsers allow.
+const COOKIE_LIFE_S: u64 = 400 * 86_400;
+const NAME_LETTERS_MAX: usize = 40;
+
+/// With neither a `code` nor `words`, the phone is refused.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct NewPhone {
+    name: String,
+    code: String,
+    /// A member's recovery words, for a household that has lost its only phone.
+    words: Option<String>,
+}
+
+pub fn for_phones(routes: Router, pairing: Arc<Pairing>) -> Router {
+    let routes = routes.route(PAIR_PATH, post(pair).with_state(pairing.clone()));
+    complete(routes).layer(from_fn_with_state(pairing, admit))
+}
+
+async fn admit(
+    State(pairing): State<Arc<Pairing>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    check_site(request.headers(), &[wifi::host(pairing.address.unwrap_or(wifi::ADDRESS))])?;
+    let path = request.uri().path();
+    if harrow_pages::is_page(path) || path == PAIR_PATH {
+        return Ok(next.run(request).await);
+    }
+    let (is_renewing, is_reading) = (path == RENEWING_PATH, request.method() == Method::GET);
+    let (asker, key) = identify(&pairing, request.headers()).ok_or_else(unpaired)?;
+    request.extensions_mut().insert(asker);
+    let mut response = next.run(request).await;
+    // A question to the feed waits for minutes, and the phone may have been unpaired meanwhile.
+    if is_reading && hold(&pairing.phones).holder(&key).is_none() {
+        return Err(unpaired());
+    }
+    if is_renewing {
+        response.headers_mut().insert(header::SET_COOKIE, cookie(&key));
+    }
+    Ok(response)
+}
+
+fn identify(pairing: &Pairing, headers: &HeaderMap) -> Option<(Asker, String)> {
+    let lines = headers.get_all(header::COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+    let cookies = lines.flat_map(|line| line.split(';'));
+    let mut keys =
+        cookies.filter_map(|cookie| Some(cookie.trim().strip_prefix(COOKIE_PREFIX)?.split_once('=')?.1));
+    let phones = hold(&pairing.phones);
+    keys.find_map(|key| Some((Asker(phones.holder(key)?.number), key.into())))
+}
+
+fn cookie(key: &str) -> HeaderValue {
+    let name = &key[..8];
+    let line =
+        format!("{COOKIE_PREFIX}{name}={key}; Path=/v1; Max-Age={COOKIE_LIFE_S}; HttpOnly; SameSite=Strict");
+    line.try_into().expect("a key is hexadecimal")
+}
+
+fn unpaired() -> Problem {
+    Problem(StatusCode::UNAUTHORIZED, "this phone is not paired with the handset: scan a pairing code".into())
+}
+
+async fn pair(
+    State(pairing): State<Arc<Pairing>>,
+    form: Result<Json<NewPhone>, JsonRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let Json(NewPhone { name, code, words }) = form?;
+    let (name, unix_s) = (name.trim(), Clock::unix_now().as_secs());
+    if !(1..=NAME_LETTERS_MAX).contains(&name.chars().count()) {
+        return Err(Problem::invalid(format!(
+            "name: give the phone a name of 1 to {NAME_LETTERS_MAX} letters"
+        )));
+    }
+    let paired = match words {
+        Some(words) => {
+            check_words(&pairing.folder, &words)?;
+            hold(&pairing.phones).pair(name, unix_s)
+        }
+        None => hold(&pairing.phones).pair_by_code(&code, name, unix_s),
+    };
+    let key = paired.map_err(|error| {
+        let status = match error {
+            PairError::BadCode => StatusCode::FORBIDDEN,
+            PairError::Full => StatusCode::UNPROCESSABLE_ENTITY,
+            PairError::Disk(_) => StatusCode::INSUFFICIENT_STORAGE,
+        };
+        Problem(status, error.to_string())
+    })?;
+    Ok(([(header::SET_COOKIE, cookie(&key))], Json(())))
+}
+
+/// The words must make one of the keys that this very handset holds.
+fn check_words(folder: &Folder, typed: &str) -> Result<(), Problem> {
+    let holder = words::holder(&read_words(typed)?, &folder.charter()?);
+    if let Some((_, seed)) = holder
+        && !folder.is_blank()?
+        && folder.keys()?.seeds().any(|own| own == seed)
+    {
+        return Ok(());
+    }
+    let sentence =
+        "words: they belong to nobody on this handset: check that the phone is on your own handset's Wi-Fi";
+    Err(Problem(StatusCode::FORBIDDEN, sentence.into()))
+}

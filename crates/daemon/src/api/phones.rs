@@ -1,0 +1,105 @@
+//! Listing a handset's phones, unpairing one, and making the code for another.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use axum::extract::rejection::{JsonRejection, PathRejection};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use serde::{Deserialize, Serialize};
+
+use super::forms::Code;
+use super::{Problem, Reply};
+use crate::phones::{self, Phones};
+use crate::wifi::{self, Network};
+use crate::{Clock, Folder, hold};
+
+/// A code on a screen is scanned at once.
+const SHOWN_S: u64 = 10 * 60;
+/// A code on paper waits in the box with a new handset.
+const PRINTED_S: u64 = 90 * 86_400;
+
+/// What the routes here share with the guard of the Wi-Fi.
+pub struct Pairing {
+    pub folder: Folder,
+    pub phones: Mutex<Phones>,
+    /// Where phones reach the handset, if it has Wi-Fi.
+    pub address: Option<SocketAddr>,
+}
+
+/// The number of the phone that a request came from.
+#[derive(Clone, Copy)]
+pub(super) struct Asker(pub u32);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Phone {
+    pub number: u32,
+    pub name: String,
+    pub paired_unix_s: u64,
+    pub this_one: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewInvitation {
+    pub printed: bool,
+}
+
+/// A phone scans `join` to get on the handset's Wi-Fi, and then `pair`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub network: Network,
+    pub join: Code,
+    pub pair: Code,
+    pub valid_s: u64,
+}
+
+type Shared = State<Arc<Pairing>>;
+
+pub fn routes<S>(pairing: Arc<Pairing>) -> Router<S> {
+    Router::new()
+        .route("/v1/phones", get(list))
+        .route("/v1/phones/invitation", post(invite))
+        .route("/v1/phones/{number}/unpair", post(unpair))
+        .with_state(pairing)
+}
+
+async fn list(State(pairing): Shared, asker: Option<Extension<Asker>>) -> Json<Vec<Phone>> {
+    Json(hold(&pairing.phones).all().iter().map(|phone| describe(phone, asker)).collect())
+}
+
+async fn invite(
+    State(pairing): Shared,
+    form: Result<Json<NewInvitation>, JsonRejection>,
+) -> Reply<Invitation> {
+    let valid_s = if form?.printed { PRINTED_S } else { SHOWN_S };
+    let address = pairing.address.ok_or_else(|| {
+        Problem::invalid("this handset has no Wi-Fi of its own: add [handset.wifi] to its settings.toml")
+    })?;
+    let network = Network::of(&pairing.folder)?;
+    let code = hold(&pairing.phones).new_code(Clock::unix_now().as_secs() + valid_s)?;
+    let draw = |link| {
+        super::code::draw(link).ok_or_else(|| anyhow::anyhow!("wifi.toml does not fit a code: remove it"))
+    };
+    let pair = draw(format!("http://{}/#pair={code}", wifi::host(address)))?;
+    Ok(Json(Invitation { join: draw(network.link())?, network, pair, valid_s }))
+}
+
+async fn unpair(
+    State(pairing): Shared,
+    asker: Option<Extension<Asker>>,
+    number: Result<Path<u32>, PathRejection>,
+) -> Reply<Phone> {
+    let Path(number) = number?;
+    let phone = hold(&pairing.phones).unpair(number)?.ok_or_else(|| {
+        Problem(StatusCode::NOT_FOUND, format!("no phone has the number {number}: look at the list again"))
+    })?;
+    Ok(Json(describe(&phone, asker)))
+}
+
+fn describe(phone: &phones::Phone, asker: Option<Extension<Asker>>) -> Phone {
+    let this_one = asker.is_some_and(|Extension(Asker(number))| number == phone.number);
+    Phone { number: phone.number, name: phone.name.clone(), paired_unix_s: phone.paired_unix_s, this_one }
+}

@@ -1,0 +1,138 @@
+//! The phones that are paired with a handset, and the code that pairs the next one.
+//!
+//! A code works once. If it worked twice, a phone that had been unpaired could come back with the link in
+//! its history. Only hashes are kept, of the code and of each phone's key.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{Folder, entropy, write_durably};
+
+const FILE: &str = "phones.json";
+/// A large household, with a tablet at the stall.
+pub const PHONES_MAX: usize = 16;
+/// 128 bits keep a code's picture coarse enough for a cheap camera.
+const CODE_BYTES: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PairError {
+    #[error("code: it has been used, has run out or is another handset's: get a new one")]
+    BadCode,
+    #[error("this handset has {PHONES_MAX} phones already: unpair one first")]
+    Full,
+    #[error("{0:#}: free some space on the disk")]
+    Disk(#[from] anyhow::Error),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Phone {
+    /// Never given to another phone.
+    pub number: u32,
+    pub name: String,
+    pub paired_unix_s: u64,
+    key: Hashed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Hashed(#[serde(with = "hex")] [u8; 32]);
+
+impl Hashed {
+    fn of(secret: &str) -> Self {
+        Self(blake3::hash(secret.as_bytes()).into())
+    }
+
+    /// Hashes compare in constant time.
+    fn is(&self, secret: &str) -> bool {
+        blake3::hash(secret.as_bytes()) == self.0
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Code {
+    secret: Hashed,
+    ends_unix_s: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Saved {
+    phones: Vec<Phone>,
+    last_number: u32,
+    code: Option<Code>,
+}
+
+pub struct Phones {
+    path: PathBuf,
+    saved: Saved,
+}
+
+impl Phones {
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let path = folder.path().join(FILE);
+        let cure = || format!("cannot read {}: remove it, and pair each phone again", path.display());
+        let saved = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Saved::default(),
+            bytes => serde_json::from_slice(&bytes.with_context(cure)?).with_context(cure)?,
+        };
+        Ok(Self { path, saved })
+    }
+
+    pub fn all(&self) -> &[Phone] {
+        &self.saved.phones
+    }
+
+    pub fn holder(&self, key: &str) -> Option<&Phone> {
+        self.all().iter().find(|phone| phone.key.is(key))
+    }
+
+    /// The new code takes the place of any that is still unused.
+    pub fn new_code(&mut self, ends_unix_s: u64) -> Result<String> {
+        let secret = hex::encode(&entropy()[..CODE_BYTES]);
+        let code = Some(Code { secret: Hashed::of(&secret), ends_unix_s });
+        self.save(Saved { code, ..self.saved.clone() }).map(|()| secret)
+    }
+
+    /// Uses the code up, and returns the phone's key.
+    pub fn pair_by_code(&mut self, secret: &str, name: &str, unix_s: u64) -> Result<String, PairError> {
+        let mut saved = self.saved.clone();
+        saved
+            .code
+            .take_if(|code| code.secret.is(secret) && unix_s < code.ends_unix_s)
+            .ok_or(PairError::BadCode)?;
+        self.add(saved, name, unix_s)
+    }
+
+    /// For one who has proved in some other way that the handset is theirs. Returns the phone's key.
+    pub fn pair(&mut self, name: &str, unix_s: u64) -> Result<String, PairError> {
+        self.add(self.saved.clone(), name, unix_s)
+    }
+
+    /// Returns the phone, if there was one with that number. An unused code goes too, since that phone may
+    /// have seen it.
+    pub fn unpair(&mut self, number: u32) -> Result<Option<Phone>> {
+        let Some(place) = self.all().iter().position(|phone| phone.number == number) else { return Ok(None) };
+        let mut saved = Saved { code: None, ..self.saved.clone() };
+        let phone = saved.phones.remove(place);
+        self.save(saved).map(|()| Some(phone))
+    }
+
+    fn add(&mut self, mut saved: Saved, name: &str, unix_s: u64) -> Result<String, PairError> {
+        if saved.phones.len() >= PHONES_MAX {
+            return Err(PairError::Full);
+        }
+        let key = hex::encode(entropy());
+        saved.last_number += 1;
+        let (number, name) = (saved.last_number, name.into());
+        saved.phones.push(Phone { number, name, paired_unix_s: unix_s, key: Hashed::of(&key) });
+        self.save(saved)?;
+        Ok(key)
+    }
+
+    fn save(&mut self, saved: Saved) -> Result<()> {
+        write_durably(&self.path, &serde_json::to_vec(&saved).expect("phones are plain data"))?;
+        self.saved = saved;
+        Ok(())
+    }
+}

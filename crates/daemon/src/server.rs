@@ -1,0 +1,63 @@
+//! Where a node serves its API: on loopback for whoever has the folder's token, and on a handset's Wi-Fi for
+//! paired phones.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::Router;
+
+use crate::api::phones::Pairing;
+use crate::driver::say;
+use crate::phones::Phones;
+use crate::settings::Settings;
+use crate::{Folder, api, wifi};
+
+/// The sockets outlast a blank handset's routes, so that its pages stay at one address when it gets its keys.
+pub struct Server {
+    local: TcpListener,
+    wifi: Option<TcpListener>,
+    pub pairing: Arc<Pairing>,
+}
+
+impl Server {
+    pub fn listen(folder: &Folder, settings: &Settings) -> Result<Self> {
+        let (place, port) = (folder.path().display(), settings.api_port);
+        let local = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+            .with_context(|| format!("{place}: cannot listen on port {port}: change api_port"))?;
+        local.set_nonblocking(true)?;
+        let wifi = settings.handset.as_ref().and_then(|own| own.wifi.as_ref());
+        let wifi = wifi.map(wifi::listen).transpose().with_context(|| place.to_string())?;
+        // A client that finds the address must find the token too, or it would make another.
+        folder.token()?;
+        if folder.address() != Some(local.local_addr()?) {
+            folder.set_address(local.local_addr()?)?;
+        }
+        let address = wifi.as_ref().map(TcpListener::local_addr).transpose()?;
+        let pairing = Pairing { folder: folder.clone(), phones: Phones::load(folder)?.into(), address };
+        Ok(Self { local, wifi, pairing: Arc::new(pairing) })
+    }
+
+    /// Serves until `until` is done.
+    pub fn serve(&self, routes: Router, until: impl Future<Output = ()>) -> Result<()> {
+        let local = api::guarded(routes.clone(), self.local.local_addr()?, &self.pairing.folder.token()?);
+        let wifi = self.wifi.as_ref().map(|wifi| (wifi, api::for_phones(routes, self.pairing.clone())));
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            for (listener, routes) in [(&self.local, local)].into_iter().chain(wifi) {
+                let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+                tokio::spawn(axum::serve(listener, routes).into_future());
+            }
+            until.await;
+            Ok(())
+        })
+    }
+
+    /// Serves for as long as the process lives, on a thread of its own.
+    pub fn spawn(self, routes: Router) {
+        std::thread::spawn(move || {
+            if let Err(error) = self.serve(routes, std::future::pending()) {
+                say(&format!("the API has stopped: {error:#}"));
+            }
+        });
+    }
+}

@@ -1,0 +1,100 @@
+//! The handset's own Wi-Fi network, on which it serves its pages to paired phones.
+//!
+//! The operating system runs the access point. This module says what it is called, and listens on it.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
+
+use crate::settings::WifiSettings;
+use crate::{Folder, entropy, write_durably};
+
+/// Every handset has this address on its own network. A link to it therefore opens the pages of whichever
+/// handset the phone is joined to, which is how a stall's code leads to the payer's own.
+pub const ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 168, 72, 1), 80));
+
+const FILE: &str = "wifi.toml";
+const BACKLOG: i32 = 128;
+/// 32 characters, none of which can be taken for another.
+const ALPHABET: &[u8; 32] = b"23456789abcdefghijkmnpqrstuvwxyz";
+/// 100 bits, since whoever records a WPA2 handshake can guess at leisure.
+const PASSPHRASE_LETTERS: usize = 20;
+const NAME_LETTERS: usize = 6;
+
+/// What a phone needs to join the network. The name says nothing of the household.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub name: String,
+    pub passphrase: String,
+}
+
+impl Network {
+    /// It is made when it is first asked for.
+    pub fn of(folder: &Folder) -> Result<Self> {
+        let path = folder.path().join(FILE);
+        if !path.exists() {
+            let name = format!("Harrow-{}", letters(NAME_LETTERS));
+            let made = Self { name, passphrase: letters(PASSPHRASE_LETTERS) };
+            write_durably(&path, toml::to_string(&made)?.as_bytes())?;
+        }
+        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(&path)?)?);
+        read().with_context(|| format!("cannot read {}: remove it, and restart the handset", path.display()))
+    }
+
+    /// The form that phones' cameras take as an invitation to join.
+    pub fn link(&self) -> String {
+        let escaped = |text: &str| {
+            ['\\', ';', ',', ':', '"']
+                .iter()
+                .fold(text.to_owned(), |text, c| text.replace(*c, &format!("\\{c}")))
+        };
+        format!("WIFI:T:WPA;S:{};P:{};;", escaped(&self.name), escaped(&self.passphrase))
+    }
+}
+
+fn letters(count: usize) -> String {
+    entropy()
+        .iter()
+        .take(count)
+        .map(|&byte| char::from(ALPHABET[usize::from(byte) % ALPHABET.len()]))
+        .collect()
+}
+
+/// An address as a browser writes it in a link and in the `Host` header.
+pub fn host(address: SocketAddr) -> String {
+    let host = address.to_string();
+    host.strip_suffix(":80").unwrap_or(&host).into()
+}
+
+pub(crate) fn listen(settings: &WifiSettings) -> Result<TcpListener> {
+    let WifiSettings { interface, address } = settings;
+    let socket = Socket::new(Domain::for_address(*address), Type::STREAM, None)?;
+    confine(&socket, interface)
+        .with_context(|| format!("cannot use the interface {interface}: check handset.wifi.interface"))?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&(*address).into()).with_context(|| {
+        format!("cannot listen on {address}: stop any other web server, and run this as its service")
+    })?;
+    socket.listen(BACKLOG)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket.into())
+}
+
+/// Linux answers for an address on all its interfaces unless the socket is bound to one. The access point
+/// may come up later than the handset, so the address need not exist yet.
+#[cfg(target_os = "linux")]
+fn confine(socket: &Socket, interface: &str) -> std::io::Result<()> {
+    if interface.is_empty() {
+        return Err(std::io::ErrorKind::InvalidInput.into());
+    }
+    socket.bind_device(Some(interface.as_bytes()))?;
+    socket.set_freebind_v4(true)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn confine(_: &Socket, _: &str) -> std::io::Result<()> {
+    Err(std::io::ErrorKind::Unsupported.into())
+}

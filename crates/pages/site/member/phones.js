@@ -1,0 +1,103 @@
+// The phones that are this handset's screen: pairing this one, inviting another, and unpairing.
+
+import { get, post } from "../shared/api.js";
+import { qr } from "../shared/code.js";
+import { action, field, form, h, show, theirs } from "../shared/dom.js";
+import { duration } from "../shared/format.js";
+import { go, link } from "../shared/shell.js";
+import { wordsField } from "../shared/words.js";
+
+const DATE = new Intl.DateTimeFormat([], { dateStyle: "medium" });
+
+/** A pairing code leads to `#pair=…`. */
+const scannedCode = () => location.hash.match(/^#pair=(\w+)$/)?.[1];
+
+/** The address is left alone, so that a stall's code still leads on to its payment. */
+export function unpaired() {
+  const code = scannedCode();
+  const submit = async (typed) => {
+    await post("/v1/pair", { code, ...typed });
+    if (code) history.replaceState(null, "", "/");
+    location.reload();
+  };
+  const name = field("Name of this phone", { name: "name", maxlength: 40, autofocus: Boolean(code) }, "Such as “Ada’s phone”, to tell it from the others.");
+  if (code) {
+    return {
+      title: "Pair this phone",
+      body: [h("p", {}, "It will be the handset’s screen, until someone unpairs it."), form(submit, name, h("button.large", {}, "Pair"))],
+    };
+  }
+  const lost = h("div.stack", {}, h("button.plain", { onclick: askWords }, "I have no code"));
+  function askWords() {
+    lost.replaceChildren(form(submit,
+      h("p.note.waiting", {}, "Type your recovery words only if the phone is on your own handset’s Wi-Fi."),
+      wordsField("Recovery words"), name, h("button", {}, "Pair")));
+    lost.querySelector("textarea").focus();
+  }
+  return {
+    title: "Not paired",
+    body: [
+      h("p", {}, "This phone is not paired with the handset whose Wi-Fi it is on."),
+      h("p", {}, "If the handset is yours, scan the pairing code on its card. A phone that is paired can show a new code, under More."),
+      h("p", {}, "If it is someone else’s, join your own handset’s Wi-Fi and try again."),
+      lost,
+    ],
+  };
+}
+
+export function phones() {
+  const list = h("ul.rows", { "aria-label": "Paired phones", "data-empty": "No phone is paired." });
+  const row = ({ number, name, paired_unix_s, this_one }) =>
+    h("li", {}, h("div.row", {},
+      h("span.grow", {}, h("strong", {}, theirs(name)), h("small", {}, this_one ? "This phone" : `Since ${DATE.format(1000 * paired_unix_s)}`)),
+      h("a.button.small.plain", { href: link("unpair", { number }), "aria-label": `Unpair ${name}` }, "Unpair")));
+  return {
+    title: "Phones",
+    back: link("more"),
+    tab: "more",
+    body: [list, h("a.button", { href: link("invite") }, "Pair another phone")],
+    refresh: async () => show(list, await get("/v1/phones"), (all) => all.map(row)),
+  };
+}
+
+export async function unpair({ number }) {
+  const phone = (await get("/v1/phones")).find((one) => String(one.number) === number);
+  const frame = { title: "Unpair", back: link("phones"), tab: "more" };
+  if (!phone) return { ...frame, body: h("p", {}, "That phone is not paired.") };
+  const submit = async () => {
+    await post(`/v1/phones/${phone.number}/unpair`);
+    go("phones", {}, { replace: true });
+  };
+  return {
+    ...frame,
+    body: [
+      h("p", {}, h("strong", {}, theirs(phone.name)), " will be shut out at once. The money and the texts stay on the handset."),
+      phone.this_one && h("p.note.waiting", {}, "That is this phone. To get back in you will need a new code, or your recovery words."),
+      action("Unpair", submit, ".danger"),
+    ],
+  };
+}
+
+/** The codes are made on a tap, since a new one voids the last. One shows at a time, or a camera would see both. */
+export async function invite() {
+  const known = (await get("/v1/phones")).map((phone) => phone.number);
+  const step = h("div.stack");
+  const card = (heading, code, ...words) => h("div.card.centred", {}, h("h2", {}, heading), qr(code), h("p", {}, words));
+  const start = async () => {
+    const { network, join, pair, valid_s } = await post("/v1/phones/invitation");
+    const next = () => step.replaceChildren(card("2. Pair it", pair, `This works once, within ${duration(valid_s)}.`));
+    step.replaceChildren(
+      card("1. Join the Wi-Fi", join, "Network ", h("code", {}, network.name), h("br"), "Password ", h("code", {}, network.passphrase)),
+      h("button", { onclick: next }, "It has joined"));
+  };
+  step.append(h("p", {}, "The other phone scans two codes with its camera. Let nobody else see them."), action("Show the codes", start));
+  return {
+    title: "Pair another phone",
+    back: link("phones"),
+    tab: "more",
+    body: step,
+    async refresh() {
+      if ((await get("/v1/phones")).some((phone) => !known.includes(phone.number))) go("phones", {}, { replace: true });
+    },
+  };
+}

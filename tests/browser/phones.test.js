@@ -1,0 +1,168 @@
+// Phones in network namespaces of their own, on handsets that all have the same address.
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { test as base } from "@playwright/test";
+import { PROGRAM, addressOf, enterWords, expect, follow, heading, inspect, press, problem, tab } from "./valley.js";
+import { HANDSET, pair, privateNetwork, readCode, visit } from "./wifi.js";
+
+const test = base.extend({
+  async valley({}, use) {
+    const network = await privateNetwork();
+    const demo = network.spawn([PROGRAM, "demo", "--quiet", "--speed", "10"], { stdio: ["ignore", "pipe", "inherit"] });
+    const [ended, link] = [once(demo, "exit"), await addressOf(demo)];
+    demo.stdout.resume();
+    const script = `import(${JSON.stringify(new URL("valley.js", import.meta.url))})
+      .then(({ call }) => call(...JSON.parse(process.argv[1]))).then(({ body }) => console.log(JSON.stringify(body)))`;
+    const ask = async (...request) => JSON.parse(await network.run([process.execPath, "-e", script, JSON.stringify([link, ...request])]));
+    const { nodes } = await ask("/v1/valley");
+
+    async function handset(member, { blank = false } = {}) {
+      const { name, folder, members } = nodes.find((node) => node.members.some((own) => own.name === member));
+      const cli = async (words, env) => JSON.parse(await network.run([PROGRAM, ...words, "--handset", folder, "--json"], env));
+      const restart = async () => {
+        for (const verb of ["kill", "start"]) await ask("/v1/mischief", { do: verb, node: name });
+        await expect(() => cli(["open"])).toPass();
+      };
+      if (blank) await ask("/v1/mischief", { do: "lose", node: name });
+      const accessPoint = await network.accessPoint(folder);
+      await restart();
+      return { folder, cli, restart, words: members[0].words, phone: () => network.phone(accessPoint) };
+    }
+
+    await use({ network, handset });
+    demo.kill("SIGTERM");
+    await ended;
+    await network.close();
+  },
+});
+
+test.skip(process.platform !== "linux", "network namespaces are Linux's");
+
+const codeOn = (page) => readCode(page.getByRole("img", { name: "Code to scan" }));
+const atHome = (page) => expect(page.getByRole("navigation")).toBeVisible();
+const statusOf = (page, path, options) => page.evaluate(async (request) => (await fetch(...request)).status, [path, options]);
+
+async function paired(handset, name) {
+  const page = await pair(await handset.phone(), (await handset.cli(["pair"])).pair.link, name);
+  await atHome(page);
+  return page;
+}
+
+test("a phone pairs by the printed card, and a stall's code opens the payer's own handset", async ({ valley, page: paper }, info) => {
+  const [ada, bruno] = [await valley.handset("Ada"), await valley.handset("Bruno")];
+  const { network } = await ada.cli(["pair", "--card", info.outputPath("card.html")]);
+  await paper.setContent(readFileSync(info.outputPath("card.html"), "utf8"));
+  const codes = paper.getByRole("img", { name: "Code to scan" });
+  expect(await readCode(codes.first())).toBe(`WIFI:T:WPA;S:${network.name};P:${network.passphrase};;`);
+  const [phone, link] = [await ada.phone(), await readCode(codes.last())];
+  await inspect(await visit(phone, link), "pair");
+  await atHome(await pair(phone, link, "Ada’s phone"));
+
+  const till = await paired(bruno, "The stall’s tablet");
+  await tab(till, "Till");
+  for (const key of ["4", "Show code"]) await press(till, key);
+  const sale = await codeOn(till);
+  expect(new URL(sale).origin).toBe(HANDSET);
+  await ada.restart();
+  const payer = await visit(phone, sale);
+  await press(payer, "Pay 4.00");
+  await expect(heading(payer, "Paid")).toBeVisible();
+  await expect(till.getByRole("main")).toContainText("by Ada");
+  expect(await ada.cli(["payments"])).toMatchObject([{ payer: "Ada", payee: "Bruno", amount: 400, state: "completed" }]);
+});
+
+test("strangers are refused, whatever they have seen", async ({ valley }) => {
+  const [ada, bruno] = [await valley.handset("Ada"), await valley.handset("Bruno")];
+  const [own, used] = [await ada.phone(), (await ada.cli(["pair"])).pair.link];
+  const owner = await pair(own, used, "Ada’s phone");
+  await atHome(owner);
+  expect(await owner.evaluate(() => document.cookie)).toBe("");
+
+  // This one has the Wi-Fi's password, the folder's token, and a paired phone's key to another handset.
+  const intruder = await ada.phone();
+  await intruder.addCookies(await (await paired(bruno, "Bruno’s phone")).context().cookies());
+  const stranger = await visit(intruder, `${HANDSET}/#/pay?payee=Bruno&amount=9`);
+  await expect(heading(stranger, "Not paired")).toBeVisible();
+  await inspect(stranger, "not-paired");
+  const headers = { Authorization: `Bearer ${readFileSync(`${ada.folder}/token`, "utf8")}`, "Content-Type": "application/json" };
+  for (const path of ["household", "status", "balances", "inbox", "backup", "charter", "phones", "feed?after=0"]) {
+    expect(await statusOf(stranger, `/v1/${path}`, { headers }), path).toBe(401);
+  }
+  const body = JSON.stringify({ id: 1, payee: "Bruno", amount: 900 });
+  for (const path of ["payments", "unlock", "pin", "phones/invitation", "phones/1/unpair"]) {
+    expect(await statusOf(stranger, `/v1/${path}`, { method: "POST", headers, body }), path).toBe(401);
+  }
+  const replaced = (await ada.cli(["pair"])).pair.link;
+  await ada.cli(["pair"]);
+  for (const link of [used, replaced, (await bruno.cli(["pair"])).pair.link, `${HANDSET}/#pair=0`]) {
+    await expect(problem(await pair(intruder, link, "Mine"))).toContainText("get a new one");
+  }
+  await stranger.bringToFront();
+  await press(stranger, "I have no code");
+  await stranger.getByLabel("Recovery words").fill(bruno.words);
+  await stranger.getByLabel("Name of this phone").fill("Mine");
+  await press(stranger, "Pair");
+  await expect(problem(stranger)).toContainText("nobody on this handset");
+  await inspect(stranger, "pair-by-words");
+
+  // Another site, open on the paired phone itself.
+  await own.route("http://evil.example/", (route) => route.fulfill({ contentType: "text/html", body: "" }));
+  const site = await visit(own, "http://evil.example/");
+  await site.evaluate((url) => fetch(url, { method: "POST", mode: "no-cors", credentials: "include" }).catch(() => {}), `${HANDSET}/v1/phones/1/unpair`);
+
+  // A machine on the handset's other network does not get as far as a page.
+  await expect(visit(await valley.network.phone(await valley.network.cable()), HANDSET)).rejects.toThrow("CONNECTION_REFUSED");
+
+  expect(await ada.cli(["phones"])).toMatchObject([{ name: "Ada’s phone" }]);
+  expect(await ada.cli(["payments"])).toEqual([]);
+});
+
+test("one phone pairs another and unpairs it, and the recovery words let a household back in", async ({ valley }) => {
+  const ada = await valley.handset("Ada");
+  const first = await paired(ada, "Old phone");
+  await tab(first, "More");
+  await follow(first, "Pair or unpair a phone");
+  await follow(first, "Pair another phone");
+  await press(first, "Show the codes");
+  expect(await codeOn(first)).toMatch(/^WIFI:/);
+  await inspect(first, "invite");
+  await press(first, "It has joined");
+  const [phone, link] = [await ada.phone(), await codeOn(first)];
+  const second = await pair(phone, link, "Lent phone");
+  await atHome(second);
+  await expect(first.getByRole("list", { name: "Paired phones" }).getByRole("listitem")).toHaveText([/Old phone.*This phone/, /Lent phone/]);
+  await inspect(first, "phones");
+
+  const kept = (await ada.cli(["pair"])).pair.link;
+  await follow(first, "Unpair Lent phone");
+  await expect(heading(first, "Unpair")).toBeVisible();
+  await inspect(first, "unpair");
+  await press(first, "Unpair");
+  await expect(heading(second, "Not paired")).toBeVisible();
+  await ada.restart();
+  expect(await statusOf(second, "/v1/balances")).toBe(401);
+  for (const old of [link, kept]) await expect(problem(await pair(phone, old, "Back again"))).toContainText("get a new one");
+
+  await ada.cli(["pin"], { HARROW_NEW_PIN: "2468" });
+  expect(await statusOf(first, "/v1/phones/1/unpair", { method: "POST" })).toBe(423);
+  await ada.cli(["unpair", 1], { HARROW_PIN: "2468" });
+  await first.reload();
+  await press(first, "I have no code");
+  await first.getByLabel("Recovery words").fill(ada.words);
+  await first.getByLabel("Name of this phone").fill("Found phone");
+  await press(first, "Pair");
+  await expect(first.getByRole("button", { name: "Unlock" })).toBeVisible();
+});
+
+test("a blank handset is paired first, and keeps its phone when it gets its keys", async ({ valley }) => {
+  const ada = await valley.handset("Ada", { blank: true });
+  await expect(heading(await visit(await ada.phone(), HANDSET), "Not paired")).toBeVisible();
+  const page = await pair(await ada.phone(), (await ada.cli(["pair"])).pair.link, "Ada’s phone");
+  await press(page, "I lost my handset");
+  await enterWords(page, ada.words, "2468");
+  await press(page, "Go on without a backup");
+  await page.getByLabel("PIN").fill("2468");
+  await press(page, "Unlock");
+  await atHome(page);
+});
