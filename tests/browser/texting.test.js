@@ -46,3 +46,36 @@ test("hostile names and messages are only ever shown as text", async ({ valley }
   await expect(heading(ada, "Texts")).toBeVisible();
   await expect(ada.getByText("1 new")).toBeHidden();
 });
+
+test("a conversation is archived, brought back and deleted, and the next text still comes", async ({ valley }) => {
+  const [ada, hugo] = [await valley.open("Ada", "chat?name=Hugo"), await valley.open("Hugo", "texts")];
+  const say = async (words) => {
+    await ada.getByLabel("Message").fill(words);
+    await press(ada, "Send");
+    await expect(hugo.getByText("1 new")).toBeVisible();
+  };
+  await say("The key is under the mat");
+  await follow(hugo, "1 new");
+  await follow(hugo, "Archive or delete");
+  await expect(hugo.getByText("keeps their own copy")).toBeVisible();
+  await inspect(hugo, "chat-tidy");
+  await press(hugo, "Archive 1 text");
+  await expect(heading(hugo, "Texts")).toBeVisible();
+  await expect(hugo.getByText("under the mat")).toBeHidden();
+
+  await follow(hugo, "Archived texts");
+  await follow(hugo, "under the mat");
+  await follow(hugo, "Bring back or delete");
+  await press(hugo, "Bring back 1 text");
+  await expect(heading(hugo, "Texts")).toBeVisible();
+  await follow(hugo, "under the mat");
+  await follow(hugo, "Archive or delete");
+  await press(hugo, "Delete 1 text for good");
+  await expect(heading(hugo, "Texts")).toBeVisible();
+  for (const path of ["/v1/inbox", "/v1/inbox?archived=true", "/v1/feed"]) {
+    expect(JSON.stringify((await valley.api("Hugo", path)).body)).not.toContain("under the mat");
+  }
+
+  await say("Found it?");
+  expect((await valley.api("Hugo", "/v1/inbox")).body).toMatchObject([{ number: 1, body: "Found it?" }]);
+});

@@ -16,6 +16,7 @@ pub mod phones;
 mod problem;
 pub mod relay;
 pub mod steward;
+pub mod texts;
 mod till;
 
 use axum::Json;

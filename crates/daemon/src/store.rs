@@ -1,12 +1,13 @@
 //! A node's database: the state machine's rows, and the feed of what it has shown.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::{fs, io, panic};
 
 use harrow_base::Time;
 use harrow_base::disk::{Disk, Writes};
-use harrow_node::Notice;
+use harrow_node::{InboxEntry, Notice, Text};
 use redb::backends::InMemoryBackend;
 use redb::{Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
@@ -28,7 +29,9 @@ pub enum StoreError {
     Damaged(String),
     #[error("another process has the database open: stop that one first")]
     InUse,
-    #[error("the disk is full, so this node promises nothing: free some space, and it will carry on")]
+    #[error(
+        "the disk is full, so nothing can be sent or received: free some space, and it will carry on with nothing lost"
+    )]
     Full,
     #[error("the disk has failed ({0}), so this node promises nothing: mend it, and it will carry on")]
     Failed(String),
@@ -134,11 +137,28 @@ impl Store {
                 };
             }
             for (number, notice) in (self.last_notice + 1..).zip(notices) {
-                let bytes = postcard::to_allocvec(&(at, notice)).expect("a notice is plain data");
-                feed.insert(number, bytes.as_slice())?;
+                feed.insert(number, encode(at, notice).as_slice())?;
                 feed.remove(number.saturating_sub(FEED_NOTICES_MAX))?;
             }
         }
+        Ok(transaction.commit()?)
+    }
+
+    /// Takes the bodies of these texts out of the feed. Their notices stay, so that no number is skipped.
+    pub fn blank_texts(&self, texts: &[InboxEntry]) -> Result<(), StoreError> {
+        let gist = |at: Time, text: &Text| (at, text.sender, text.recipient, text.body.clone());
+        let texts: BTreeSet<_> = texts.iter().map(|entry| gist(entry.stored_at, &entry.text)).collect();
+        let transaction = self.database.begin_write()?;
+        let mut feed = transaction.open_table(FEED)?;
+        for Dated { number, at, notice } in self.notices_after(0, usize::MAX)? {
+            if let Notice::Stored(text) = notice
+                && texts.contains(&gist(at, &text))
+            {
+                let blank = Notice::Stored(Text { body: String::new(), ..text });
+                feed.insert(number, encode(at, &blank).as_slice())?;
+            }
+        }
+        drop(feed);
         Ok(transaction.commit()?)
     }
 
@@ -157,6 +177,10 @@ impl Store {
         })
         .collect()
     }
+}
+
+fn encode(at: Time, notice: &Notice) -> Vec<u8> {
+    postcard::to_allocvec(&(at, notice)).expect("a notice is plain data")
 }
 
 /// A database file as a power cut would have left it. Taking one needs nothing of the node, which may be

@@ -2,11 +2,12 @@
 
 mod stewardship;
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
-use harrow_base::{Dice, Time};
+use harrow_base::{Dice, RequestId, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
@@ -18,7 +19,7 @@ use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
 use crate::chassis::{Chassis, is_due};
-use crate::{Boot, Node, Output, Request, RequestError};
+use crate::{Boot, Node, Output, Request, RequestError, TextFolder};
 
 /// Whose handset it is.
 #[derive(Clone)]
@@ -107,6 +108,17 @@ impl Handset {
 
     pub fn outbox(&self) -> Vec<OutboxEntry> {
         self.post.as_ref().map(Post::outbox).unwrap_or_default()
+    }
+
+    /// See [`Post::move_texts`].
+    pub fn move_texts(
+        &mut self,
+        now: Time,
+        to: TextFolder,
+        received: &BTreeSet<u64>,
+        sent: &BTreeSet<RequestId>,
+    ) {
+        self.with_post(now, |post| post.move_texts(to, received, sent));
     }
 
     fn with_post<T>(&mut self, now: Time, act: impl FnOnce(&mut Post) -> T) -> Option<T> {

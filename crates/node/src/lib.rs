@@ -24,7 +24,7 @@ use harrow_charter::signature::Verifier;
 pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::wallet::{NOTE_BYTES_MAX, Outcome, Payment, Purchase, Taking, Waiting};
 pub use harrow_mesh::Atlas;
-pub use harrow_post::{InboxEntry, OutboxEntry, Text};
+pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;
 
 /// What a driver hands a node when the power comes on.

@@ -14,15 +14,16 @@ use harrow_base::{Dice, Time};
 use harrow_charter::Urgency;
 use rand::Rng;
 
+use crate::Effects;
 use crate::lineage::{Lineage, Reached};
 use crate::pace::{Pace, REORDER_WAIT, REPEAT_GAP};
-use crate::store::{INBOX, Pair, REACHED, Stored};
+use crate::store::{Pair, REACHED};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
-use crate::{Effects, INBOX_TEXTS_PER_SENDER_MAX, Notice, Text};
 
 pub struct Incoming {
     pair: Pair,
-    pub inbox: Vec<Stored>,
+    /// Bodies whose turn has come. The post moves them to the inbox in the same write as `reached`.
+    pub arrived: Vec<String>,
     pub reached: Reached,
     listening: Option<Listening>,
     nonce: Option<u32>,
@@ -86,7 +87,7 @@ impl Incoming {
     pub fn new(pair: Pair, is_founding: bool, pace: Pace) -> Self {
         Self {
             pair,
-            inbox: Vec::new(),
+            arrived: Vec::new(),
             reached: Reached::default(),
             listening: is_founding.then(|| Listening::new(Lineage::FOUNDING)),
             nonce: None,
@@ -155,39 +156,23 @@ impl Incoming {
 
     fn store_in_order(&mut self, now: Time, effects: &mut Effects) {
         let Some(listening) = &mut self.listening else { return };
-        let before = self.inbox.len();
+        let before = self.arrived.len();
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
-            if self.inbox.len() >= INBOX_TEXTS_PER_SENDER_MAX
-                || listening.lineage.run_at(listening.next).is_none()
-            {
+            if listening.lineage.run_at(listening.next).is_none() {
                 break;
             }
             let Some(body) = listening.early.remove(&listening.next) else { break };
-            let stored = Stored { at: now, body: body.clone() };
-            INBOX.put(&mut effects.writes, &(self.pair, self.inbox.len() as u64), &stored);
-            self.inbox.push(stored);
-            effects.notices.push(Notice::Stored(Text {
-                sender: self.pair.peer,
-                recipient: self.pair.own,
-                body,
-            }));
+            self.arrived.push(body);
             listening.next += 1;
         }
         listening.early = listening.early.split_off(&listening.next);
-        if self.inbox.len() > before {
+        if self.arrived.len() > before {
             self.reached.note(&listening.lineage, listening.next);
             REACHED.put(&mut effects.writes, &self.pair, &self.reached);
             let due = if listening.is_window_filling() { now } else { now + self.pace.ack_hold };
             listening.ack_due = Some(listening.ack_due.map_or(due, |earlier| earlier.min(due)));
         }
-    }
-
-    pub fn delete_texts(&mut self, now: Time, effects: &mut Effects) {
-        for (place, _) in (0..).zip(self.inbox.drain(..)) {
-            INBOX.remove(&mut effects.writes, &(self.pair, place));
-        }
-        self.store_in_order(now, effects);
     }
 
     /// An ack to ride on a reply. One that has already gone alone rides too: it may still be waiting for room.

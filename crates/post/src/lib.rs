@@ -9,6 +9,7 @@ extern crate alloc;
 
 pub mod compress;
 mod conversation;
+mod inbox;
 mod incoming;
 mod lineage;
 mod outgoing;
@@ -32,9 +33,15 @@ pub use post::Post;
 /// The longest body of a text.
 pub const BODY_BYTES_MAX: usize = 1000;
 
-/// How many texts an inbox keeps from one sender to one recipient. Further ones wait with their sender
-/// until [`Post::delete_texts`] makes room, so that nobody can crowd out anybody else.
-pub const INBOX_TEXTS_PER_SENDER_MAX: usize = 5000;
+/// Where a member has put a text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Folder {
+    Current,
+    Archived,
+    /// Its body is gone for good. It neither arrives nor is sent again.
+    Deleted,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Text {
@@ -63,6 +70,9 @@ pub enum TextError {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct InboxEntry {
+    /// Its place in the order of arrival at this handset. Deleting frees no number.
+    pub number: u64,
+    pub folder: Folder,
     pub text: Text,
     pub stored_at: Time,
 }
@@ -70,6 +80,7 @@ pub struct InboxEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutboxEntry {
     pub request: RequestId,
+    pub folder: Folder,
     pub text: Text,
     pub written_at: Time,
     /// It has been handed to the mesh, and has not come back stranded or been reported missing.

@@ -2,17 +2,19 @@
 //! does it asks, and it sends a text again only when that is known to be missing: a text that is merely
 //! slow is never doubled.
 
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeSet, VecDeque};
+use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, Time};
+use harrow_base::disk::Writes;
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
 use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, PROBE_WAIT_MAX, Pace, RESEND, STRANDED};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
-use crate::{Effects, Notice};
+use crate::{Effects, Folder, Notice};
 
 pub struct Outgoing {
     pair: Pair,
@@ -88,6 +90,19 @@ impl Outgoing {
         self.fill_window(now);
         if self.written() == self.sent().position + 1 {
             self.probe_soon(now);
+        }
+    }
+
+    /// A text that is not acknowledged stays where it is: later ones cannot arrive without it.
+    pub fn move_to(&mut self, folder: Folder, requests: &BTreeSet<RequestId>, writes: &mut Writes) {
+        for (position, written) in (0..self.acked).zip(&mut self.outbox) {
+            if requests.contains(&written.request) && written.folder != Folder::Deleted {
+                written.folder = folder;
+                if folder == Folder::Deleted {
+                    written.body = String::new();
+                }
+                OUTBOX.put(writes, &(self.pair, position), written);
+            }
         }
     }
 

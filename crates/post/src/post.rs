@@ -9,11 +9,12 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
 
 use crate::conversation::{Conversation, Heard};
+use crate::inbox::Inbox;
 use crate::lineage::Life;
 use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, Written};
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
-use crate::{BODY_BYTES_MAX, Effects, InboxEntry, OutboxEntry, Text, TextError};
+use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
 
 /// The texts of one household.
 pub struct Post {
@@ -22,6 +23,7 @@ pub struct Post {
     life: Life,
     dice: Dice,
     conversations: BTreeMap<Pair, Conversation>,
+    inbox: Inbox,
     requests: BTreeSet<RequestId>,
     strangers: Strangers,
     scarcity: f32,
@@ -45,6 +47,7 @@ impl Post {
             life: if start == Start::Founding { Life::FOUNDING } else { Life::draw(&mut dice) },
             dice,
             conversations: BTreeMap::new(),
+            inbox: Inbox::load(disk)?,
             requests: BTreeSet::new(),
             strangers: Strangers::default(),
             scarcity: 0.0,
@@ -71,8 +74,8 @@ impl Post {
             outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
                 acked;
         }
-        for ((pair, _), stored) in INBOX.load::<BTreeMap<_, _>>(disk)? {
-            self.real_conversation(pair).ok_or(INBOX.damaged())?.incoming.inbox.push(stored);
+        for pair in BTreeSet::from_iter(self.inbox.pairs()) {
+            self.real_conversation(pair).ok_or(INBOX.damaged())?;
         }
         for (pair, reached) in REACHED.load::<Vec<_>>(disk)? {
             self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
@@ -105,18 +108,22 @@ impl Post {
         if self.requests.insert(request)
             && let Some(conversation) = self.conversations.get_mut(&pair)
         {
-            let written = Written { request, life: self.life, at: now, body: text.body };
+            let written =
+                Written { request, life: self.life, at: now, folder: Folder::Current, body: text.body };
             conversation.outgoing.write(now, written, &mut self.effects);
             self.handle_timeout(now);
         }
         Ok(())
     }
 
-    /// Empties the inbox of what `sender` wrote to `recipient`. None of it will arrive again.
-    pub fn delete_texts(&mut self, now: Time, sender: MemberId, recipient: MemberId) {
-        if let Some(conversation) = self.conversations.get_mut(&Pair { own: recipient, peer: sender }) {
-            conversation.incoming.delete_texts(now, &mut self.effects);
-            self.handle_timeout(now);
+    /// Archives, brings back or deletes texts: those `received` by their numbers, and those `sent` that
+    /// have been acknowledged. Any others are passed over.
+    pub fn move_texts(&mut self, folder: Folder, received: &BTreeSet<u64>, sent: &BTreeSet<RequestId>) {
+        for &number in received {
+            self.inbox.move_to(folder, number, &mut self.effects.writes);
+        }
+        for conversation in self.conversations.values_mut() {
+            conversation.outgoing.move_to(folder, sent, &mut self.effects.writes);
         }
     }
 
@@ -158,6 +165,9 @@ impl Post {
                 }
             }
         }
+        for body in conversation.incoming.arrived.drain(..) {
+            self.inbox.store(now, pair, body, &mut self.effects);
+        }
         self.handle_timeout(now);
     }
 
@@ -195,25 +205,22 @@ impl Post {
 
     /// Oldest first.
     pub fn inbox(&self) -> Vec<InboxEntry> {
-        let conversations = self.conversations.iter().map(|(pair, conversation)| {
-            conversation.incoming.inbox.iter().map(|stored| {
-                let text = Text { sender: pair.peer, recipient: pair.own, body: stored.body.clone() };
-                (stored.at, InboxEntry { text, stored_at: stored.at })
-            })
-        });
-        interleave(conversations)
+        self.inbox.entries().collect()
     }
 
     /// Oldest first.
     pub fn outbox(&self) -> Vec<OutboxEntry> {
         let conversations = self.conversations.iter().map(|(pair, Conversation { outgoing, .. })| {
-            outgoing.outbox.iter().zip(0..).map(|(written, position)| {
+            let kept =
+                outgoing.outbox.iter().zip(0..).filter(|(written, _)| written.folder != Folder::Deleted);
+            kept.map(|(written, position)| {
                 let text = Text { sender: pair.own, recipient: pair.peer, body: written.body.clone() };
                 let (on_its_way, delivered) = (outgoing.is_on_its_way(position), position < outgoing.acked);
                 (
                     written.at,
                     OutboxEntry {
                         request: written.request,
+                        folder: written.folder,
                         text,
                         written_at: written.at,
                         on_its_way,

@@ -8,6 +8,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
+use crate::Folder;
 use crate::lineage::{Life, Reached};
 
 /// A member of this household, and someone they exchange texts with.
@@ -17,17 +18,21 @@ pub struct Pair {
     pub peer: MemberId,
 }
 
+/// A deleted text keeps its row without the body: proofs name its life, and its request must not be taken again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Written {
     pub request: RequestId,
     pub life: Life,
     pub at: Time,
+    pub folder: Folder,
     pub body: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stored {
+    pub pair: Pair,
     pub at: Time,
+    pub folder: Folder,
     pub body: String,
 }
 
@@ -35,6 +40,8 @@ pub struct Stored {
 pub const OUTBOX: Table<(Pair, u64), Written> = Table::new(0x30);
 /// How many of a conversation's texts are acknowledged.
 pub const ACKED: Table<Pair, u64> = Table::new(0x31);
-/// By order of arrival in the conversation.
-pub const INBOX: Table<(Pair, u64), Stored> = Table::new(0x32);
+/// By order of arrival at the handset.
+pub const INBOX: Table<u64, Stored> = Table::new(0x32);
 pub const REACHED: Table<Pair, Reached> = Table::new(0x33);
+/// How many texts had arrived when one was last deleted, so that its number is not used again.
+pub const ARRIVED: Table<(), u64> = Table::new(0x34);

@@ -3,7 +3,7 @@ mod valley;
 use harrow_base::radio::Purpose;
 use harrow_base::{RequestId, Time};
 use harrow_charter::{MemberId, Urgency};
-use harrow_post::{INBOX_TEXTS_PER_SENDER_MAX, Text, TextError};
+use harrow_post::{Folder, Text, TextError};
 use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
 
 const MINUTE: u64 = 60;
@@ -73,7 +73,7 @@ fn members_of_one_household_have_their_own_texts() {
     valley.write(CAT, CAT, "Note to self");
     valley.run(1);
     assert_eq!(valley.inbox(DAN), ["For Dan"]);
-    assert_eq!(valley.inbox(CAT), ["Note to self", "For Cat"]);
+    assert_eq!(valley.inbox(CAT), ["For Cat", "Note to self"]);
     assert!(valley.post(CAT).is_settled());
 }
 
@@ -231,19 +231,53 @@ fn texts_written_across_many_restarts_out_of_range_all_arrive() {
 }
 
 #[test]
-fn a_full_inbox_makes_only_that_sender_wait() {
+fn no_count_of_texts_holds_up_the_next() {
     let mut valley = Valley::new(0);
-    for number in 0..=INBOX_TEXTS_PER_SENDER_MAX {
-        valley.write(ANN, BOB, &number.to_string());
-    }
-    valley.write(CAT, BOB, "Hello");
+    let bodies: Vec<_> = (0..6000).map(|number| number.to_string()).collect();
+    bodies.iter().for_each(|body| valley.write(ANN, BOB, body));
     valley.run(HOUR);
-    assert!(!valley.post(ANN).is_settled() && valley.post(CAT).is_settled());
-    let now = valley.now;
-    valley.post(BOB).delete_texts(now, ANN, BOB);
-    valley.run(HOUR);
-    assert_eq!(valley.inbox(BOB), ["Hello".into(), INBOX_TEXTS_PER_SENDER_MAX.to_string()]);
     assert!(valley.is_settled());
+    assert_eq!(valley.inbox(BOB), bodies);
+}
+
+#[test]
+fn a_deleted_text_does_not_come_again_and_its_number_is_not_used_again() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Keep");
+    valley.write(ANN, BOB, "Delete");
+    valley.back_up(ANN);
+    valley.run(HOUR);
+    valley.move_texts(BOB, Folder::Archived, &[0], &[]);
+    valley.move_texts(BOB, Folder::Deleted, &[1], &[]);
+
+    valley.restart(BOB);
+    valley.restore(ANN);
+    valley.write(ANN, BOB, "New");
+    valley.run(HOUR);
+    assert!(valley.is_settled());
+    let inbox: Vec<_> = valley.post(BOB).inbox().into_iter().map(|it| (it.number, it.folder)).collect();
+    assert_eq!(inbox, [(0, Folder::Archived), (2, Folder::Current)]);
+    assert_eq!(valley.inbox(BOB), ["Keep", "New"]);
+}
+
+#[test]
+fn a_sender_can_delete_only_what_was_delivered_and_the_conversation_goes_on() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Delivered");
+    valley.run(HOUR);
+    valley.write(ANN, BOB, "Waiting");
+    valley.take_air();
+    let written = valley.post(ANN).outbox();
+    valley.move_texts(ANN, Folder::Deleted, &[], &[written[0].request, written[1].request]);
+
+    valley.restart(ANN);
+    let now = valley.now;
+    valley.post(ANN).write(now, written[0].request, written[0].text.clone()).unwrap();
+    valley.run(HOUR);
+    let outbox: Vec<_> =
+        valley.post(ANN).outbox().into_iter().map(|it| (it.text.body, it.delivered)).collect();
+    assert_eq!(outbox, [("Waiting".into(), true)]);
+    assert_eq!(valley.inbox(BOB), ["Delivered", "Waiting"]);
 }
 
 #[test]

@@ -1,6 +1,9 @@
 use anyhow::Result;
+use harrow_daemon::Visit;
 use harrow_daemon::api::forms::{Incoming, NewText, Outgoing};
 use harrow_daemon::api::steward::forms::Notice;
+use harrow_daemon::api::texts::{Move, Moved};
+use harrow_node::TextFolder;
 
 use super::handset::{Handset, Request};
 
@@ -14,9 +17,24 @@ pub enum Command {
         request: Request,
     },
     /// List the texts that have arrived
-    Inbox(Handset),
+    Inbox(Listing),
     /// List the texts that were written here, and how far each has got
-    Sent(Handset),
+    Sent(Listing),
+    /// Move the texts to and from a member into the archive
+    Archive {
+        with: String,
+        /// Bring them back instead
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Delete the texts to and from a member, on this handset. Any that are not yet delivered are kept
+    DeleteTexts {
+        with: String,
+        #[command(flatten)]
+        listing: Listing,
+    },
     /// List every member's name
     Directory(Handset),
     /// Ask a relay for any changes to the directory that this handset has missed
@@ -25,13 +43,53 @@ pub enum Command {
     Notices(Handset),
 }
 
+#[derive(clap::Args)]
+pub struct Listing {
+    /// The archived texts, instead of the current ones
+    #[arg(long)]
+    archived: bool,
+    #[command(flatten)]
+    handset: Handset,
+}
+
+impl Listing {
+    fn path(&self, list: &str) -> String {
+        format!("/v1/{list}?archived={}", self.archived)
+    }
+
+    async fn move_conversation(&self, with: &str, to: TextFolder) -> Result<()> {
+        let work = async |visit: &Visit| {
+            let received: Vec<Incoming> = visit.get(&self.path("inbox")).await?;
+            let sent: Vec<Outgoing> = visit.get(&self.path("texts")).await?;
+            let received = received.iter().filter(|it| it.text.sender == with).map(|it| it.number).collect();
+            let sent = sent.iter().filter(|it| it.text.recipient == with).map(|it| it.id).collect();
+            visit.post("/v1/texts/move", &Move { to, received, sent }).await
+        };
+        let done = match to {
+            TextFolder::Current => "brought back",
+            TextFolder::Archived => "archived",
+            TextFolder::Deleted => "deleted",
+        };
+        self.handset.print(&self.handset.visit(work).await?, |Moved { moved, undelivered }| match undelivered
+        {
+            0 => format!("texts {done}: {moved}"),
+            _ => format!("texts {done}: {moved}; kept until they are delivered: {undelivered}"),
+        })
+    }
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Text { recipient, body, request: Request { id, handset } } => {
             handset.post("/v1/texts", &NewText { id, sender: None, recipient, body }, outgoing).await
         }
-        Command::Inbox(handset) => handset.list("/v1/inbox", incoming).await,
-        Command::Sent(handset) => handset.list("/v1/texts", outgoing).await,
+        Command::Inbox(listing) => listing.handset.list(&listing.path("inbox"), incoming).await,
+        Command::Sent(listing) => listing.handset.list(&listing.path("texts"), outgoing).await,
+        Command::Archive { with, undo, handset } => {
+            let to = if undo { TextFolder::Current } else { TextFolder::Archived };
+            Listing { archived: undo, handset }.move_conversation(&with, to).await
+        }
+        Command::DeleteTexts { with, listing } => listing.move_conversation(&with, TextFolder::Deleted).await,
         Command::Directory(handset) => handset.list("/v1/directory", String::clone).await,
         Command::Refresh(handset) => handset.post("/v1/directory/refresh", &(), |()| "asked".into()).await,
         Command::Notices(handset) => handset.list("/v1/notices", |it: &Notice| it.body.clone()).await,

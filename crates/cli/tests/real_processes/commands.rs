@@ -45,6 +45,14 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
     eventually("m3 has the text", || {
         succeeds(&mut valley.on("h3", &["inbox"])) == "m1 to m3: Très bon  [2J\n"
     });
+    let h3 = |arguments: &[&str]| succeeds(&mut valley.on("h3", arguments));
+    assert_eq!(h3(&["archive", "m1"]), "texts archived: 1\n");
+    assert_eq!(h3(&["inbox"]), "nothing yet\n");
+    assert!(h3(&["inbox", "--archived"]).contains("Très bon"));
+    assert_eq!(h3(&["archive", "m1", "--undo"]), "texts brought back: 1\n");
+    assert_eq!(h3(&["delete-texts", "m2"]), "texts deleted: 0\n");
+    assert_eq!(h3(&["delete-texts", "m1"]), "texts deleted: 1\n");
+    assert_eq!([h3(&["inbox"]), h3(&["inbox", "--archived"])], ["nothing yet\n"; 2]);
 
     let json = |command: &mut Command| serde_json::from_str::<Value>(&succeeds(command)).unwrap();
     assert_eq!(json(&mut valley.on("h2", &["balance", "--json"]))[0]["amount"], 320);

@@ -77,6 +77,7 @@ impl Text {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Incoming {
+    pub number: u64,
     #[serde(flatten)]
     pub text: Text,
     pub stored_s: f64,
@@ -84,7 +85,11 @@ pub struct Incoming {
 
 impl Incoming {
     pub fn new(charter: &Charter, entry: InboxEntry) -> Self {
-        Self { text: Text::new(charter, entry.text), stored_s: entry.stored_at.as_secs_f64() }
+        Self {
+            number: entry.number,
+            text: Text::new(charter, entry.text),
+            stored_s: entry.stored_at.as_secs_f64(),
+        }
     }
 }
 

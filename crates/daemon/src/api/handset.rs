@@ -13,11 +13,11 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, Notice, OutboxEntry, Payment, Purchase, Request, Text};
+use harrow_node::{Handset, Notice, Payment, Purchase, Request};
 use serde::Deserialize;
 
 use super::phones::{self, Pairing};
-use super::{Caller, Household, Problem, Reply, account, forms, locks, steward, till};
+use super::{Caller, Household, Problem, Reply, account, forms, locks, steward, texts, till};
 use crate::Dated;
 use crate::driver::Turn;
 
@@ -32,8 +32,6 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .route("/v1/status", get(status))
         .route("/v1/directory", get(directory))
         .route("/v1/balances", get(balances))
-        .route("/v1/inbox", get(inbox))
-        .route("/v1/texts", get(texts).post(write))
         .route("/v1/payments", get(payments).post(pay))
         .route("/v1/payments/{id}/release", post(release))
         .route("/v1/takings", get(takings))
@@ -42,6 +40,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(locks::routes())
         .merge(phones::routes(pairing).route_layer(unlocked))
         .merge(steward::routes())
+        .merge(texts::routes())
         .merge(till::routes())
         .with_state(household)
         .merge(harrow_pages::routes("member"))
@@ -66,20 +65,6 @@ async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
     Ok(Json(caller.handle.ask(ask).await?))
 }
 
-async fn inbox(caller: Caller) -> Reply<Vec<forms::Incoming>> {
-    let entries = caller.handle.ask(|turn| turn.node.inbox()).await?;
-    let (sees, charter) = (caller.sees(), caller.charter());
-    let seen = entries.into_iter().filter(|entry| sees(entry.text.recipient));
-    Ok(Json(seen.map(|entry| forms::Incoming::new(&charter, entry)).collect()))
-}
-
-async fn texts(caller: Caller) -> Reply<Vec<forms::Outgoing>> {
-    let entries = caller.handle.ask(|turn| turn.node.outbox()).await?;
-    let (sees, charter) = (caller.sees(), caller.charter());
-    let seen = entries.into_iter().filter(|entry| sees(entry.text.sender));
-    Ok(Json(seen.map(|entry| forms::Outgoing::new(&charter, entry)).collect()))
-}
-
 async fn payments(caller: Caller) -> Reply<Vec<forms::Payment>> {
     let payments = caller.handle.ask(|turn| turn.node.payments()).await?;
     let (sees, charter) = (caller.sees(), caller.charter());
@@ -92,21 +77,6 @@ async fn takings(caller: Caller) -> Reply<Vec<forms::Taking>> {
     let (sees, charter) = (caller.sees(), caller.charter());
     let seen = takings.into_iter().filter(|taking| sees(taking.payee));
     Ok(Json(seen.map(|taking| forms::Taking::new(&charter, taking)).collect()))
-}
-
-async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>) -> Reply<forms::Outgoing> {
-    let Json(form) = form?;
-    let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
-    let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
-    let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
-    Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
-}
-
-pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {
-    let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
-    made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
-    let entry = turn.node.outbox().into_iter().find(|entry| entry.request == id);
-    entry.filter(|entry| entry.text == text).ok_or_else(|| taken(id))
 }
 
 async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection>) -> Reply<forms::Payment> {

@@ -16,7 +16,8 @@ use serde::Deserialize;
 
 use super::account::payments_of;
 use super::forms::{self, NewRefund, NewSale, SaleState};
-use super::handset::{amount, key_in_payment, key_in_text, taken};
+use super::handset::{amount, key_in_payment, taken};
+use super::texts::key_in_text;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::money;

@@ -15,7 +15,7 @@ import { invite, phones, unpair, unpaired } from "./phones.js";
 import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
-import { chat, showUnread, texts, write } from "./texts.js";
+import { chat, showUnread, texts, tidy, write } from "./texts.js";
 import { till } from "./till.js";
 
 /** Some things change without a notice, such as why a payment is pending. */
@@ -60,7 +60,7 @@ async function start() {
   Object.assign(me, { name: own.member, hasPin: own.has_pin, clock: household.clock });
   if (own.has_pin) lockWhenIdle();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
-  const views = { home, statement, texts, write, chat, pay, confirm, payment, till, ask, sale, code, receipt, refund };
+  const views = { home, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
   return run({ views: { ...views, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 

@@ -1,9 +1,9 @@
 // Conversations. A stall's request for payment is a text too, which gets a button.
 
 import { freshId, get, post } from "../shared/api.js";
-import { form, h, icon, showEach, theirs } from "../shared/dom.js";
-import { money, readMoney } from "../shared/format.js";
-import { link, wake } from "../shared/shell.js";
+import { action, form, h, icon, showEach, theirs } from "../shared/dom.js";
+import { money, plural, readMoney } from "../shared/format.js";
+import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, personRow, stateBadge, time } from "./me.js";
 
@@ -11,14 +11,14 @@ const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*))?$/s;
 const TEXTS_SHOWN = 200;
 const SEND = "M4 12l16-8-6 16-3-7z";
 
-// The browser outlives the session, so it keeps only a count, and not whom the member has heard from.
+// The browser outlives the session, so it keeps only the number of the first unread text, and not whom the member has heard from.
 const readKey = () => `read by ${me.name}`;
 const opened = new Map();
-const isUnread = (text, place) => place >= Math.max(localStorage[readKey()] ?? 0, opened.get(text.sender) ?? 0);
+const isUnread = ({ number, sender }) => number >= Math.max(localStorage[readKey()] ?? 0, opened.get(sender) ?? 0);
+const nextNumber = () => (me.inbox.at(-1)?.number ?? -1) + 1;
 
 export function showUnread() {
-  const first = me.inbox.findIndex(isUnread);
-  localStorage[readKey()] = first < 0 ? me.inbox.length : first;
+  localStorage[readKey()] = me.inbox.find(isUnread)?.number ?? nextNumber();
   document.querySelector("nav [data-view=texts]").dataset.count = me.inbox.filter(isUnread).length || "";
 }
 
@@ -27,24 +27,28 @@ function progress({ delivered, on_its_way }) {
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
 }
 
-/** Every text in or out, oldest first. */
-async function allTexts() {
-  const got = me.inbox.map((text, place) => ({ name: text.sender, body: text.body, at_s: text.stored_s, unread: isUnread(text, place) }));
-  const sent = (await get("/v1/texts")).map((text) => ({ name: text.recipient, body: text.body, at_s: text.written_s, progress: progress(text) }));
+/** Every current text in or out, or every archived one, oldest first. */
+async function allTexts(archived) {
+  const inbox = archived ? await get("/v1/inbox", { archived }) : me.inbox;
+  const got = inbox.map((text) => ({ number: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unread: !archived && isUnread(text) }));
+  const sent = (await get("/v1/texts", { archived })).map((text) => ({ id: text.id, name: text.recipient, body: text.body, at_s: text.written_s, progress: progress(text) }));
   return [...got, ...sent].sort((one, other) => one.at_s - other.at_s);
 }
 
-export function texts() {
-  const rows = h("ul.rows", { "data-empty": "No texts yet." });
+export function texts({ archived }) {
+  const rows = h("ul.rows", { "data-empty": archived ? "Nothing is archived." : "No texts yet." });
   const row = ({ name, body, at_s, progress, unread }) =>
-    personRow(link("chat", { name }), name, [progress && "You: ", theirs(body)],
+    personRow(link("chat", { name, archived }), name, [progress && "You: ", theirs(body)],
       h("small", {}, time(at_s)), unread ? h("span.count", {}, `${unread} new`) : progress && h("small", {}, progress));
   return {
-    title: "Texts",
-    body: [h("a.button", { href: link("write") }, "Write a text"), rows],
+    title: archived ? "Archived texts" : "Texts",
+    back: archived && link("texts"),
+    body: archived ? rows : [
+      h("a.button", { href: link("write") }, "Write a text"), rows,
+      h("a.button.plain", { href: link("texts", { archived: true }) }, "Archived texts")],
     async refresh() {
       const last = new Map();
-      for (const text of await allTexts()) last.set(text.name, { ...text, unread: (last.get(text.name)?.unread ?? 0) + !!text.unread });
+      for (const text of await allTexts(archived)) last.set(text.name, { ...text, unread: (last.get(text.name)?.unread ?? 0) + !!text.unread });
       showEach(rows, [...last.values()].sort((one, other) => other.at_s - one.at_s).slice(0, TEXTS_SHOWN), row);
     },
   };
@@ -100,7 +104,7 @@ function composer(name) {
     h("button", { "aria-label": "Send" }, icon(SEND))));
 }
 
-export function chat({ name = "" }) {
+export function chat({ name = "", archived }) {
   const log = h("div.log", { role: "log", "aria-label": "Conversation", tabindex: 0 });
   let shown = TEXTS_SHOWN;
   const onclick = () => {
@@ -110,16 +114,42 @@ export function chat({ name = "" }) {
   const older = h("button.plain.small", { onclick }, "Show older");
   return {
     title: theirs(name),
-    back: link("texts"),
+    back: link("texts", { archived }),
     tab: "texts",
-    body: [h("div.scroller", {}, log, older), composer(name)],
+    body: [
+      h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? "Bring back or delete" : "Archive or delete"),
+      h("div.scroller", {}, log, older), !archived && composer(name)],
     async refresh() {
-      opened.set(name, me.inbox.length);
+      if (!archived) opened.set(name, nextNumber());
       showUnread();
-      const conversation = (await allTexts()).filter((text) => text.name === name);
+      const conversation = (await allTexts(archived)).filter((text) => text.name === name);
       markRequests(conversation, await get("/v1/payments"));
       showEach(log, conversation.slice(-shown), bubble);
       older.hidden = conversation.length <= shown;
     },
+  };
+}
+
+/** Acts on the conversation as it was when this view opened, so a text that comes meanwhile is left alone. */
+export async function tidy({ name = "", archived }) {
+  const all = (await allTexts(archived)).filter((text) => text.name === name);
+  const received = all.filter((text) => !text.progress).map((text) => text.number);
+  const sent = all.filter((text) => text.progress === "Delivered").map((text) => text.id);
+  const count = received.length + sent.length;
+  const move = (to) => async () => {
+    await post("/v1/texts/move", { to, received, sent });
+    me.inbox = await get("/v1/inbox");
+    go("texts", {}, { replace: true });
+  };
+  return {
+    title: theirs(name),
+    back: link("chat", { name, archived }),
+    tab: "texts",
+    body: [
+      h("p", {}, "Archived texts stay on this handset, out of the list. Deleted ones cannot be brought back. ", theirs(name), " keeps their own copy."),
+      count < all.length && h("p.note.waiting", {}, `${plural(all.length - count, "text")} of yours will stay until delivered.`),
+      archived ? action(`Bring back ${plural(count, "text")}`, move("current")) : action(`Archive ${plural(count, "text")}`, move("archived")),
+      action(`Delete ${plural(count, "text")} for good`, move("deleted"), ".danger"),
+    ],
   };
 }

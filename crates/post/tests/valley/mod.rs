@@ -12,7 +12,7 @@ use harrow_charter::{
     Address, Amount, Charter, Counts, HandsetId, Member, MemberId, Numbering, Parcel, Site, SiteId, Survey,
     WardId,
 };
-use harrow_post::{Notice, Post, Text};
+use harrow_post::{Folder, Notice, Post, Text};
 use rand::{Rng, SeedableRng};
 
 pub const ANN: MemberId = MemberId(0);
@@ -135,6 +135,11 @@ impl Valley {
         let cuts = std::mem::take(&mut self.cuts_next_write);
         self.act(index, |post, now| post.write(now, RequestId(request as u64), text).unwrap());
         self.cuts_next_write = cuts;
+    }
+
+    pub fn move_texts(&mut self, member: MemberId, to: Folder, received: &[u64], sent: &[RequestId]) {
+        let (received, sent) = (received.iter().copied().collect(), sent.iter().copied().collect());
+        self.act(handset_of(member), |post, _| post.move_texts(to, &received, &sent));
     }
 
     pub fn deliver(&mut self, sent: &Sent) {

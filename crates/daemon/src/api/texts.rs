@@ -1,0 +1,112 @@
+//! A member's texts: listing, writing, archiving and deleting.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, Query};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_base::RequestId;
+use harrow_charter::MemberId;
+use harrow_node::{Handset, OutboxEntry, Request, Text, TextFolder};
+use serde::{Deserialize, Serialize};
+
+use super::handset::taken;
+use super::{Caller, Household, Problem, Reply, forms};
+use crate::driver::Turn;
+
+/// Room for the ids of a million texts.
+const MOVE_BYTES_MAX: usize = 21 << 20;
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/inbox", get(inbox))
+        .route("/v1/texts", get(outbox).post(write))
+        .route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Listing {
+    archived: bool,
+}
+
+impl Listing {
+    fn folder(&self) -> TextFolder {
+        if self.archived { TextFolder::Archived } else { TextFolder::Current }
+    }
+}
+
+/// Texts are named one by one, so that none is deleted that arrived after the member last looked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Move {
+    pub to: TextFolder,
+    /// Numbers from the inbox.
+    #[serde(default)]
+    pub received: BTreeSet<u64>,
+    /// Ids of texts that were written here.
+    #[serde(default)]
+    pub sent: BTreeSet<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Moved {
+    pub moved: usize,
+    /// Those that stay where they were, since they have yet to be delivered.
+    pub undelivered: usize,
+}
+
+async fn inbox(
+    caller: Caller,
+    listing: Result<Query<Listing>, QueryRejection>,
+) -> Reply<Vec<forms::Incoming>> {
+    let (folder, entries) = (listing?.folder(), caller.handle.ask(|turn| turn.node.inbox()).await?);
+    let (sees, charter) = (caller.sees(), caller.charter());
+    let seen = entries.into_iter().filter(|entry| entry.folder == folder && sees(entry.text.recipient));
+    Ok(Json(seen.map(|entry| forms::Incoming::new(&charter, entry)).collect()))
+}
+
+async fn outbox(
+    caller: Caller,
+    listing: Result<Query<Listing>, QueryRejection>,
+) -> Reply<Vec<forms::Outgoing>> {
+    let (folder, entries) = (listing?.folder(), caller.handle.ask(|turn| turn.node.outbox()).await?);
+    let (sees, charter) = (caller.sees(), caller.charter());
+    let seen = entries.into_iter().filter(|entry| entry.folder == folder && sees(entry.text.sender));
+    Ok(Json(seen.map(|entry| forms::Outgoing::new(&charter, entry)).collect()))
+}
+
+async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>) -> Reply<forms::Outgoing> {
+    let Json(form) = form?;
+    let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
+    let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
+    let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
+    Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
+}
+
+pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {
+    let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
+    made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
+    let entry = turn.node.outbox().into_iter().find(|entry| entry.request == id);
+    entry.filter(|entry| entry.text == text).ok_or_else(|| taken(id))
+}
+
+async fn move_texts(caller: Caller, form: Result<Json<Move>, JsonRejection>) -> Reply<Moved> {
+    let (Json(form), sees) = (form?, caller.sees());
+    Ok(Json(caller.handle.ask(move |turn| move_seen(turn, &form, sees)).await??))
+}
+
+fn move_seen(turn: Turn<Handset>, form: &Move, sees: impl Fn(MemberId) -> bool) -> Result<Moved, Problem> {
+    let (mut received, mut sent) = (turn.node.inbox(), turn.node.outbox());
+    received.retain(|entry| form.received.contains(&entry.number) && sees(entry.text.recipient));
+    sent.retain(|entry| form.sent.contains(&entry.request.0) && sees(entry.text.sender));
+    if form.to == TextFolder::Deleted {
+        turn.store.blank_texts(&received)?;
+    }
+    let numbers = received.iter().map(|entry| entry.number).collect();
+    turn.node.move_texts(turn.now, form.to, &numbers, &sent.iter().map(|entry| entry.request).collect());
+    let undelivered = sent.iter().filter(|entry| !entry.delivered).count();
+    Ok(Moved { moved: received.len() + sent.len() - undelivered, undelivered })
+}

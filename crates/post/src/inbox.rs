@@ -1,0 +1,64 @@
+//! The texts that have arrived. Only the disk limits how many. Delivery never looks here: it goes by
+//! `Reached`, so a text that is deleted does not come again.
+
+use alloc::collections::BTreeMap;
+use alloc::string::String;
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk, Writes};
+
+use crate::store::{ARRIVED, INBOX, Pair, Stored};
+use crate::{Effects, Folder, InboxEntry, Notice, Text};
+
+pub struct Inbox {
+    texts: BTreeMap<u64, Stored>,
+    arrived: u64,
+}
+
+impl Inbox {
+    pub fn load(disk: &Disk) -> Result<Self, Damaged> {
+        let texts: BTreeMap<_, _> = INBOX.load(disk)?;
+        let noted = ARRIVED.load::<BTreeMap<_, _>>(disk)?.remove(&()).unwrap_or(0);
+        let arrived = texts.last_key_value().map_or(0, |(number, _)| number.saturating_add(1)).max(noted);
+        Ok(Self { texts, arrived })
+    }
+
+    pub fn store(&mut self, now: Time, pair: Pair, body: String, effects: &mut Effects) {
+        let stored = Stored { pair, at: now, folder: Folder::Current, body };
+        INBOX.put(&mut effects.writes, &self.arrived, &stored);
+        effects.notices.push(Notice::Stored(stored.text()));
+        self.texts.insert(self.arrived, stored);
+        self.arrived += 1;
+    }
+
+    pub fn move_to(&mut self, folder: Folder, number: u64, writes: &mut Writes) {
+        let Some(stored) = self.texts.get_mut(&number) else { return };
+        if folder == Folder::Deleted {
+            self.texts.remove(&number);
+            INBOX.remove(writes, &number);
+            ARRIVED.put(writes, &(), &self.arrived);
+        } else {
+            stored.folder = folder;
+            INBOX.put(writes, &number, stored);
+        }
+    }
+
+    pub fn pairs(&self) -> impl Iterator<Item = Pair> {
+        self.texts.values().map(|stored| stored.pair)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = InboxEntry> {
+        self.texts.iter().map(|(&number, stored)| InboxEntry {
+            number,
+            folder: stored.folder,
+            text: stored.text(),
+            stored_at: stored.at,
+        })
+    }
+}
+
+impl Stored {
+    fn text(&self) -> Text {
+        Text { sender: self.pair.peer, recipient: self.pair.own, body: self.body.clone() }
+    }
+}
