@@ -25,7 +25,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("A valley is running, each relay and handset as a process of its own, over simulated LoRa.");
         println!("Open this address in a browser. Ctrl-C ends it all.\n\n    {}\n", demo.link());
         println!("Or in another terminal:\n\n    export HARROW_HANDSET={}", demo.shopper().path().display());
-        println!("    harrow pay Bruno 3.20 --wait");
+        println!("    {} pay Bruno 3.20 --wait", std::env::current_exe()?.display());
         tokio::select! {
             biased;
             () = interrupted => Ok(()),
