@@ -148,3 +148,10 @@ fn spare_relays_come_before_the_spots_and_have_no_links() {
         charter.survey.link(SiteId(0), home).is_some() && charter.survey.link(SiteId(0), SiteId(7)).is_none()
     );
 }
+
+#[test]
+fn a_steward_cannot_put_their_own_agreeing_key_in_an_application() {
+    let mut application = BENS.apply();
+    application.card.0[96..128].copy_from_slice(&Card::of(&key(50)).0[96..128]);
+    assert_eq!(amend(&charter(), admit(VACANCY, "Ben", application)), Err(UnprovenKey));
+}

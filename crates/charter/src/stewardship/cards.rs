@@ -83,7 +83,8 @@ impl Words {
 
     pub fn apply(&self) -> Application {
         let (secret, recovery) = (Secret::from_seed(&self.seed(0)), self.fingerprint());
-        Application { card: Card::of(&secret), recovery, signature: secret.sign(&adoption(recovery)) }
+        let card = Card::of(&secret);
+        Application { signature: secret.sign(&adoption(&card, recovery)), card, recovery }
     }
 }
 
@@ -92,19 +93,21 @@ impl Words {
 pub struct Application {
     pub card: Card,
     pub recovery: Fingerprint,
-    /// By the card's key, so that the steward cannot slip in recovery words of their own.
+    /// Of the card and the fingerprint, by the card's signing key. So the steward can slip in neither
+    /// recovery words of their own, nor an agreeing key with which to read the member's texts.
     pub signature: Signature,
 }
 
 impl Application {
     /// `None` unless all of it was made by the holder of its key.
     pub fn enrolment(&self, verifier: &dyn Verifier) -> Option<Enrolment> {
-        let is_own =
-            |it: &Enrolment| it.key.signing.has_signed(adoption(self.recovery), &self.signature, verifier);
+        let is_own = |it: &Enrolment| {
+            it.key.signing.has_signed(adoption(&self.card, self.recovery), &self.signature, verifier)
+        };
         self.card.enrolment().filter(is_own)
     }
 }
 
-fn adoption(recovery: Fingerprint) -> Vec<u8> {
-    [&b"harrow recovery\0"[..], &recovery.0].concat()
+fn adoption(card: &Card, recovery: Fingerprint) -> Vec<u8> {
+    [&b"harrow application\0"[..], &card.0, &recovery.0].concat()
 }
