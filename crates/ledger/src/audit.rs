@@ -3,8 +3,11 @@
 //! Witnesses are seen at different moments, but each holds everything that its votes rested on. So the
 //! certificates of all of them together have no gaps, and every payment in them has both its sides.
 //! Where a ward has closed its books, the totals that five of it signed stand in for the older certificates.
+//!
+//! The verdict is the list of findings. The checks are that every certificate verifies, that no number has two
+//! certificates or none, that no balance is below its limit, and that credits equal debits.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -35,6 +38,7 @@ pub fn audit<'a>(
     let mut findings = Vec::new();
     let mut verified = BTreeMap::new();
     let mut settled: BTreeMap<(MemberId, Seq), Order> = BTreeMap::new();
+    let mut rivals = BTreeSet::new();
     let mut closed: BTreeMap<WardId, ClosedBooks> = BTreeMap::new();
     for (relay, disk) in disks {
         let relay = charter.relay_name(relay);
@@ -60,6 +64,7 @@ pub fn audit<'a>(
             }
             for (_, order) in certificate.certified() {
                 if settled.entry((order.payer, order.seq)).or_insert(*order) != order {
+                    rivals.insert(*order);
                     let payer = &charter.member(order.payer).name;
                     findings.push(format!(
                         "{relay} holds a second certificate for {payer}'s number {}",
@@ -83,6 +88,7 @@ pub fn audit<'a>(
             *balances.entry(payee).or_default() += order.amount();
         }
     }
+    findings.extend(credit_rivals(&rivals, &mut balances));
     for (&member, balance) in &balances {
         let orders = settled.range((member, 0)..=(member, Seq::MAX)).map(|(_, order)| order);
         let heeded = orders.filter_map(Order::heeded).max().max(carried(member).heeded);
@@ -91,6 +97,16 @@ pub fn audit<'a>(
         }
     }
     Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings }
+}
+
+/// A ward debits a payer once for each number, but a payee can spend any certificate. So a second one
+/// at a number is a credit with no debit. Returns a finding unless the balances then sum to zero.
+pub fn credit_rivals(rivals: &BTreeSet<Order>, balances: &mut BTreeMap<MemberId, i128>) -> Option<String> {
+    for (payee, amount) in rivals.iter().filter_map(Order::payment) {
+        *balances.entry(payee).or_default() += i128::from(amount);
+    }
+    let sum: i128 = balances.values().sum();
+    (sum != 0).then(|| format!("the balances sum to {sum} hundredths, and not to zero"))
 }
 
 /// Adds both sides of a ward's closed payments to the balances. Returns a finding if they are not equal.

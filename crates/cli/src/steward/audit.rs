@@ -2,11 +2,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use harrow_charter::QUORUM;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::{Folder, Snapshot, money, relay_of};
 use serde_json::json;
 
-/// Verify the certificates on the relays' disks, and list every balance and their sum
+/// Check the relays' disks for false, double and missing certificates and passed limits, and list every balance
 #[derive(clap::Args)]
 pub struct Args {
     /// The relays' folders, running or not. Handsets' folders among them are passed over
@@ -33,6 +34,14 @@ pub fn run(args: Args) -> Result<()> {
     let charter = harrow_node::latest_charter(&charter, &Pairings, disks.values()).unwrap_or(charter);
     let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
     audit.findings.append(&mut unread);
+    for (number, ward) in charter.wards.iter().enumerate() {
+        let read = ward.seats.iter().filter(|seat| disks.contains_key(seat)).count();
+        if read < QUORUM {
+            audit
+                .findings
+                .push(format!("only {read} witnesses of ward {number} were read: it takes {QUORUM}"));
+        }
+    }
 
     let balances = audit.balances.iter().map(|(&member, &balance)| (&charter.member(member).name, balance));
     let (sum, read, relays) = (audit.balances.values().sum::<i128>(), disks.len(), charter.relays.len());
@@ -47,7 +56,12 @@ pub fn run(args: Args) -> Result<()> {
         println!("{:<20} {:>14}", "sum", money::show(sum));
         println!("payments verified: {}, on the disks of {read} of {relays} relays", audit.payments);
         audit.findings.iter().for_each(|finding| println!("FOUND: {finding}"));
+        if audit.findings.is_empty() {
+            println!(
+                "in order: every certificate verifies, no number has two or none, and no limit is passed"
+            );
+        }
     }
-    ensure!(sum == 0 && audit.findings.is_empty(), "the books are not in order: see what was found");
+    ensure!(audit.findings.is_empty(), "the books are not in order: see what was found");
     Ok(())
 }

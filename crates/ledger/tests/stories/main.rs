@@ -1,5 +1,6 @@
 //! Stories between wallets and witnesses.
 
+mod audits;
 mod cheats;
 mod closing_the_books;
 mod dead_witnesses;

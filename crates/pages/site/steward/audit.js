@@ -15,7 +15,8 @@ const VERDICTS = {
 function headline({ finished, in_order, payments, sum, as_of_s }) {
   if (!finished) return h("p.note.waiting", {}, `Gathering certificates: ${plural(payments, "payment")} so far. This uses only spare airtime.`);
   const figures = `As of ${when(as_of_s, desk.clock)}, ${plural(payments, "payment")} were verified, and the balances sum to ${money(sum)}.`;
-  return in_order ? h("p.note.good", {}, h("strong", {}, "The books are in order. "), figures)
+  return in_order ? h("p.note.good", {}, h("strong", {}, "The books are in order. "), figures,
+    " No payment number has two certificates or none, no limit is passed, and the witnesses agree.")
     : h("p.note.bad", {}, h("strong", {}, "Something needs a look. "), figures);
 }
 

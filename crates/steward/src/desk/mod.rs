@@ -18,7 +18,7 @@ use harrow_ledger::Turn;
 
 use self::auditor::Auditor;
 use self::notices::Notices;
-pub use self::reckoning::{Audit, Entry, Verdict};
+pub use self::reckoning::{Audit, Entry, Verdict, reckon};
 use self::reports::Reports;
 use crate::gossip::accept;
 use crate::message::{Answer, Message, Question, Report};

@@ -1,13 +1,13 @@
-//! Adding the evidence up. Nothing goes in but certified payments and closed books, each with both its sides.
+//! Adding the evidence up. Nothing goes in but certified payments and closed books.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::{Amount, Charter, MemberId, QUORUM, RelayId, WardId};
-use harrow_ledger::audit::{bring_forward, carried};
+use harrow_ledger::audit::{bring_forward, carried, credit_rivals};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::Seq;
 
@@ -74,10 +74,12 @@ pub fn reckon<'a>(
     let mut findings: Vec<_> =
         closed.values().filter_map(|books| bring_forward(books, &mut brought_forward)).collect();
     let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();
+    let mut rivals = BTreeSet::new();
     for certificate in certificates {
         for (_, &order) in certificate.certified().filter(|(_, it)| it.seq >= carried(it.payer).open_from) {
             let account = accounts.entry(order.payer).or_default();
             if account.entry(order.seq).or_insert((order, certificate.batch.stamp)).0 != order {
+                rivals.insert(order);
                 findings.push(format!(
                     "{}'s number {} has two different certificates",
                     name(order.payer),
@@ -99,6 +101,7 @@ pub fn reckon<'a>(
         *balances.entry(payment.payer).or_default() -= i128::from(payment.amount);
         *balances.entry(payment.payee).or_default() += i128::from(payment.amount);
     }
+    findings.extend(credit_rivals(&rivals, &mut balances));
 
     // What came after the moment was gathered only in part, so it is held against nobody.
     for (&member, account) in &accounts {

@@ -1,0 +1,81 @@
+//! Each check of an audit can fail. Here five stolen relays certify what no sound ward would, and both the audit
+//! of the relays' disks and the steward's audit over the radio must say so.
+
+use std::collections::BTreeMap;
+
+use harrow_charter::signature::Pairings;
+use harrow_charter::{Address, QUORUM};
+use harrow_ledger::audit::{audit, certificates};
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::{Certificate, Objections, Order, Record, Stamp, Tally};
+use harrow_steward::desk::reckon;
+
+use crate::cheats::{order, submission};
+use crate::exchange::*;
+
+/// Each of Ann's orders is certified, and shown to one witness.
+fn forge(orders: &[Order]) -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, _, _| from != GUEST);
+    for (&order, witness) in orders.iter().zip(exchange.witnesses(ANN)) {
+        let (batch, mut tally) = (submission(&exchange, order, ANN).batch, Tally::default());
+        for (seat, relay) in exchange.charter.witnesses(ANN).iter().enumerate().take(QUORUM) {
+            tally.sign(&batch, seat, Objections::new(), &relay_secret(*relay), &exchange.charter);
+        }
+        exchange.say(
+            GUEST,
+            witness,
+            Message::Show { record: Record::Certificate(Certificate { batch, tally }) },
+        );
+    }
+    exchange.wait_s(60);
+    exchange
+}
+
+/// The sum of the balances and the findings, by each of the two audits.
+fn verdicts(orders: &[Order]) -> [(i128, String); 2] {
+    let exchange = forge(orders);
+    let held: Vec<_> = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).collect();
+    let by_desk = reckon(&exchange.charter, Stamp::at(exchange.now), &BTreeMap::new(), held.iter());
+    let by_disks = exchange.audit();
+    [(by_disks.balances, by_disks.findings), (by_desk.balances, by_desk.findings)]
+        .map(|(balances, findings)| (balances.values().sum(), findings.join("\n")))
+}
+
+#[test]
+fn an_audit_of_sound_books_finds_nothing() {
+    let sound = (0, String::new());
+    assert_eq!(verdicts(&[order(ANN, 0, BEN, 300), order(ANN, 1, CAT, 300)]), [sound.clone(), sound]);
+}
+
+#[test]
+fn an_audit_of_a_double_spend_does_not_sum_to_zero() {
+    for (sum, found) in verdicts(&[order(ANN, 0, BEN, 300), order(ANN, 0, CAT, 300)]) {
+        assert_eq!(sum, 300);
+        assert!(found.contains("member 0's number 0") && found.contains("sum to 300"), "{found}");
+    }
+}
+
+#[test]
+fn an_audit_finds_a_number_that_was_skipped() {
+    for (_, found) in verdicts(&[order(ANN, 0, BEN, 300), order(ANN, 2, CAT, 300)]) {
+        assert!(found.contains("member 0's number 1"), "{found}");
+    }
+}
+
+#[test]
+fn an_audit_finds_a_balance_below_its_limit() {
+    for (_, found) in verdicts(&[order(ANN, 0, BEN, LIMIT), order(ANN, 1, CAT, 1)]) {
+        assert!(found.contains("member 0 stands") && found.contains("below their limit"), "{found}");
+    }
+}
+
+#[test]
+fn an_audit_counts_no_certificate_that_does_not_verify() {
+    let mut exchange = forge(&[order(ANN, 0, BEN, 300)]);
+    let holder @ Address::Relay(relay) = exchange.witnesses(ANN)[0] else { unreachable!() };
+    exchange.charter.id[0] ^= 1;
+    let audit = audit(&exchange.charter, &Pairings, [(relay, &exchange.disks[&holder])]);
+    assert_eq!((audit.payments, audit.findings.len()), (0, 1));
+    assert!(audit.findings[0].contains("does not verify"));
+}
