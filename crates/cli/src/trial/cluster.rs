@@ -138,5 +138,5 @@ fn report(scenario: &Scenario, diaries: &[PathBuf], out: &Path) -> Result<()> {
     let (record, health) = harrow_cluster::merge(scenario, diaries)?;
     let summary = Summary::write(&title(out), scenario, &record, out)?;
     println!("the record and report.html are in {}\n\n{summary}\n{health}", out.display());
-    Ok(())
+    summary.verdict(&health.findings)
 }

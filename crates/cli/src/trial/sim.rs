@@ -116,7 +116,7 @@ fn play(args: &Args) -> anyhow::Result<()> {
     );
     println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
     print_health(&scenario, &run);
-    Ok(())
+    summary.verdict(&run.troubles)
 }
 
 pub fn progress_bar(length: u64) -> ProgressBar {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fmt, fs};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use harrow_scenario::promises::{self, Breach};
 use harrow_scenario::{Figures, Record, Scenario};
 
@@ -25,6 +25,13 @@ impl Summary {
             (out.join("report.html"), harrow_report::of_run(title, scenario, record, &figures, &breaches));
         fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { figures, breaches })
+    }
+
+    /// An error if a promise was broken, or if the run met any `troubles`, such as an audit's findings.
+    pub fn verdict(&self, troubles: &[String]) -> anyhow::Result<()> {
+        ensure!(self.breaches.is_empty(), "a promise was broken: see BROKEN above");
+        ensure!(troubles.is_empty(), "the run met trouble: {}", troubles[0]);
+        Ok(())
     }
 }
 

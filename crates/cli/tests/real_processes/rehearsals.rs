@@ -134,11 +134,25 @@ fn a_machine_that_dies_carries_on_from_its_disk_and_the_diaries_make_one_record(
         succeeds(&mut machine(number, "0"));
         rehearsal.0.path().join(format!("127.0.0.{number}/diaries"))
     });
-    succeeds(rehearsal.cluster("merged", &["--merge"]).args(diaries));
+    // The handsets were given no time after their restart to check their balances. Nothing else may be amiss.
+    let merged = rehearsal.cluster("merged", &["--merge"]).args(diaries).output().unwrap();
+    let summary = String::from_utf8(merged.stdout).unwrap();
+    let broken: Vec<_> = summary.lines().filter(|line| line.starts_with("BROKEN")).collect();
+    assert!(broken.iter().all(|line| line.contains("a handset shows the true balance")), "{summary}");
+    assert_eq!(merged.status.success(), broken.is_empty(), "{summary}");
     let history = std::fs::read_to_string(rehearsal.0.path().join("merged/history.jsonl")).unwrap();
     assert_eq!(
         (history.matches("\"received\"").count(), history.matches("\"completed\"").count()),
         (2, 2),
         "{history}"
     );
+}
+
+#[test]
+fn a_simulation_that_prints_broken_fails() {
+    let rehearsal = Rehearsal::of(&[(0.0, befall("off", "h1")), (1.0, text("stuck", "m2", "m1"))]);
+    let mut sim = harrow(&["sim", "--stop", "600", "--out"]);
+    let played = sim.args(["run", "scenario"]).current_dir(rehearsal.0.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&played.stdout).contains("BROKEN"));
+    assert!(!played.status.success());
 }
