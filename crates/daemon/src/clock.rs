@@ -27,13 +27,23 @@ impl Clock {
     }
 
     pub fn now(&self) -> Time {
-        let elapsed = Self::unix_now().saturating_sub(self.start());
+        self.at(Self::unix_now())
+    }
+
+    /// What it reads at this Unix time.
+    pub fn at(&self, unix: Duration) -> Time {
+        let elapsed = unix.saturating_sub(self.start());
         Time::from_secs_f64(self.start_reading_s + elapsed.as_secs_f64() * self.speed)
     }
 
     /// How long the machine must sleep for this clock to reach `time`.
     pub fn until(&self, time: Time) -> Duration {
-        self.date(time.as_secs_f64()).duration_since(SystemTime::now()).unwrap_or_default()
+        self.unix_at(time).saturating_sub(Self::unix_now())
+    }
+
+    /// The Unix time at which it reads `time`.
+    pub fn unix_at(&self, time: Time) -> Duration {
+        self.date(time.as_secs_f64()).duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     /// The machine's time at one of this clock's readings.

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Instant;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::radio::Heard;
@@ -11,6 +12,7 @@ use harrow_node::{Node, Output};
 use harrow_radio::{Event, Radio};
 use tokio::sync::{oneshot, watch};
 
+use crate::timekeeper::Timekeeper;
 use crate::{Clock, Folder, Lag, Store, StoreError};
 
 /// When this many wait, the radio's thread and the API's wait too.
@@ -47,7 +49,7 @@ enum Input<N, S> {
 }
 
 /// Each input comes with the time at which it began to wait.
-type Inputs<N, S> = mpsc::SyncSender<(Time, Input<N, S>)>;
+type Inputs<N, S> = mpsc::SyncSender<(Instant, Input<N, S>)>;
 
 /// How other threads reach the node.
 pub struct Handle<N> {
@@ -80,17 +82,24 @@ impl<N> Handle<N> {
     }
 }
 
+/// Why a state machine with a sound disk was stopped.
+enum Ending {
+    Unreachable,
+    ClockAhead,
+}
+
 type Boot<N> = Box<dyn Fn(&Disk, Start, Time) -> Result<N, Damaged>>;
 
 pub struct Driver<N, R: Radio> {
     folder: Folder,
     clock: Clock,
+    timekeeper: Timekeeper,
     boot: Boot<N>,
     radio: R,
-    inputs: mpsc::Receiver<(Time, Input<N, R::Signal>)>,
+    inputs: mpsc::Receiver<(Instant, Input<N, R::Signal>)>,
     last_notice: watch::Sender<u64>,
     now: Time,
-    /// How far the machine's clock has been set back since the start.
+    /// How far `now` has been set back in all. The radio is never restarted, so its time is ahead by this.
     set_back: Duration,
     lag: Lag,
 }
@@ -100,17 +109,20 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     pub fn new(
         folder: Folder,
         clock: Clock,
+        timekeeper: Timekeeper,
         boot: impl Fn(&Disk, Start, Time) -> Result<N, Damaged> + 'static,
         open_radio: impl FnOnce(Box<dyn Fn(R::Signal) -> bool + Send>) -> std::io::Result<R>,
     ) -> std::io::Result<(Self, Handle<N>)> {
         let (questions, inputs): (Inputs<N, R::Signal>, _) = mpsc::sync_channel(INPUTS_MAX);
         let signals = questions.clone();
-        let radio =
-            open_radio(Box::new(move |signal| signals.send((clock.now(), Input::Signal(signal))).is_ok()))?;
-        let send = Arc::new(move |question| drop(questions.send((clock.now(), Input::Question(question)))));
+        let radio = open_radio(Box::new(move |signal| {
+            signals.send((Instant::now(), Input::Signal(signal))).is_ok()
+        }))?;
+        let send =
+            Arc::new(move |question| drop(questions.send((Instant::now(), Input::Question(question)))));
         let (last_notice, watcher) = watch::channel(0);
         let (boot, now, set_back, lag) = (Box::new(boot), Time::ZERO, Duration::ZERO, Lag::default());
-        let driver = Self { folder, clock, boot, radio, inputs, last_notice, now, set_back, lag };
+        let driver = Self { folder, clock, timekeeper, boot, radio, inputs, last_notice, now, set_back, lag };
         Ok((driver, Handle { send, last_notice: watcher }))
     }
 
@@ -121,7 +133,11 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             let error = match self.start().and_then(|(node, store)| self.turn_over(node, store)) {
                 Err(StoreError::InUse) => return Err(StoreError::InUse),
                 Err(error) => error,
-                Ok(()) => return Ok(()),
+                Ok(Ending::Unreachable) => return Ok(()),
+                Ok(Ending::ClockAhead) => {
+                    self.set_clock_back();
+                    continue;
+                }
             };
             let halted = Halted(format!("{}: {error}", self.folder.database().display()));
             if last_said.replace(halted.clone()).as_ref() != Some(&halted) {
@@ -151,28 +167,28 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         }
     }
 
-    fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<(), StoreError> {
+    fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
         self.last_notice.send_replace(store.last_notice());
         self.carry_out(&mut node, &mut store)?;
-        loop {
-            let timeout = [node.poll_timeout(), self.radio.poll_timeout()].into_iter().flatten().min();
+        while !self.timekeeper.is_ahead() {
+            let timeout = [node.poll_timeout(), self.radio_timeout()].into_iter().flatten().min();
             let wake_at = timeout.unwrap_or(Time::NEVER);
             let (due, input) = match self.next_input(wake_at) {
-                Ok((came, input)) => (came + self.set_back, Some(input)),
+                Ok((came, input)) => (self.tick() - came.elapsed().mul_f64(self.clock.speed), Some(input)),
                 Err(RecvTimeoutError::Timeout) => (wake_at.max(self.now), None),
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Err(RecvTimeoutError::Disconnected) => return Ok(Ending::Unreachable),
             };
             let now = self.tick();
             let mut asker = None;
             match input {
-                Some(Input::Signal(signal)) => self.radio.handle_signal(now, signal),
+                Some(Input::Signal(signal)) => self.radio.handle_signal(now + self.set_back, signal),
                 Some(Input::Question(Question { ask, saved })) => {
                     let (is_radio_answering, lag) = (self.radio.is_answering(), self.lag);
                     ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag });
                     asker = Some(saved);
                 }
                 // Only when no input waits, since one of them may be the answer that seems overdue.
-                None => self.radio.handle_timeout(now),
+                None => self.radio.handle_timeout(now + self.set_back),
             }
             let is_stirred = self.stir(&mut node) || asker.is_some();
             let saved = if is_stirred { self.carry_out(&mut node, &mut store) } else { Ok(()) };
@@ -184,6 +200,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             let done = self.tick();
             self.lag.note(due, done);
         }
+        Ok(Ending::ClockAhead)
     }
 
     /// Hands the node what the radio has for it, and its timeout. Returns whether it may have outputs.
@@ -225,7 +242,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             self.last_notice.send_replace(store.last_notice());
         }
         let now = self.tick();
-        commands.into_iter().for_each(|command| self.radio.handle_command(now, command));
+        commands.into_iter().for_each(|command| self.radio.handle_command(now + self.set_back, command));
         Ok(())
     }
 
@@ -233,27 +250,41 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     fn sit_out(&mut self, halted: &Halted) {
         let until = self.tick() + HALT_WAIT.mul_f64(self.clock.speed);
         while self.now < until || self.radio.owes_answer() {
-            let wake_at = self.radio.poll_timeout().filter(|_| self.radio.owes_answer()).unwrap_or(until);
+            let wake_at = self.radio_timeout().filter(|_| self.radio.owes_answer()).unwrap_or(until);
             let input = self.next_input(wake_at);
             let now = self.tick();
             match input {
-                Ok((_, Input::Signal(signal))) => self.radio.handle_signal(now, signal),
+                Ok((_, Input::Signal(signal))) => self.radio.handle_signal(now + self.set_back, signal),
                 Ok((_, Input::Question(question))) => drop(question.saved.send(Err(halted.clone()))),
-                Err(_) => self.radio.handle_timeout(now),
+                Err(_) => self.radio.handle_timeout(now + self.set_back),
             }
             while self.radio.poll_event().is_some() {}
         }
     }
 
-    fn next_input(&self, wake_at: Time) -> Result<(Time, Input<N, R::Signal>), RecvTimeoutError> {
-        self.inputs.recv_timeout(self.clock.until(wake_at - self.set_back).min(SLEEP_MAX))
+    /// A state machine's time cannot go back, so the node restarts from its disk, as after a power cut.
+    fn set_clock_back(&mut self) {
+        let halted =
+            Halted("the system clock has been set back, so the node is restarting: ask again".into());
+        say(&halted.0);
+        self.sit_out(&halted);
+        let before = self.now;
+        self.timekeeper.step_back();
+        let now = self.tick();
+        self.set_back += before.since(now);
     }
 
-    /// If the machine's clock is set back, the node's neither goes back nor stands still, but runs ahead.
+    fn radio_timeout(&self) -> Option<Time> {
+        self.radio.poll_timeout().map(|timeout| timeout - self.set_back)
+    }
+
+    fn next_input(&mut self, wake_at: Time) -> Result<(Instant, Input<N, R::Signal>), RecvTimeoutError> {
+        let wait = self.clock.unix_at(wake_at).saturating_sub(self.timekeeper.now());
+        self.inputs.recv_timeout(wait.min(SLEEP_MAX))
+    }
+
     fn tick(&mut self) -> Time {
-        let reading = self.clock.now();
-        self.set_back = self.set_back.max(self.now.since(reading));
-        self.now = reading + self.set_back;
+        self.now = self.clock.at(self.timekeeper.now());
         self.now
     }
 }

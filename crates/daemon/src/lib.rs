@@ -20,6 +20,7 @@ pub mod settings;
 pub mod statement;
 mod store;
 pub mod till;
+pub mod timekeeper;
 pub mod welcome;
 pub mod wifi;
 pub mod words;

@@ -21,6 +21,7 @@ use crate::folder::entropy;
 use crate::pins::Pins;
 use crate::server::Server;
 use crate::settings::{HandsetSettings, Settings};
+use crate::timekeeper::{Reading, Timekeeper};
 use crate::{Folder, api};
 
 /// How long a radio may take to answer, in the machine's time.
@@ -41,6 +42,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
+        Timekeeper::new(Reading::now),
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
@@ -68,6 +70,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
+        Timekeeper::new(Reading::now),
         move |disk, start, now| {
             let mut handset = Handset::new(boot(&shared, disk, start, now), owner.clone())?;
             steward.clone().map(|secret| handset.open_desk(now, secret, disk, start)).transpose()?;

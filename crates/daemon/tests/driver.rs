@@ -2,6 +2,8 @@
 
 use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Table, Writes};
@@ -9,6 +11,7 @@ use harrow_base::radio::{Answer, Command, Frame, Heard, SpreadingFactor, Tuning}
 use harrow_base::{RequestId, Start, Time};
 use harrow_daemon::driver::{Driver, Handle};
 use harrow_daemon::settings::Settings;
+use harrow_daemon::timekeeper::{Reading, Timekeeper};
 use harrow_daemon::{Clock, Folder, Keys, Snapshot};
 use harrow_node::{Node, Notice, Output};
 use harrow_radio::{Event, Plan, Radio};
@@ -84,13 +87,20 @@ struct Running {
 
 impl Running {
     fn start(folder: &Folder) -> Self {
+        Self::start_with(folder, Reading::now)
+    }
+
+    fn start_with(folder: &Folder, read_clocks: impl Fn() -> Reading + Send + 'static) -> Self {
         let (folder, (spy, sent), (give, take)) = (folder.clone(), channel(), channel());
         let thread = thread::spawn(move || {
             let boot = |disk: &Disk, start, _| {
                 Ok(Toy { start, promises: PROMISES.load(disk)?, outputs: Vec::new() })
             };
             let (driver, handle) =
-                Driver::new(folder.clone(), CLOCK, boot, |_| Ok(Spy(folder, spy))).unwrap();
+                Driver::new(folder.clone(), CLOCK, Timekeeper::new(read_clocks), boot, |_| {
+                    Ok(Spy(folder, spy))
+                })
+                .unwrap();
             give.send(handle).unwrap();
             driver.run().unwrap();
         });
@@ -174,4 +184,73 @@ async fn a_damaged_database_is_set_aside_and_the_node_starts_empty() {
             "damage {number}"
         );
     }
+}
+
+/// A node on clocks that the test winds. They run on a second at each reading while `is_running`.
+struct Wound {
+    node: Running,
+    clocks: Arc<Mutex<(Reading, bool)>>,
+    _scratch: tempfile::TempDir,
+}
+
+impl Wound {
+    async fn start() -> Self {
+        let reading = Reading { monotonic: Instant::now(), unix: Duration::from_secs(1000) };
+        let (scratch, clocks) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new((reading, false))));
+        let shared = clocks.clone();
+        let node = Running::start_with(&new_folder(scratch.path()), move || {
+            let (reading, is_running) = &mut *shared.lock().unwrap();
+            let step = Duration::from_secs((*is_running).into());
+            (reading.monotonic, reading.unix) = (reading.monotonic + step, reading.unix + step);
+            *reading
+        });
+        node.promise(1).await;
+        Self { node, clocks, _scratch: scratch }
+    }
+
+    /// The node's time after so many seconds, if the system clock then reads `unix_s`.
+    async fn after(&self, seconds: u64, unix_s: u64) -> u64 {
+        {
+            let (reading, _) = &mut *self.clocks.lock().unwrap();
+            reading.monotonic += Duration::from_secs(seconds);
+            reading.unix = Duration::from_secs(unix_s);
+        }
+        self.node.handle.ask(|turn| turn.now.as_secs()).await.unwrap()
+    }
+}
+
+const YEAR_S: u64 = 365 * 86_400;
+
+#[tokio::test]
+async fn a_glitch_of_the_system_clock_is_not_believed() {
+    let wound = Wound::start().await;
+    assert_eq!(wound.after(10, 1010 + YEAR_S).await, 1010);
+    assert_eq!(wound.after(10, 1020).await, 1020);
+    assert_eq!(wound.after(60, 5).await, 1080);
+    assert_eq!(wound.after(10, 1090).await, 1090);
+    assert_eq!(wound.node.stop().await.0, Start::Founding);
+}
+
+#[tokio::test]
+async fn a_small_step_of_the_system_clock_is_followed_and_time_never_goes_back() {
+    let wound = Wound::start().await;
+    assert_eq!(wound.after(0, 1002).await, 1002);
+    assert_eq!(wound.after(0, 1000).await, 1002);
+    assert_eq!(wound.after(2, 1002).await, 1003);
+    assert_eq!(wound.after(10, 1012).await, 1012);
+}
+
+#[tokio::test]
+async fn a_node_follows_a_lasting_step_forward_and_restarts_to_follow_one_back() {
+    let wound = Wound::start().await;
+    wound.after(0, 1000 + YEAR_S).await;
+    assert_eq!(wound.after(60, 1060 + YEAR_S).await, 1060 + YEAR_S);
+
+    wound.after(0, 1060).await;
+    wound.clocks.lock().unwrap().1 = true;
+    for _ in 0..1000 {
+        let _ = wound.node.handle.ask(|_| ()).await;
+    }
+    assert!(wound.node.handle.ask(|turn| turn.now.as_secs()).await.unwrap() < YEAR_S);
+    assert_eq!(wound.node.stop().await, (Start::Restart, 1));
 }

@@ -1,0 +1,75 @@
+//! Clock discipline: the system clock says what time it is, but it can be stepped or can glitch, and a
+//! state machine's time must never go back. So the monotonic clock keeps the time, and follows the system clock
+//! as NTP does: a small offset is slewed, and a large one is stepped to only once it has lasted.
+
+use std::time::{Duration, Instant};
+
+use crate::Clock;
+
+/// The largest offset that is believed at once. Nodes' clocks may be this far out in any case.
+const STEP_THRESHOLD: Duration = Duration::from_secs(2);
+/// How long a larger offset must last. A machine that wakes from suspend is behind for so long.
+const STEPOUT: Duration = Duration::from_secs(30);
+
+/// Both of the machine's clocks at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub monotonic: Instant,
+    pub unix: Duration,
+}
+
+impl Reading {
+    pub fn now() -> Self {
+        Self { monotonic: Instant::now(), unix: Clock::unix_now() }
+    }
+}
+
+pub struct Timekeeper {
+    read: Box<dyn Fn() -> Reading>,
+    /// The disciplined time, when it was last asked for.
+    kept: Reading,
+    /// Since when the system clock has been beyond the threshold.
+    offset_since: Option<Instant>,
+    /// How far back the system clock has stayed.
+    step_back: Option<Duration>,
+}
+
+impl Timekeeper {
+    pub fn new(read: impl Fn() -> Reading + 'static) -> Self {
+        Self { kept: read(), read: Box::new(read), offset_since: None, step_back: None }
+    }
+
+    /// The Unix time. Only [`Self::step_back`] makes it go back.
+    pub fn now(&mut self) -> Duration {
+        let Reading { monotonic, unix: system } = (self.read)();
+        let elapsed = monotonic.duration_since(self.kept.monotonic);
+        let expected = self.kept.unix + elapsed;
+        let is_near = system.abs_diff(expected) <= STEP_THRESHOLD;
+        self.offset_since = (!is_near).then(|| self.offset_since.unwrap_or(monotonic));
+        let has_lasted = self.offset_since.is_some_and(|since| monotonic.duration_since(since) >= STEPOUT);
+        self.step_back = expected.checked_sub(system).filter(|_| has_lasted);
+        let unix = if is_near {
+            // A clock that is a little ahead runs at half speed until it is right.
+            system.max(expected - elapsed / 2)
+        } else if has_lasted && system > expected {
+            self.offset_since = None;
+            system
+        } else {
+            expected
+        };
+        self.kept = Reading { monotonic, unix };
+        unix
+    }
+
+    /// Whether the system clock has stayed far behind, so that the time should be set back.
+    pub fn is_ahead(&self) -> bool {
+        self.step_back.is_some()
+    }
+
+    /// Sets the time back if it is ahead. No state machine may be running.
+    pub fn step_back(&mut self) {
+        if let Some(offset) = self.step_back.take() {
+            (self.kept.unix, self.offset_since) = (self.kept.unix - offset, None);
+        }
+    }
+}
