@@ -83,6 +83,22 @@ with `--days 4`, where nothing is closed. That slowness is not mended.
 - A member's own finished payments are never dropped, at about 20 B of rows and a note each. The feed keeps 20,000 notices, and the steward's notices are capped at 20.
 - **The desk** copies the totals again at each audit that follows a closing.
 
+## A count that stopped texts
+
+An inbox took 5,000 texts from one sender and then no more, so that a flooder could not fill the disk. The reference valley's busiest
+pair would get there in 45 days, and nothing let a member delete. A higher count, or one in bytes, would only move the day, and dropping the
+oldest would lose texts that were acknowledged. So there is no count now. A flooder is slowed by airtime, is named on every text, and can be deleted.
+
+The other fixed sizes outside the mesh were then read through. None that was found stops a payment or a text. These can be reached:
+
+| bound | when | what happens |
+|---|---|---|
+| 256 lives of each sender | After 256 restarts that each wrote to one person | A backup older than that may deliver its unacknowledged texts again |
+| 20,000 notices in the feed | Several market days at the busiest stall | The oldest go. The lists do not rest on them |
+| 10,000 sales in a till | Five market days there | The oldest lose their notes, and never their payments |
+| 512 MB for a backup that is restored | Not in ten years, by estimate | It is turned down. Money comes back without it |
+| Memory | Texts, a row for each deleted text of one's own, one's payments and the steward's amendments are never dropped | Each list call of the API copies the whole list. Not measured at ten years' size |
+
 ## 65,000 members
 
 `crates/node/tests/largest_exchange.rs` builds a charter of 66,000 members and handsets, 1,155 relays and 165 wards. It writes and reads
