@@ -1,13 +1,20 @@
-//! An exhaustive check of one sequence number, which drives `rules.rs` itself.
+//! An exhaustive check of one sequence number, which drives `rules.rs` and `proposal.rs` themselves.
 //!
 //! - `safety`: no order of events certifies two values, and one does as soon as a threshold is lower.
 //! - `proofs`: the one shortcut that search takes, offering only the strongest proof, loses nothing.
 //! - `settling`: whatever has happened, one more round settles the number if all seven answer.
+//! - `liveness`: if the key signs one value a round, any five honest witnesses are enough.
+//! - `chains`: at each number of a chain, a real witness acts as it does at one number alone.
 //! - `payer`: two liars cannot talk an honest payer into anything.
 //!
 //! The longer checks are ignored. Run them with
 //! `cargo test --release -p harrow-ledger --test model -- --ignored --nocapture`.
 
+mod chains;
+#[allow(dead_code)]
+#[path = "../stories/exchange.rs"]
+mod exchange;
+mod liveness;
 mod locks;
 mod payer;
 mod proofs;
@@ -19,7 +26,7 @@ use harrow_ledger::rules::{self, Round};
 use itertools::Itertools;
 
 /// The rules only ever compare values, so to them all three are alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Value {
     Cheese,
     Eggs,
