@@ -149,7 +149,8 @@ pub fn ask_nearby(turn: &mut Turn, order: &Order) {
 impl Purse {
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
-        let must_unlock = self.account.round > 0 || self.wish() != Some(order) || self.must_read_first();
+        let must_unlock =
+            self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
         let is_walking = self.is_walking();
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
         if turn.now < attempt.due {

@@ -125,6 +125,18 @@ fn five_witnesses_settle_a_payment_for_a_blank_handset_which_makes_no_split() {
 }
 
 #[test]
+fn a_blank_handset_that_restarts_with_a_payment_keyed_in_still_reads_first() {
+    let mut exchange = Exchange::new();
+    half_pay(&mut exchange, &[0, 1, 2]);
+    kill(&mut exchange, &[6]);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, DAN, 40);
+    exchange.switch_on(handset(ANN));
+    assert_recovers(&mut exchange, "");
+    assert_never_split(&exchange, "");
+}
+
+#[test]
 fn a_guest_finishes_what_a_lost_handset_began_and_then_pays() {
     let mut exchange = Exchange::new();
     half_pay(&mut exchange, &[0, 1]);

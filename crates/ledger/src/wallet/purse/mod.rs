@@ -57,6 +57,8 @@ pub struct Account {
     spent: i128,
     /// Whether some other device, or forgotten life, signed the last order.
     last_was_foreign: bool,
+    /// Whether the witnesses may hold an order at `next` that this device does not know of.
+    pub must_read_first: bool,
     /// The certificate of the number before `next`, for witnesses that missed it.
     pub last: Option<Certificate>,
     /// What this device signed at `next` for the first round.
@@ -89,8 +91,6 @@ pub struct Purse {
     /// The place of the first payment keyed in since the start.
     first_fresh: usize,
     nudged_at: Option<Time>,
-    /// The latest number at which a witness said that it holds a lock.
-    nudged_about: Option<Seq>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
     /// The next payment waits for the market to have room for it.
@@ -116,7 +116,10 @@ impl Purse {
             ward,
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
-            account: saved.map(|(_, account)| account).unwrap_or_default(),
+            account: saved
+                .map_or(Account { must_read_first: is_restart, ..Account::default() }, |(_, account)| {
+                    account
+                }),
             first_fresh: payments.count(),
             payments,
             attempt: None,
@@ -129,7 +132,6 @@ impl Purse {
             fence_at: (is_restart && !is_guest).then(|| turn.after_about(FENCE_DELAY)),
             fence_mark: turn.dice.random(),
             nudged_at: None,
-            nudged_about: None,
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
         })
@@ -249,7 +251,8 @@ impl Purse {
             // Only a request from before the start can be at one of the open numbers, and need the walk.
             let may_skip = self.payments.line().all(|(_, keyed)| keyed.place >= self.first_fresh);
             let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
-            self.account = Account { next, spent, last_was_foreign: true, ..Account::default() };
+            self.account =
+                Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
             self.is_blank = false;
             self.save(turn);
         }
@@ -261,7 +264,8 @@ impl Purse {
         }
         self.nudged_at = Some(turn.now);
         if seq >= self.account.next {
-            (self.fence_at, self.nudged_about) = (Some(turn.now), Some(seq));
+            self.fence_at = Some(turn.now);
+            self.account.must_read_first = true;
         } else if matches!(witness, Address::Relay(_)) {
             self.show_last(turn, witness);
         }
@@ -276,11 +280,6 @@ impl Purse {
     /// Whether the device is most likely still behind, and only signs to be told the next certificate.
     pub(super) fn is_walking(&self) -> bool {
         self.account.last_was_foreign
-    }
-
-    /// Whether the witnesses may hold an order at the open number that this device does not know of.
-    pub(super) fn must_read_first(&self) -> bool {
-        self.account.last_was_foreign || self.nudged_about == Some(self.account.next)
     }
 
     pub(super) fn save(&self, turn: &mut Turn) {
