@@ -30,3 +30,13 @@ fn the_promises_hold_through_storms_in_which_wards_close_their_books() {
     }
     assert!(verdicts.iter().any(|verdict| verdict.coverage.closings > 0));
 }
+
+#[test]
+fn the_promises_hold_though_witnesses_die_for_good_in_the_middle_of_a_payment() {
+    let failed = |seed| {
+        let failures = Trial::draw_with_deaths(seed).play(()).failures;
+        (!failures.is_empty()).then(|| format!("{failures:?}\n  replay: {} --deaths", replay_command(seed)))
+    };
+    let failures: Vec<_> = (1..=200u64).into_par_iter().filter_map(failed).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}

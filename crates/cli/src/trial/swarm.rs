@@ -28,11 +28,24 @@ pub struct Args {
     /// Let each storm last so many days. Wards close their books from the seventh on
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=365))]
     days: Option<u32>,
+    /// Have one or two witnesses die for good in the middle of a payment, before each storm
+    #[arg(long, conflicts_with_all = ["steward", "days"])]
+    deaths: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
     #[command(flatten)]
     trace: TraceArgs,
+}
+
+impl Args {
+    fn draw(&self, seed: u64) -> Trial {
+        if self.deaths {
+            Trial::draw_with_deaths(seed)
+        } else {
+            Trial::draw_over(seed, self.steward, self.days)
+        }
+    }
 }
 
 fn seeds(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
@@ -52,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (began, count) = (Instant::now(), (args.seeds.end() - args.seeds.start()).saturating_add(1));
     let (bar, coverage) = (progress_bar(count), Mutex::new(Coverage::default()));
     let play = |seed| {
-        let verdict = Trial::draw_over(seed, args.steward, args.days).play(());
+        let verdict = args.draw(seed).play(());
         *coverage.lock().expect("adding does not panic") += verdict.coverage;
         let failure = verdict.failures.into_iter().next();
         bar.inc(1);
@@ -61,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .map(|failure| (seed, failure))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build()?;
-    let mut failed: Vec<_> = pool.install(|| args.seeds.par_bridge().filter_map(play).collect());
+    let mut failed: Vec<_> = pool.install(|| args.seeds.clone().par_bridge().filter_map(play).collect());
     bar.finish_and_clear();
 
     failed.sort();
@@ -82,7 +95,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match failed.first() {
         Some(&(seed, _)) => {
-            let flag = if args.steward { " --steward" } else { "" };
+            let flag = if args.steward {
+                " --steward"
+            } else if args.deaths {
+                " --deaths"
+            } else {
+                ""
+            };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();
             bail!("replay the first failure with `{}{flag}{days}`", replay_command(seed))
         }
@@ -91,7 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn replay(args: &Args) -> anyhow::Result<()> {
-    let trial = Trial::draw_over(*args.seeds.start(), args.steward, args.days);
+    let trial = args.draw(*args.seeds.start());
     let verdict = trial.play(args.trace.of(&trial.scenario)?);
     if let Some(folder) = &args.out {
         trial.draft.write(folder)?;

@@ -1,10 +1,12 @@
 //! The first half of an unlocking round: the key holder's opening goes round all seven seats, and each
 //! promises and reports.
 
+use alloc::vec::Vec;
+
 use harrow_base::Duration;
 use harrow_charter::{Address, QUORUM, SEATS, Urgency};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
 use super::Witness;
 use super::lobby::Aside;
@@ -26,8 +28,10 @@ impl Witness {
         let Some(mut trip) = self.begin_trip(turn, Some(Aside::Inquiry)) else { return };
         // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
         if self.locks.has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
-            let peers = Seats::default().with(self.seat).others().iter();
-            trip.visited = peers.choose_multiple(turn.dice, SEATS - QUORUM).into_iter().collect();
+            let (mut peers, doubtful) = (Vec::from_iter(self.peers()), self.doubtful_seats(turn));
+            peers.shuffle(turn.dice);
+            peers.sort_by_key(|&peer| !doubtful.contains(peer));
+            trip.visited = peers.into_iter().take(SEATS - QUORUM).collect();
         }
         self.inquire(turn, opening, asker, trip, None);
     }
@@ -96,12 +100,26 @@ impl Witness {
         trip: Trip,
         reports: Option<Reports>,
     ) {
-        let stops = self.stops_left(turn, trip.visited);
-        if let Some(&next) = self.next_stops(turn, trip.visited, stops).first().filter(|_| stops > 0) {
-            let inquiry = Message::Inquiry { opening, asker, trip, reports };
-            turn.send(self.address_of(next), Urgency::Payment, &inquiry);
-        } else if let Some(reports) = reports {
+        // A dead seat swallows whatever is sent to it. So doubtful seats come last, and the asker is first sent
+        // the reports of the others.
+        let doubtful = self.doubtful_seats(turn);
+        let likely = doubtful.iter().fold(trip.visited, Seats::with);
+        let next = [likely, trip.visited].into_iter().find_map(|visited| {
+            let stops = self.stops_left(turn, visited);
+            self.next_stops(turn, visited, stops).first().copied().filter(|_| stops > 0)
+        });
+        let is_due = |reports: &&Reports| {
+            next.is_none_or(|it| doubtful.contains(it) && reports.by_seat.len() >= QUORUM)
+        };
+        if let Some(reports) = reports.as_ref().filter(is_due).cloned() {
             turn.send(asker, Urgency::Payment, &Message::Reported { reports });
+        }
+        if let Some(next) = next {
+            turn.send(
+                self.address_of(next),
+                Urgency::Payment,
+                &Message::Inquiry { opening, asker, trip, reports },
+            );
         }
     }
 }

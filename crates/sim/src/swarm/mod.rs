@@ -3,6 +3,7 @@
 //! When all is mended the valley is left in peace, and by then everything must have settled. Last, a coin
 //! goes round from member to member, to show that every account can still pay.
 
+mod deaths;
 mod pranks;
 mod scrutineer;
 mod steward;
@@ -84,6 +85,15 @@ impl Trial {
 
     /// With `days`, the trade and the faults go on for so long, and there are more of them.
     pub fn draw_over(seed: u64, has_steward: bool, days: Option<u32>) -> Self {
+        Self::draw_any(seed, has_steward, days, false)
+    }
+
+    /// The same storm, after one or two witnesses have died for good in the middle of a payment.
+    pub fn draw_with_deaths(seed: u64) -> Self {
+        Self::draw_any(seed, false, None, true)
+    }
+
+    fn draw_any(seed: u64, has_steward: bool, days: Option<u32>, has_deaths: bool) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
         dice.set_stream(1);
@@ -107,6 +117,9 @@ impl Trial {
         let mut draft = recipe.draw(seed);
         if days.is_some() {
             restore_oldest_backup(&mut draft, &mut dice);
+        }
+        if has_deaths {
+            deaths::add(&mut draft, &mut dice);
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
         let plot = has_steward.then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
