@@ -9,7 +9,9 @@ use harrow_base::{RequestId, Start};
 use harrow_charter::{Address, HandsetId, MemberId, RelayId};
 use harrow_fuzz::{Cast, Credulous, Stage, VALLEY, fuzz_cast, household, relay_secret};
 use harrow_mesh::wire::{self, Header};
-use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Purchase, Relay, Request, Text};
+use harrow_node::{
+    Atlas, Boot, Handset, Node, Output, Owner, PaidFor, Purchase, Relay, Request, SaleNumber, Text,
+};
 use rand::Rng;
 
 static ATLAS: LazyLock<Arc<Atlas>> = LazyLock::new(|| Arc::new(Atlas::new(VALLEY.charter.clone())));
@@ -33,8 +35,13 @@ impl Cast for Nodes {
             let (own, other) = (members[0].0, MemberId(3));
             let mut handset = Handset::new(boot(), Owner::Household { members, forwards: true }).unwrap();
             let text = Text { sender: own, recipient: other, body: "Any eggs today?".into() };
-            let purchase =
-                Purchase { payer: own, payee: other, amount: 5.try_into().unwrap(), note: "".into() };
+            let purchase = Purchase {
+                payer: own,
+                payee: other,
+                amount: 5.try_into().unwrap(),
+                note: "".into(),
+                paid_for: PaidFor::Sale(SaleNumber(1)),
+            };
             handset.handle_request(now, Request::Text(RequestId(1), text)).unwrap();
             handset.handle_request(now, Request::Pay(RequestId(2), purchase)).unwrap();
             nodes.push(Box::new(handset));

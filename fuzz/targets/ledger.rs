@@ -9,7 +9,7 @@ use harrow_fuzz::{Cast, Stage, fuzz_cast, household, member_secret, relay_secret
 use harrow_ledger::Witness;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{Purchase, Wallet};
+use harrow_ledger::wallet::{PaidFor, Purchase, Wallet};
 use rand::Rng;
 
 const PAYER: MemberId = MemberId(0);
@@ -51,7 +51,13 @@ impl Cast for Ledger {
             if turn.dice.random_ratio(1, 300) {
                 self.requests += 1;
                 let amount = (1u64 << (cue >> 3)).try_into().unwrap();
-                let purchase = Purchase { payer: PAYER, payee: MemberId(3), amount, note: "".into() };
+                let purchase = Purchase {
+                    payer: PAYER,
+                    payee: MemberId(3),
+                    amount,
+                    note: "x".into(),
+                    paid_for: PaidFor::Anything,
+                };
                 wallet.pay(turn, RequestId(self.requests), purchase).unwrap();
             } else if turn.dice.random_ratio(1, 1500) {
                 wallet.release(turn, RequestId(turn.now.as_secs() % (1 + self.requests)));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::till::{Sale, Till, refund_of};
-use harrow_node::{Outcome, Payment, Purchase, Taking};
+use harrow_node::{Outcome, PaidFor, Payment, Purchase, Taking};
 
 const STALL: MemberId = MemberId(0);
 const ADA: MemberId = MemberId(1);
@@ -69,7 +69,13 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     let (paid, mut payments) = (taking(1, 450, ADA), BTreeMap::new());
     for outcome in [Some(Outcome::Refused), Some(Outcome::Released), None] {
         let request = refund_of(&paid, &payments).unwrap_err();
-        let purchase = Purchase { payer: STALL, payee: ADA, amount: paid.amount, note: String::new() };
+        let purchase = Purchase {
+            payer: STALL,
+            payee: ADA,
+            amount: paid.amount,
+            note: String::new(),
+            paid_for: PaidFor::Anything,
+        };
         let refund = Payment { request, purchase, keyed_at: Time::ZERO, outcome, waiting: None };
         assert!(payments.insert(request, refund).is_none());
     }

@@ -40,7 +40,8 @@ async fn buy(live: &Live) -> Result<(), ClientError> {
     let sale = NewSale { id, seller: None, amount, customer, note: ware.into() };
     handset(live, STALLHOLDER).post::<Sale>("/v1/sales", &sale).await?;
     tokio::time::sleep(FUMBLING.div_f64(live.speed())).await;
-    let payment = NewPayment { id, payer: None, payee: STALLHOLDER.into(), amount, note: ware.into() };
+    let payment =
+        NewPayment { id, payer: None, payee: STALLHOLDER.into(), amount, note: ware.into(), sale: None };
     handset(live, buyer).pay(&payment).await.map(drop)
 }
 

@@ -17,8 +17,8 @@ pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::touring::{Step, Trip, Want};
 use crate::papers::{
-    Certificate, Closing, Opening, Record, Reference, Reports, Seats, SignedOrder, Stamp, Statement,
-    Submission, Tally, Wire,
+    Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder, Stamp,
+    Statement, Submission, Tally, Wire,
 };
 use crate::rules::{Round, Seq};
 
@@ -38,6 +38,7 @@ macro_rules! messages {
                 match self {
                     // An order is waiting for it.
                     Self::AskStatement { is_urgent: true, .. } => Purpose::Orders,
+                    Self::Link { wants_receipt: true, .. } => Purpose::Retries,
                     $(Self::$name { .. } => Purpose::$purpose,)*
                 }
             }
@@ -66,6 +67,8 @@ macro_rules! messages {
 messages! {
     // A payment, from first to last.
 
+    /// A payer to the payee, on signing. Later it takes the place of `WantReceipt`, until a receipt covers the link.
+    29 Link Orders { order: Order, link: SaleLink, wants_receipt: bool }
     /// A clerk to the ward's room.
     5 Roll Orders { call: RollCall }
     /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.

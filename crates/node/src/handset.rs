@@ -12,7 +12,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{Payment, Taking, Wallet};
+use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
 use harrow_mesh::{Event, Port, Role};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
 use harrow_steward::{Desk, Reader};
@@ -100,6 +100,18 @@ impl Handset {
 
     pub fn takings(&self) -> Vec<Taking> {
         self.wallet.takings()
+    }
+
+    pub fn linked_orders(&self, payee: MemberId) -> Vec<LinkedOrder> {
+        self.wallet.linked_orders(payee)
+    }
+
+    pub fn may_have_refunded(&self, taking: &Taking) -> bool {
+        self.wallet.may_have_refunded(taking)
+    }
+
+    pub fn started_at(&self) -> Time {
+        self.wallet.started_at()
     }
 
     pub fn inbox(&self) -> Vec<InboxEntry> {

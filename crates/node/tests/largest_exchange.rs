@@ -17,8 +17,8 @@ use harrow_ledger::message::{
     Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Ticket, Trip, Want,
 };
 use harrow_ledger::papers::{
-    Batch, Certificate, Closing, Deed, Figures, Opening, Order, Record, Reports, Seats, Stamp, Statement,
-    Submission, Tally, Wire,
+    Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
+    SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
 };
 use harrow_ledger::proposal::Report;
 use harrow_ledger::rules::Lock;
@@ -139,8 +139,11 @@ fn messages(charter: &Charter) -> Vec<Message> {
         takers: vec![6],
         tally: tally.clone(),
     };
+    let memo = Memo { sale: Some(SaleNumber(u16::MAX)), note: "x".repeat(NOTE_BYTES_MAX) };
+    let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
+        Message::Link { order: order.order, link, wants_receipt: true },
         Message::Roll { call },
         Message::Offer { order, is_reluctant: true, can_wait_s: 60 },
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },

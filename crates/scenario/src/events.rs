@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Amount, RelayId, SEATS, SiteId};
-use harrow_node::{Purchase, Request, Text};
+use harrow_node::{PaidFor, Purchase, Request, SaleNumber, Text};
 
 use crate::draft::{EVENTS, Line, Verb};
 use crate::error::{Placed, ScenarioError, demand};
@@ -199,9 +199,11 @@ impl Resolver<'_> {
         demand(has_key, "that handset lacks the payer's key: name their own, or a clone of theirs")?;
         let request = self.number(id)?;
         self.payments.add(id, (node, request))?;
+        // Every payment is taken to be for a sale at a till, so that its link is paid for in airtime.
+        let paid_for = PaidFor::Sale(SaleNumber(request.0 as u16));
         Ok(Action::Request(
             node,
-            Request::Pay(request, Purchase { payer, payee, amount, note: String::new() }),
+            Request::Pay(request, Purchase { payer, payee, amount, note: String::new(), paid_for }),
         ))
     }
 

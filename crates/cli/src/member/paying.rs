@@ -15,9 +15,12 @@ pub enum Command {
         /// Like 12.50
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         amount: u64,
-        /// Kept with the payment on this handset
+        /// Kept with the payment, and shown to the payee
         #[arg(long, default_value = "")]
         note: String,
+        /// The number of the sale that it pays, as the payee's till gives it
+        #[arg(long, value_name = "NUMBER")]
+        sale: Option<u16>,
         /// Wait until it is completed, refused or released
         #[arg(long)]
         wait: bool,
@@ -53,11 +56,12 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Pay { payee, amount, note, wait, request: Request { id, handset } } => {
+        Command::Pay { payee, amount, note, sale, wait, request: Request { id, handset } } => {
             ensure!(amount > 0, "the amount is zero: enter what is to be paid");
             let pay = async |visit: &Visit| {
-                let made =
-                    visit.post("/v1/payments", &NewPayment { id, payer: None, payee, amount, note }).await;
+                let made = visit
+                    .post("/v1/payments", &NewPayment { id, payer: None, payee, amount, note, sale })
+                    .await;
                 let made = made.with_context(|| {
                     format!("payment {id} (with --id {id}, a second try cannot pay twice)")
                 })?;

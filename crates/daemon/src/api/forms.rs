@@ -45,6 +45,8 @@ pub struct NewPayment {
     pub amount: u64,
     #[serde(default)]
     pub note: String,
+    /// The number of the sale at the payee's till that it pays.
+    pub sale: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +157,7 @@ pub struct Payment {
     pub payee: String,
     pub amount: u64,
     pub note: String,
+    pub sale: Option<u16>,
     pub keyed_s: f64,
     pub state: State,
     /// Why it is pending.
@@ -169,6 +172,7 @@ impl Payment {
             payer: name(charter, payment.purchase.payer),
             payee: name(charter, payment.purchase.payee),
             amount: payment.purchase.amount.hundredths(),
+            sale: payment.purchase.sale().map(|sale| sale.0),
             note: payment.purchase.note,
             keyed_s: payment.keyed_at.as_secs_f64(),
             state,

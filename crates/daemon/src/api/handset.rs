@@ -13,7 +13,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, Notice, Payment, Purchase, Request};
+use harrow_node::{Handset, Notice, PaidFor, Payment, Purchase, Request, SaleNumber};
 use serde::Deserialize;
 
 use super::phones::{self, Pairing};
@@ -83,7 +83,8 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let Json(form) = form?;
     let (id, payer) = (RequestId(form.id), caller.own("payer", form.payer.as_deref())?);
     let (payee, amount) = (caller.anyone("payee", &form.payee)?, amount(form.amount)?);
-    let purchase = Purchase { payer, payee, amount, note: form.note };
+    let paid_for = form.sale.map_or(PaidFor::Anything, |sale| PaidFor::Sale(SaleNumber(sale)));
+    let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
     let payment = caller.handle.ask(move |turn| key_in_payment(turn, id, purchase)).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
 }

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, Purchase, Taking, Text};
+use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, Taking, Text};
 use serde::Deserialize;
 
 use super::account::payments_of;
@@ -190,8 +190,8 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
             Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
             Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
             Err(id) => {
-                let (payer, payee) = (taking.payee, taking.payer);
-                key_in_payment(turn, id, Purchase { payer, payee, amount, note: "Refund".into() })
+                let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
+                key_in_payment(turn, id, Purchase { payer, payee, amount, note: "Refund".into(), paid_for })
             }
         }
     };

@@ -7,6 +7,7 @@ mod columns;
 mod endorsement;
 mod order;
 mod record;
+mod sale_link;
 mod statement;
 mod unlocking;
 
@@ -23,6 +24,7 @@ use harrow_charter::signature::Signature;
 use harrow_charter::{Charter, MemberId, SEATS, WardId};
 pub use order::{Deed, Mark, Order, Reason, SignedOrder};
 pub use record::{Record, RecordKey};
+pub use sale_link::{Memo, NOTE_BYTES_MAX, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
 pub use statement::{Figures, Statement};
 pub use unlocking::{Grounds, Opening, Reports};

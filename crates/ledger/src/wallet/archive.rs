@@ -13,6 +13,7 @@ use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::drawer::{Drawer, Held, TAKINGS};
+use super::links::Links;
 use crate::papers::{Certificate, DAY, Order, Wire};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -58,7 +59,12 @@ impl Archive {
 
 impl Drawer {
     /// Does nothing more than once a day.
-    pub fn archive_old(&mut self, turn: &mut Turn, member: MemberId) -> Result<(), WantsStatement> {
+    pub fn archive_old(
+        &mut self,
+        turn: &mut Turn,
+        member: MemberId,
+        links: &mut Links,
+    ) -> Result<(), WantsStatement> {
         let spare = self.held.len().saturating_sub(KEPT_MIN);
         if spare == 0 || self.archive.tidied_at.is_some_and(|at| turn.now.since(at) < DAY) {
             return Ok(());
@@ -76,11 +82,18 @@ impl Drawer {
             old.into_iter().partition(|held| statement.is_none_or(|it| held.stamp <= it.figures.until));
         let verdict = if later.is_empty() { Ok(()) } else { Err(WantsStatement) };
         let old: Vec<_> = counted.into_iter().map(|held| (held.taking.payer, held.taking.seq)).collect();
-        old.into_iter().for_each(|(payer, seq)| self.archive_one(turn, member, payer, seq));
+        old.into_iter().for_each(|(payer, seq)| self.archive_one(turn, member, links, payer, seq));
         verdict
     }
 
-    fn archive_one(&mut self, turn: &mut Turn, member: MemberId, payer: MemberId, seq: Seq) {
+    fn archive_one(
+        &mut self,
+        turn: &mut Turn,
+        member: MemberId,
+        links: &mut Links,
+        payer: MemberId,
+        seq: Seq,
+    ) {
         let mut later = self.held.range((payer, seq)..=(payer, Seq::MAX)).skip(1);
         let Some((&(_, before), _)) = later.find(|(_, held)| says_all_receipted(held, turn.charter)) else {
             return;
@@ -92,6 +105,7 @@ impl Drawer {
             sum: archived.sum + i128::from(held.taking.amount),
         };
         TAKINGS.remove(turn.writes(), &(member, payer, seq));
+        links.remove(turn.writes(), payer, seq);
         ARCHIVES.put(turn.writes(), &(member, payer), archived);
     }
 }

@@ -7,17 +7,39 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::{Amount, MemberId, RelayId};
 use serde::{Deserialize, Serialize};
 
+use crate::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 use crate::rules::Seq;
-
-pub const NOTE_BYTES_MAX: usize = 200;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purchase {
     pub payer: MemberId,
     pub payee: MemberId,
     pub amount: Amount,
-    /// Kept with the payment on the payer's handset.
+    /// Kept with the payment on the payer's handset, and told to the payee alone.
     pub note: String,
+    pub paid_for: PaidFor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PaidFor {
+    /// Whatever the two members have agreed.
+    Anything,
+    /// A sale at the payee's till.
+    Sale(SaleNumber),
+    /// It gives back the payee's own payment at this number.
+    Refund(Seq),
+}
+
+impl Purchase {
+    pub fn sale(&self) -> Option<SaleNumber> {
+        if let PaidFor::Sale(sale) = self.paid_for { Some(sale) } else { None }
+    }
+
+    /// What the payee is to be told, if anything.
+    pub(super) fn memo(&self) -> Option<Memo> {
+        (self.sale().is_some() || !self.note.is_empty())
+            .then(|| Memo { sale: self.sale(), note: self.note.clone() })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +54,10 @@ pub enum PayError {
     TooManyPending,
     #[error("that request number was used for a different payment: use a new one")]
     NumberReused,
+    #[error(
+        "this handset has lost the record of some of your payments, and one may have been this refund: ask the customer, and pay them by name if it is still owed"
+    )]
+    MayBeRefunded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

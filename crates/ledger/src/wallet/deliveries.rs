@@ -1,5 +1,5 @@
 //! Seeing a certified payment to its payee. The payer keeps the certificate, and goes on showing it,
-//! until the payee's own receipt comes.
+//! until the payee's own receipt comes. It goes on sending the sale link until a receipt covers that too.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -13,13 +13,14 @@ use rand::Rng;
 use super::bustle::Bustle;
 use super::narrow;
 use super::reading::Attendance;
-use super::receipts::{receipt, urgency_of_answer};
+use super::receipts::{ReceiptTags, urgency_of_answer};
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record};
+use crate::papers::{Certificate, Memo, Order, Record, SaleLink};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, rest_after};
 
-const DELIVERIES: Table<(MemberId, Seq), (Order, Certificate, Option<RequestId>)> = Table::new(0x22);
+const DELIVERIES: Table<(MemberId, Seq), Row> = Table::new(0x22);
+type Row = (Order, Certificate, Option<RequestId>, Option<Memo>);
 
 /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
 const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
@@ -53,13 +54,15 @@ const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
 const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
 
 struct Delivery {
+    order: Order,
     certificate: Certificate,
     payee: MemberId,
     /// A payee cannot tell where a guest is, unless it is shown the certificate.
     is_from_guest: bool,
-    /// `None` for a payment that was keyed in on another device, or forgotten.
+    /// `None` for a payment that was keyed in on another device, or forgotten, or is already shown as completed.
     request: Option<RequestId>,
-    receipt: Nonce,
+    link: Option<(Memo, SaleLink)>,
+    receipt: ReceiptTags,
     due: Time,
     tries: u32,
     /// The tries that troubled the relays.
@@ -71,6 +74,8 @@ struct Delivery {
     put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
+    /// Whether the payee has just said that they hold the certificate, and not the link.
+    is_receipted: bool,
 }
 
 impl Delivery {
@@ -118,7 +123,13 @@ impl Delivery {
     }
 
     fn ask_or_show(&self, payer: MemberId, seq: Seq) -> Message {
-        if self.has_asked { Message::WantReceipt { payer, seq, payee: self.payee } } else { self.show() }
+        match &self.link {
+            Some((_, link)) if self.has_asked || self.is_receipted => {
+                Message::Link { order: self.order, link: link.clone(), wants_receipt: true }
+            }
+            _ if self.has_asked => Message::WantReceipt { payer, seq, payee: self.payee },
+            _ => self.show(),
+        }
     }
 
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
@@ -174,6 +185,10 @@ impl Delivery {
     }
 }
 
+fn make_link(turn: &Turn, order: &Order, memo: Memo, secret: &Secret) -> Option<(Memo, SaleLink)> {
+    SaleLink::make(order, &memo, secret, turn.charter).map(|link| (memo, link))
+}
+
 pub struct Deliveries {
     payer: MemberId,
     open: BTreeMap<Seq, Delivery>,
@@ -195,9 +210,10 @@ impl Deliveries {
         secret: &Secret,
         order: Order,
         certificate: Certificate,
-        request: Option<RequestId>,
+        known: Option<(RequestId, Option<Memo>)>,
         bustle: &Bustle,
     ) {
+        let (request, memo) = known.unzip();
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if narrow::is_throng(turn) {
@@ -209,25 +225,23 @@ impl Deliveries {
         } else {
             turn.now
         };
-        let row = (order, certificate, request);
+        let row = (order, certificate, request, memo.flatten());
         DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
         self.open(turn, secret, row, due);
     }
 
-    fn open(
-        &mut self,
-        turn: &Turn,
-        secret: &Secret,
-        row: (Order, Certificate, Option<RequestId>),
-        due: Time,
-    ) {
-        let (order, certificate, request) = row;
+    fn open(&mut self, turn: &Turn, secret: &Secret, row: Row, due: Time) {
+        let (order, certificate, request, memo) = row;
         if let Some((payee, _)) = order.payment() {
-            let receipt = receipt(&order, secret, payee, turn.charter);
+            let receipt = ReceiptTags::of(&order, secret, payee, turn.charter);
+            let link = memo.and_then(|memo| make_link(turn, &order, memo, secret));
             self.open.insert(
                 order.seq,
                 Delivery {
+                    order,
                     certificate,
+                    link,
+                    is_receipted: false,
                     payee,
                     is_from_guest: order.is_from_guest(),
                     request,
@@ -246,28 +260,40 @@ impl Deliveries {
 
     /// Expects each receipt under the key that its payee has now.
     pub fn rekey(&mut self, turn: &Turn, secret: &Secret) {
-        for (seq, delivery) in &mut self.open {
-            if let Some((_, order)) = delivery.certificate.order_of(self.payer, *seq) {
-                delivery.receipt = receipt(order, secret, delivery.payee, turn.charter);
-            }
+        for delivery in self.open.values_mut() {
+            delivery.receipt = ReceiptTags::of(&delivery.order, secret, delivery.payee, turn.charter);
+            delivery.link =
+                delivery.link.take().and_then(|(memo, _)| make_link(turn, &delivery.order, memo, secret));
         }
     }
 
-    /// If the receipt ends a delivery, returns that delivery's request.
+    /// If the receipt is for a delivery, returns the request that it completes.
     pub fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) -> Option<Option<RequestId>> {
-        let (seq, delivery) = self.open.extract_if(.., |_, delivery| delivery.receipt == tag).next()?;
+        let (&seq, delivery) = self.open.iter_mut().find(|(_, delivery)| delivery.receipt.contains(tag))?;
+        let request = delivery.request.take();
+        if let Some((memo, _)) = delivery.link.as_ref().filter(|_| tag != delivery.receipt.with_link) {
+            let row = (delivery.order, delivery.certificate.clone(), None, Some(memo.clone()));
+            DELIVERIES.put(turn.writes(), &(self.payer, seq), &row);
+            if request.is_some() && !turn.carrier.is_in_crowd() {
+                delivery.due = turn.now;
+            }
+            delivery.is_receipted = true;
+            return Some(request);
+        }
+        self.open.remove(&seq);
         DELIVERIES.remove(turn.writes(), &(self.payer, seq));
         if self.open.is_empty() {
             self.attendance.call_off();
         }
-        Some(delivery.request)
+        Some(request)
     }
 
     pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
-        if let Some(delivery) = self.open.get_mut(&seq).filter(|it| payer == self.payer && it.has_asked)
+        if let Some(delivery) =
+            self.open.get_mut(&seq).filter(|it| payer == self.payer && (it.has_asked || it.is_receipted))
             && from.handset() == Some(turn.charter.member(delivery.payee).handset)
         {
-            delivery.has_asked = false;
+            (delivery.has_asked, delivery.is_receipted) = (false, false);
             delivery.due = delivery.due.max(turn.now + rest_after(delivery.silence(turn.now)));
             let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
             turn.send(payee, urgency_of_answer(turn, payer, delivery.payee, from), &delivery.show());

@@ -21,6 +21,8 @@ pub const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
 pub struct Held {
     pub taking: Taking,
     pub stamp: Stamp,
+    /// When the till takes the certificate to have been made: see [`Drawer::date`].
+    pub certified_at: Time,
 }
 
 /// What the till knows of one ward's payments to the member.
@@ -67,6 +69,12 @@ impl Drawer {
 
     pub fn at_most(&self) -> Option<i128> {
         self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling)
+    }
+
+    /// Where nothing is forgotten, a certificate that is not held is new, whatever its clerk's clock says. Otherwise it
+    /// may be an old one that has come back, and only its stamp can tell.
+    pub fn date(&self, stamp: Stamp, now: Time) -> Time {
+        if self.ceiling == Some(0) { now } else { stamp.time().min(now) }
     }
 
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {

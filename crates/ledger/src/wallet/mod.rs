@@ -13,6 +13,7 @@ mod evidence;
 mod headway;
 mod lane;
 mod line;
+mod links;
 mod narrow;
 mod pace;
 mod payments;
@@ -35,10 +36,11 @@ use harrow_charter::{Address, MemberId, WardId};
 
 use self::bustle::{Bustle, MARKET_ORDERS};
 use self::clerk::Clerk;
-pub use self::client::{NOTE_BYTES_MAX, Notice, Outcome, PayError, Payment, Purchase, Taking, Waiting};
+pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
+pub use self::links::LinkedOrder;
 use self::purse::Purse;
 use crate::message::{Message, Ticket};
-use crate::papers::{Certificate, Record};
+use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
@@ -271,6 +273,23 @@ impl Wallet {
             self.purses.iter().flat_map(|purse| purse.till.takings()).cloned().collect();
         takings.sort_by_key(|taking| taking.received_at);
         takings
+    }
+
+    /// The orders that payers have told of by a sale link, certified or not.
+    pub fn linked_orders(&self, payee: MemberId) -> Vec<LinkedOrder> {
+        let own = self.purses.iter().filter(|purse| purse.member == payee);
+        own.flat_map(|purse| purse.till.links.iter()).cloned().collect()
+    }
+
+    /// Whether a payment that the handset has forgotten may have been this taking's refund. If so it makes no other.
+    pub fn may_have_refunded(&self, taking: &Taking) -> bool {
+        (self.purses.iter().filter(|purse| purse.member == taking.payee))
+            .any(|purse| purse.may_have_refunded(taking.payer, taking.seq))
+    }
+
+    /// A certificate from before this may have come here already, and been forgotten.
+    pub fn started_at(&self) -> Time {
+        self.purses.iter().map(|purse| purse.till.started_at).max().unwrap_or_default()
     }
 
     /// Whether nothing is pending, and the balances are known to be true.

@@ -8,6 +8,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Urgency};
 
 use super::bustle::FULL_ORDERS;
+use super::links::Links;
 use super::{narrow, reading};
 use crate::message::{Message, Nonce, Paid};
 use crate::papers::{Batch, Order};
@@ -30,10 +31,25 @@ pub fn has_ample_airtime(turn: &Turn) -> bool {
     turn.carrier.reserve() >= AMPLE_RESERVE
 }
 
-/// What a payee sends to say that they hold the certificate. `secret` is either party's, and `other` the other party.
-pub fn receipt(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
-    let key = secret.shared_with(&charter.member(other).key, "harrow 2027 receipt");
-    Nonce::tag(&key, &[&charter.id[..], &order.canonical()].concat())
+/// What a payee sends to say that they hold an order's certificate. Which of the two it is acknowledges the sale link,
+/// at no cost in bytes.
+#[derive(Clone, Copy)]
+pub struct ReceiptTags {
+    pub without_link: Nonce,
+    pub with_link: Nonce,
+}
+
+impl ReceiptTags {
+    /// `secret` is either party's, and `other` the other party.
+    pub fn of(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Self {
+        let key = secret.shared_with(&charter.member(other).key, "harrow 2027 receipt");
+        let tag = |suffix: &[u8]| Nonce::tag(&key, &[&charter.id[..], &order.canonical(), suffix].concat());
+        Self { without_link: tag(&[]), with_link: tag(&[1]) }
+    }
+
+    pub fn contains(self, tag: Nonce) -> bool {
+        tag == self.without_link || tag == self.with_link
+    }
 }
 
 /// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
@@ -105,9 +121,12 @@ impl Receipts {
         earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, ..)| at)])
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, links: &Links) {
         let (now, charter) = (turn.now, turn.charter);
-        let tag = |order: &Order| receipt(order, secret, order.payer, charter);
+        let tag = |order: &Order| {
+            let tags = ReceiptTags::of(order, secret, order.payer, charter);
+            if links.holds(order) { tags.with_link } else { tags.without_link }
+        };
         for ((order, to), (_, is_sent)) in self.addressed.iter_mut().filter(|(_, (_, is_sent))| !is_sent) {
             let payee = order.payment().map_or(order.payer, |(payee, _)| payee);
             let urgency = urgency_of_answer(turn, order.payer, payee, *to);

@@ -17,9 +17,10 @@ use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
+use super::links::{LinkedOrder, Links};
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Statement, Wire};
+use crate::papers::{Certificate, Order, SaleLink, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -40,6 +41,8 @@ pub struct Till {
     is_guest: bool,
     /// One for each ward.
     pub drawers: Vec<Drawer>,
+    pub links: Links,
+    pub started_at: Time,
     receipts: Receipts,
     paid_at: Option<Time>,
 }
@@ -75,11 +78,24 @@ impl Till {
         if is_restart && !is_guest {
             drawers.iter_mut().for_each(|drawer| _ = drawer.doubt(turn, FIRST_ASK));
         }
-        Ok(Self { member, is_guest, drawers, receipts: Receipts::default(), paid_at: None })
+        let (links, started_at) = (Links::load(member, disk)?, turn.now);
+        Ok(Self {
+            member,
+            is_guest,
+            drawers,
+            links,
+            started_at,
+            receipts: Receipts::default(),
+            paid_at: None,
+        })
     }
 
     pub fn takings(&self) -> impl Iterator<Item = &Taking> {
         self.drawers.iter().flat_map(|drawer| drawer.held.values()).map(|held| &held.taking)
+    }
+
+    pub fn certified_at(&self, payer: MemberId, seq: Seq) -> Option<Time> {
+        self.drawers.iter().find_map(|drawer| Some(drawer.held.get(&(payer, seq))?.certified_at))
     }
 
     pub fn at_least(&self) -> i128 {
@@ -148,7 +164,10 @@ impl Till {
                 let (payer, seq, received_at) = (order.payer, order.seq, turn.now);
                 let taking =
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
-                self.store(turn, certificate.batch.ward, Held { taking, stamp: certificate.batch.stamp });
+                let stamp = certificate.batch.stamp;
+                let certified_at = drawer.date(stamp, turn.now);
+                self.links.certify(turn.writes(), order, certified_at);
+                self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at });
             }
             self.owe_receipt(turn, place, heard, is_new, bustle);
             is_paid = true;
@@ -156,17 +175,31 @@ impl Till {
         is_paid
     }
 
+    /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
+    pub fn hear_link(&mut self, turn: &mut Turn, secret: &Secret, order: &Order, link: &SaleLink) {
+        let Some(memo) = link.check(order, secret, turn.charter) else { return };
+        if self.certified_order(turn, order.payer, order.seq).is_none_or(|certified| certified == *order) {
+            let (heard_at, certified_at) = (turn.now, self.certified_at(order.payer, order.seq));
+            self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard_at, certified_at });
+        }
+    }
+
+    fn certified_order(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Order> {
+        let held = self.drawers[turn.charter.member(payer).ward.index()].held.get(&(payer, seq))?;
+        let certificate = Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?;
+        certificate.order_of(payer, seq).map(|(_, order)| *order)
+    }
+
     /// Sends a receipt again, or says that the certificate never came.
     pub fn hear_want_receipt(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
         let member = turn.charter.member(payer);
         let home =
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
-        let held = &self.drawers[member.ward.index()].held;
-        let certificate = held
-            .get(&(payer, seq))
-            .and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
-        match certificate.as_ref().and_then(|certificate| certificate.order_of(payer, seq)) {
-            Some((_, order)) => self.receipts.answer(turn.now, *order, home),
+        match self.certified_order(turn, payer, seq) {
+            Some(order) if order.is_from_guest() && matches!(from, Address::Guest { .. }) => {
+                self.receipts.send(turn.now, order, from)
+            }
+            Some(order) => self.receipts.answer(turn.now, order, home),
             None => turn.send(
                 home,
                 urgency_of_answer(turn, payer, self.member, home),
@@ -209,7 +242,7 @@ impl Till {
         TAKINGS.put(turn.writes(), &(self.member, payer, seq), &held);
         turn.effects.notices.push(Notice::Received(held.taking.clone()));
         drawer.held.insert((payer, seq), held);
-        if drawer.archive_old(turn, self.member) == Err(WantsStatement) {
+        if drawer.archive_old(turn, self.member, &mut self.links) == Err(WantsStatement) {
             drawer.doubt(turn, FIRST_ASK);
         }
         self.paid_at = Some(turn.now);
@@ -261,7 +294,7 @@ impl Till {
 
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let now = turn.now;
-        self.receipts.handle_timeout(turn, secret);
+        self.receipts.handle_timeout(turn, secret, &self.links);
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;

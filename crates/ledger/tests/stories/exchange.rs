@@ -14,7 +14,7 @@ use harrow_charter::{
 use harrow_ledger::audit::{Audit, audit};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{Notice, Outcome, Payment, Purchase, Taking, Wallet};
+use harrow_ledger::wallet::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Wallet};
 use harrow_ledger::{Carrier, Effects, Turn, Witness};
 use rand::{Rng, SeedableRng};
 
@@ -48,6 +48,10 @@ pub fn successor_secret() -> Secret {
 
 pub fn amount(hundredths: u64) -> Amount {
     hundredths.try_into().unwrap()
+}
+
+pub fn purchase(payer: MemberId, payee: MemberId, hundredths: u64, paid_for: PaidFor) -> Purchase {
+    Purchase { payer, payee, amount: amount(hundredths), note: String::new(), paid_for }
 }
 
 /// Two villages too far apart to share witnesses.
@@ -303,13 +307,18 @@ impl Exchange {
         payee: MemberId,
         hundredths: u64,
     ) -> RequestId {
+        self.key_in(device, purchase(payer, payee, hundredths, PaidFor::Anything)).unwrap()
+    }
+
+    pub fn key_in(&mut self, device: Address, purchase: Purchase) -> Result<RequestId, PayError> {
         self.requests += 1;
-        let (request, purchase) = (
-            RequestId(self.requests),
-            Purchase { payer, payee, amount: amount(hundredths), note: String::new() },
-        );
-        self.with_machine(device, |machine, turn| machine.wallet().pay(turn, request, purchase).unwrap());
-        request
+        let (request, mut answer) = (RequestId(self.requests), Ok(()));
+        self.with_machine(device, |machine, turn| answer = machine.wallet().pay(turn, request, purchase));
+        answer.map(|()| request)
+    }
+
+    pub fn wallet(&mut self, member: MemberId) -> &Wallet {
+        self.running.get_mut(&handset(member)).unwrap().wallet()
     }
 
     pub fn pay(&mut self, payer: MemberId, payee: MemberId, hundredths: u64) -> RequestId {

@@ -12,6 +12,7 @@
 //! - After every start it settles one number with a mark made since, a *fence* if there is nothing to pay.
 //!   Nothing that it signed before and has forgotten can be certified after that.
 
+mod refunds;
 mod settling;
 mod signing;
 
@@ -32,7 +33,7 @@ use super::client::{Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::payments::{Keyed, Payments, Stage};
-use super::receipts::receipt;
+use super::receipts::ReceiptTags;
 use super::till::Till;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, Record, Statement};
@@ -91,6 +92,8 @@ pub struct Purse {
     /// The place of the first payment keyed in since the start.
     first_fresh: usize,
     nudged_at: Option<Time>,
+    /// The account made payments before this that the device has no record of.
+    forgotten_before: Time,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
     /// The next payment waits for the market to have room for it.
@@ -132,6 +135,7 @@ impl Purse {
             fence_at: (is_restart && !is_guest).then(|| turn.after_about(FENCE_DELAY)),
             fence_mark: turn.dice.random(),
             nudged_at: None,
+            forgotten_before: refunds::load_forgotten_before(member, disk)?,
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
         })
@@ -154,6 +158,8 @@ impl Purse {
     pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
         if self.payments.line().len() >= LINE_MAX {
             return Err(PayError::TooManyPending);
+        } else if self.may_refund_twice(&purchase) {
+            return Err(PayError::MayBeRefunded);
         }
         if self.is_guest {
             self.till.forget_ceilings();
@@ -216,6 +222,14 @@ impl Purse {
                 let member = self.member;
                 paid.iter().filter(|it| it.payer == member).for_each(|it| self.hear_receipt(turn, it.tag));
             }
+            Message::Link { order, link, wants_receipt }
+                if order.payment().is_some_and(|(payee, _)| payee == self.member) && !self.is_guest =>
+            {
+                self.till.hear_link(turn, &self.secret, order, link);
+                if *wants_receipt {
+                    self.till.hear_want_receipt(turn, from, order.payer, order.seq);
+                }
+            }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
@@ -229,7 +243,9 @@ impl Purse {
 
     fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) {
         let is_for = |order: &Order| {
-            order.payment().is_some_and(|(payee, _)| receipt(order, &self.secret, payee, turn.charter) == tag)
+            order.payment().is_some_and(|(payee, _)| {
+                ReceiptTags::of(order, &self.secret, payee, turn.charter).contains(tag)
+            })
         };
         match self.deliveries.hear_receipt(turn, tag) {
             Some(Some(request)) => self.payments.move_to(turn, request, Stage::Done(Outcome::Completed)),
@@ -251,6 +267,9 @@ impl Purse {
             // Only a request from before the start can be at one of the open numbers, and need the walk.
             let may_skip = self.payments.line().all(|(_, keyed)| keyed.place >= self.first_fresh);
             let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
+            if spent > self.account.spent {
+                self.note_forgotten_payment(turn);
+            }
             self.account =
                 Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
             self.is_blank = false;

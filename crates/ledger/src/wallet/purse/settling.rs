@@ -72,7 +72,12 @@ impl Purse {
         let request = known.map(|(request, _)| request);
         // Whoever signed it may be gone, so the member's own handset sees every payment to its payee.
         if order.payment().is_some() && (request.is_some() || !self.is_guest) {
-            self.deliveries.add(turn, &self.secret, order, certificate.clone(), request, bustle);
+            let known =
+                request.and_then(|request| Some((request, self.payments.get(request)?.purchase.memo())));
+            self.deliveries.add(turn, &self.secret, order, certificate.clone(), known, bustle);
+        }
+        if order.payment().is_some() && request.is_none() && !order.is_from_guest() {
+            self.note_forgotten_payment(turn);
         }
         let stage = match order.deed {
             Deed::Pay { .. } => Stage::Certified,

@@ -1,10 +1,12 @@
 //! What a purse signs at its open number, and at those that follow.
 
 use harrow_base::{Duration, Time};
+use harrow_charter::{Address, Urgency};
 use rand::Rng;
 
 use super::Purse;
-use crate::papers::{Deed, Mark, Order, Reason, SignedOrder};
+use crate::message::Message;
+use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::attempt::Attempt;
@@ -36,9 +38,22 @@ impl Purse {
         };
         let all_receipted = !self.is_guest && self.deliveries.is_empty();
         let mark = mark.map(|random| Mark { random, is_guest: self.is_guest });
-        self.account.signed =
-            Some(Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted });
+        let order = Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted };
+        self.account.signed = Some(order);
         self.save(turn);
+        if let Some((_, keyed)) = self.payments.first_in_line() {
+            self.tell_payee(turn, order, &keyed.purchase);
+        }
+    }
+
+    /// Sends the order and its sale link, once and directly. If that is not heard, the link comes with the delivery.
+    fn tell_payee(&self, turn: &mut Turn, order: Order, purchase: &Purchase) {
+        if let Some(link) =
+            purchase.memo().and_then(|memo| SaleLink::make(&order, &memo, &self.secret, turn.charter))
+        {
+            let payee = Address::InEarshot(turn.charter.member(purchase.payee).handset);
+            turn.send(payee, Urgency::Payment, &Message::Link { order, link, wants_receipt: false });
+        }
     }
 
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
@@ -67,13 +82,9 @@ impl Purse {
                 break;
             }
             let seq = first.seq + place as Seq;
-            self.account.ahead.push(Order {
-                seq,
-                deed: Deed::Pay { payee, amount },
-                mark,
-                all_receipted: false,
-                ..first
-            });
+            let order = Order { seq, deed: Deed::Pay { payee, amount }, mark, all_receipted: false, ..first };
+            self.tell_payee(turn, order, &keyed.purchase);
+            self.account.ahead.push(order);
             turn.effects.notices.push(Notice::Signed { request, seq });
             self.save(turn);
         }

@@ -1,0 +1,119 @@
+//! A sale link: a payer's private word to the payee that this very order is for that very sale, with their note.
+//!
+//! An order names no sale, since relays would carry those bytes on every hop. The link goes from handset to handset
+//! instead. It does not repeat the order, so it is made and checked beside one.
+//!
+//! It is encrypted and authenticated under the two members' X25519 key, by Rogaway and Shrimpton's SIV composition
+//! with keyed BLAKE3, as texts are. So it needs no nonce, and a restored handset that makes it again gives nothing away.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use blake3::Hasher;
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Charter, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::{Order, Wire};
+
+pub const NOTE_BYTES_MAX: usize = 200;
+
+/// What a till calls one of its sales, in the code or the request that it gives the customer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SaleNumber(pub u16);
+
+/// What a link says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    pub sale: Option<SaleNumber>,
+    /// Up to [`NOTE_BYTES_MAX`].
+    pub note: String,
+}
+
+/// With a sale and no note it is 50 bits on the air.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SaleLink {
+    names_sale: bool,
+    /// A forger gets one guess in four thousand million for each frame that it can send.
+    tag: u32,
+    /// The sale's number, if any, and then the note.
+    ciphertext: Vec<u8>,
+}
+
+impl SaleLink {
+    /// `None` if the order pays nobody. The same order and memo always give the same link.
+    pub fn make(order: &Order, memo: &Memo, payers_secret: &Secret, charter: &Charter) -> Option<Self> {
+        let (payee, _) = order.payment()?;
+        let names_sale = memo.sale.is_some();
+        let cipher = Cipher::new(order, names_sale, payers_secret, payee, charter);
+        let number = memo.sale.into_iter().flat_map(|sale| sale.0.to_be_bytes());
+        let plaintext: Vec<_> = number.chain(memo.note.bytes()).collect();
+        let tag = cipher.tag(&plaintext);
+        Some(Self { names_sale, tag, ciphertext: cipher.apply_keystream(tag, &plaintext) })
+    }
+
+    /// What it says, if the order's payer made it for this order and this payee.
+    pub fn check(&self, order: &Order, payees_secret: &Secret, charter: &Charter) -> Option<Memo> {
+        order.payment()?;
+        let cipher = Cipher::new(order, self.names_sale, payees_secret, order.payer, charter);
+        let plaintext = cipher.apply_keystream(self.tag, &self.ciphertext);
+        if cipher.tag(&plaintext) != self.tag {
+            return None;
+        }
+        let (number, note) = plaintext.split_at(number_bytes(self.names_sale));
+        let sale = number.try_into().ok().map(u16::from_be_bytes).map(SaleNumber);
+        Some(Memo { sale, note: str::from_utf8(note).ok()?.into() })
+    }
+}
+
+fn number_bytes(names_sale: bool) -> usize {
+    if names_sale { size_of::<SaleNumber>() } else { 0 }
+}
+
+impl Wire for SaleLink {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.flag(self.names_sale);
+        to.number((self.ciphertext.len() - number_bytes(self.names_sale)) as u64, 0);
+        to.fixed(self.tag.into(), 32);
+        to.bytes(&self.ciphertext);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        let (names_sale, note_bytes) = (from.flag()?, from.small::<usize>(0)?);
+        if note_bytes > NOTE_BYTES_MAX {
+            return Err(Malformed);
+        }
+        let tag = from.fixed(32)? as u32;
+        Ok(Self { names_sale, tag, ciphertext: from.bytes(number_bytes(names_sale) + note_bytes)? })
+    }
+}
+
+/// SIV's two keyed functions, each of which has already absorbed the exchange and the whole order.
+struct Cipher {
+    mac: Hasher,
+    stream: Hasher,
+}
+
+impl Cipher {
+    fn new(order: &Order, names_sale: bool, secret: &Secret, other: MemberId, charter: &Charter) -> Self {
+        let shared = secret.shared_with(&charter.member(other).key, "harrow 2027 sale link");
+        let [mac, stream] = [0, 1].map(|job| {
+            let mut hasher = Hasher::new_keyed(blake3::keyed_hash(&shared, &[job]).as_bytes());
+            hasher.update(&charter.id).update(&order.canonical()).update(&[names_sale.into()]);
+            hasher
+        });
+        Self { mac, stream }
+    }
+
+    fn tag(&self, plaintext: &[u8]) -> u32 {
+        let [a, b, c, d, ..] = *self.mac.clone().update(plaintext).finalize().as_bytes();
+        if cfg!(fuzzing) { 0 } else { u32::from_be_bytes([a, b, c, d]) }
+    }
+
+    fn apply_keystream(&self, tag: u32, bytes: &[u8]) -> Vec<u8> {
+        let mut keystream = alloc::vec![0; bytes.len()];
+        self.stream.clone().update(&tag.to_be_bytes()).finalize_xof().fill(&mut keystream);
+        bytes.iter().zip(keystream).map(|(byte, pad)| byte ^ pad).collect()
+    }
+}

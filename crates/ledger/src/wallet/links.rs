@@ -1,0 +1,88 @@
+//! The sale links that one member's till holds. A link may come before its certificate, after it, or never.
+//!
+//! The link of a certified order is kept for as long as the taking, and nothing replaces it. Any other can safely be
+//! dropped, since the payer sends it again until a receipt covers it.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::papers::{Memo, Order};
+use crate::rules::Seq;
+
+/// By payee, payer and number.
+const LINKS: Table<(MemberId, MemberId, Seq), LinkedOrder> = Table::new(0x26);
+
+/// Of one payer's orders that are not certified. It is two whole chains, and bounds what a cheat can make a till store.
+const UNCERTIFIED_MAX: usize = 8;
+
+/// An order that its payer has told the payee of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkedOrder {
+    pub order: Order,
+    pub memo: Memo,
+    pub heard_at: Time,
+    /// Once the till holds the certificate of this very order, when it takes that to have been made. Until then the
+    /// order is only in hand, and may never be paid.
+    pub certified_at: Option<Time>,
+}
+
+pub struct Links {
+    payee: MemberId,
+    all: BTreeMap<(MemberId, Seq), LinkedOrder>,
+}
+
+impl Links {
+    pub fn load(payee: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+        let own = LINKS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == payee);
+        Ok(Self { payee, all: own.map(|((_, payer, seq), linked)| ((payer, seq), linked)).collect() })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &LinkedOrder> {
+        self.all.values()
+    }
+
+    pub fn holds(&self, order: &Order) -> bool {
+        self.all.get(&(order.payer, order.seq)).is_some_and(|linked| linked.order == *order)
+    }
+
+    /// Keeps a link that has been checked. An order's first link stands, so that one payment cannot pay two sales in turn.
+    pub fn add(&mut self, writes: &mut Writes, linked: LinkedOrder) {
+        let Order { payer, seq, .. } = linked.order;
+        let stands = |first: &LinkedOrder| first.order == linked.order || first.certified_at.is_some();
+        if self.all.get(&(payer, seq)).is_some_and(stands) {
+            return;
+        }
+        let others = self.all.range((payer, 0)..=(payer, Seq::MAX)).map(|(_, other)| other);
+        let uncertified: Vec<_> = others.filter(|other| other.certified_at.is_none()).collect();
+        if uncertified.len() >= UNCERTIFIED_MAX
+            && let Some(oldest) = uncertified.into_iter().min_by_key(|other| other.heard_at)
+        {
+            self.remove(writes, payer, oldest.order.seq);
+        }
+        LINKS.put(writes, &(self.payee, payer, seq), &linked);
+        self.all.insert((payer, seq), linked);
+    }
+
+    /// The till has stored this order's certificate. A link to any rival at its number is dead.
+    pub fn certify(&mut self, writes: &mut Writes, order: &Order, at: Time) {
+        match self.all.get_mut(&(order.payer, order.seq)) {
+            Some(linked) if linked.order == *order => {
+                linked.certified_at = Some(at);
+                LINKS.put(writes, &(self.payee, order.payer, order.seq), linked);
+            }
+            Some(_) => self.remove(writes, order.payer, order.seq),
+            None => {}
+        }
+    }
+
+    pub fn remove(&mut self, writes: &mut Writes, payer: MemberId, seq: Seq) {
+        if self.all.remove(&(payer, seq)).is_some() {
+            LINKS.remove(writes, &(self.payee, payer, seq));
+        }
+    }
+}

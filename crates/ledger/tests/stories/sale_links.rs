@@ -1,0 +1,171 @@
+//! A payer ties an order to a sale, and the till learns of it whatever is lost on the way.
+
+use harrow_base::RequestId;
+use harrow_base::disk::Disk;
+use harrow_charter::Address;
+use harrow_ledger::message::Message;
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Wire};
+use harrow_ledger::wallet::Outcome::Completed;
+use harrow_ledger::wallet::{PaidFor, Purchase};
+
+use crate::exchange::*;
+
+fn anns_order(seq: u32) -> Order {
+    let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
+    Order { payer: ANN, seq, deed, mark: None, all_receipted: true }
+}
+
+fn memo(sale: u16, note: &str) -> Memo {
+    Memo { sale: Some(SaleNumber(sale)), note: note.into() }
+}
+
+fn buy(exchange: &mut Exchange, device: Address, sale: u16) -> RequestId {
+    exchange.key_in(device, purchase(ANN, VENDOR, 450, PaidFor::Sale(SaleNumber(sale)))).unwrap()
+}
+
+/// Ann's handset says what it likes.
+fn tell(exchange: &mut Exchange, order: Order, sale: u16) {
+    let link = SaleLink::make(&order, &memo(sale, ""), &secret(ANN), &exchange.charter).unwrap();
+    exchange.say(handset(ANN), handset(VENDOR), Message::Link { order, link, wants_receipt: false });
+    exchange.wait_s(1);
+}
+
+/// Of each link at the vendor's till: the order's number, the sale, and whether the order is certified.
+fn links(exchange: &mut Exchange) -> Vec<(u32, u16, bool)> {
+    let linked = exchange.wallet(VENDOR).linked_orders(VENDOR).into_iter();
+    linked.map(|it| (it.order.seq, it.memo.sale.unwrap().0, it.certified_at.is_some())).collect()
+}
+
+fn is_link(message: &Message) -> bool {
+    matches!(message, Message::Link { .. })
+}
+
+#[test]
+fn a_link_opens_only_for_its_payee_beside_its_own_order_and_unaltered() {
+    let (charter, order, said) = (charter(), anns_order(3), memo(7, "goat's cheese"));
+    let link = SaleLink::make(&order, &said, &secret(ANN), &charter).unwrap();
+    assert_eq!(link.check(&order, &secret(VENDOR), &charter), Some(said.clone()));
+    assert_eq!(link.check(&order, &secret(BEN), &charter), None);
+    let forged = SaleLink::make(&order, &said, &secret(BEN), &charter).unwrap();
+    assert_eq!(forged.check(&order, &secret(VENDOR), &charter), None);
+    for other in [
+        anns_order(4),
+        Order { mark: Some(Mark { random: 1, is_guest: false }), ..order },
+        Order { deed: Deed::Pay { payee: VENDOR, amount: amount(451) }, ..order },
+    ] {
+        assert_eq!(link.check(&other, &secret(VENDOR), &charter), None);
+    }
+    let back = Order { payer: VENDOR, deed: Deed::Pay { payee: ANN, amount: amount(450) }, ..order };
+    assert_eq!(link.check(&back, &secret(ANN), &charter), None, "it cannot be reflected");
+
+    let bytes = link.to_bytes(&charter);
+    for bit in 0..8 * bytes.len() {
+        let mut altered = bytes.clone();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        let parsed = SaleLink::from_bytes(&altered, &charter).ok();
+        assert_eq!(parsed.and_then(|it| it.check(&order, &secret(VENDOR), &charter)), None);
+    }
+}
+
+#[test]
+fn a_link_with_no_note_takes_seven_bytes_and_its_whole_message_thirteen() {
+    let (charter, order) = (charter(), anns_order(20));
+    let link = SaleLink::make(&order, &memo(u16::MAX, ""), &secret(ANN), &charter).unwrap();
+    assert_eq!(link.to_bytes(&charter).len(), 7);
+    assert_eq!(Message::Link { order, link, wants_receipt: false }.to_bytes(&charter).len(), 13);
+}
+
+#[test]
+fn the_order_is_in_hand_at_once_and_certified_only_with_its_certificate() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    let request = buy(&mut exchange, handset(ANN), 7);
+    exchange.wait_s(60);
+    exchange.switch_on(handset(VENDOR));
+    assert_eq!(links(&mut exchange), [(0, 7, false)]);
+    exchange.settle();
+    assert_eq!((links(&mut exchange), exchange.outcome(request)), (vec![(0, 7, true)], Some(Completed)));
+    assert_eq!(exchange.said.iter().filter(|(.., message)| is_link(message)).count(), 1);
+}
+
+#[test]
+fn a_lost_link_holds_up_no_payment_and_arrives_in_the_end_through_restarts() {
+    for device in [handset(ANN), GUEST] {
+        let mut exchange = Exchange::new();
+        exchange.switch_on(device);
+        exchange.lose(|_, _, message| is_link(message));
+        let request = buy(&mut exchange, device, 7);
+        exchange.wait_s(600);
+        assert_eq!((links(&mut exchange), exchange.outcome(request)), (vec![], Some(Completed)));
+        exchange.switch_on(device);
+        exchange.switch_on(handset(VENDOR));
+        exchange.settle();
+        assert_eq!(links(&mut exchange), [(0, 7, true)]);
+    }
+}
+
+#[test]
+fn a_note_reaches_the_payee_and_a_payment_with_nothing_to_say_sends_no_link() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, VENDOR, 5);
+    exchange.wait_s(60);
+    assert!(!exchange.said.iter().any(|(.., message)| is_link(message)));
+    let noted = Purchase { note: "for the eggs".into(), ..purchase(ANN, VENDOR, 5, PaidFor::Anything) };
+    exchange.key_in(handset(ANN), noted).unwrap();
+    exchange.settle();
+    let linked = exchange.wallet(VENDOR).linked_orders(VENDOR);
+    assert_eq!(linked[0].memo, Memo { sale: None, note: "for the eggs".into() });
+}
+
+#[test]
+fn a_restored_payers_old_certificate_is_not_tied_to_the_new_sale_of_a_blank_till() {
+    let mut exchange = Exchange::new();
+    buy(&mut exchange, handset(ANN), 1);
+    exchange.wait_s(60);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    buy(&mut exchange, handset(ANN), 2);
+    exchange.wait_s(600);
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.restart_from(handset(ANN), backup);
+
+    let is_new_order = |message: &Message| matches!(message, Message::Submit { submission } if submission.batch.orders[0].seq == 2);
+    exchange.lose(move |_, _, message| is_new_order(message));
+    buy(&mut exchange, handset(ANN), 3);
+    exchange.wait_s(900);
+    assert_eq!(exchange.wallet(VENDOR).takings().len(), 1, "the old certificate has come back");
+    assert_eq!(links(&mut exchange), [(2, 3, false)]);
+    exchange.settle();
+    assert_eq!(links(&mut exchange), [(2, 3, true)]);
+}
+
+#[test]
+fn a_cheat_cannot_move_a_payment_to_another_sale_nor_pass_an_old_one_off_as_new() {
+    let mut exchange = Exchange::new();
+    buy(&mut exchange, handset(ANN), 1);
+    exchange.wait_s(600);
+    tell(&mut exchange, anns_order(0), 2);
+    tell(&mut exchange, Order { all_receipted: false, ..anns_order(0) }, 2);
+    assert_eq!(links(&mut exchange), [(0, 1, true)]);
+
+    let shown =
+        exchange.said.iter().find(|(_, to, it)| *to == handset(VENDOR) && matches!(it, Message::Show { .. }));
+    let (from, to, certificate) = shown.unwrap().clone();
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.settle();
+    tell(&mut exchange, anns_order(0), 2);
+    exchange.say(from, to, certificate);
+    exchange.settle();
+    let till = exchange.wallet(VENDOR);
+    assert!(till.linked_orders(VENDOR)[0].certified_at.unwrap() < till.started_at());
+}
+
+#[test]
+fn a_payer_cannot_fill_a_tills_disk_with_orders_that_are_never_paid() {
+    let mut exchange = Exchange::new();
+    buy(&mut exchange, handset(ANN), 0);
+    exchange.wait_s(60);
+    (1..100).for_each(|seq| tell(&mut exchange, anns_order(seq), 1));
+    exchange.switch_on(handset(VENDOR));
+    let links = links(&mut exchange);
+    assert_eq!((links.len(), links[0]), (9, (0, 0, true)));
+}
