@@ -61,6 +61,64 @@ test("a stallholder serves one customer by code and the next by radio, and refun
   expect(JSON.parse(await valley.cli("Bruno", ["till", "--json"]))).toMatchObject({ total: 830, refunded: 380, waiting: [] });
 });
 
+test("of two sales at one price, the one that was scanned has its order in hand and then turns green", async ({ valley }) => {
+  const [ada, bruno] = [await valley.open("Ada"), await valley.open("Bruno", "till")];
+  await valley.api("Bruno", "/v1/sales", { id: 1, amount: 450 });
+  await valley.mischief({ do: "cut", villages: ["Harrow"] });
+  await keyIn(bruno, "4.5", "Show code");
+  await scan(bruno, ada);
+  await follow(ada, "Change");
+  await ada.getByLabel("Note").fill("the ripe one");
+  await press(ada, "Continue");
+  await press(ada, "Pay 4.50");
+  await expect(heading(bruno, "Order in hand, not yet paid")).toBeVisible();
+  await inspect(bruno, "sale-ordered");
+  expect(await valley.cli("Bruno", ["till"])).toContain("order in hand from Ada, not yet paid");
+  await follow(bruno, "Next customer");
+  const waiting = bruno.getByRole("list", { name: "Not paid yet" }).getByRole("listitem");
+  await expect(waiting).toHaveText([/Ada.*Order in hand/, /4\.50/]);
+  await inspect(bruno, "till-ordered");
+
+  await valley.mischief({ do: "heal" });
+  await expect(bruno.getByRole("list", { name: "Paid", exact: true })).toContainText("the ripe one");
+  await expect(waiting).toHaveCount(1);
+  expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "waiting", order_from: null });
+});
+
+test("a refunded payment that a blank till recovers pays no new sale, and is not refunded again", async ({ valley }) => {
+  const till = async () => JSON.parse(await valley.cli("Bruno", ["till", "--json"], { HARROW_PIN: "1111" }));
+  const backup = test.info().outputPath("ada.harrow");
+  await valley.cli("Ada", ["backup", backup]);
+  const { number } = (await valley.api("Bruno", "/v1/sales", { id: 1, amount: 450 })).body;
+  await valley.cli("Ada", ["pay", "Bruno", "4.50", "--sale", number, "--wait"]);
+  await expect.poll(async () => (await till()).paid).toMatchObject([{ id: 1 }]);
+  const [{ seq }] = (await till()).paid;
+  await expect.poll(() => valley.cli("Bruno", ["refund", "Ada", seq])).toContain("completed");
+
+  const replace = async (name, ...options) => {
+    const HARROW_WORDS = await valley.words(name);
+    await valley.mischief({ do: "lose", node: (await valley.handset(name)).name });
+    await valley.cli(name, ["recover", ...options], { HARROW_WORDS, HARROW_NEW_PIN: "1111" });
+  };
+  await replace("Bruno");
+  await valley.cli("Bruno", ["sell", "4.50"], { HARROW_PIN: "1111" });
+  await replace("Ada", "--backup", backup);
+  await expect.poll(async () => (await till()).paid).toHaveLength(1);
+  expect(await till()).toMatchObject({ total: 0, waiting: [{ amount: 450 }], paid: [{ id: null, seq, recovered: true }] });
+
+  const bruno = await valley.open("Bruno", "till");
+  await bruno.getByLabel("PIN", { exact: true }).fill("1111");
+  await press(bruno, "Unlock");
+  await tab(bruno, "Till");
+  await expect(bruno.getByRole("list", { name: "Paid", exact: true })).toContainText("Earlier payment");
+  await inspect(bruno, "till-recovered");
+  await follow(bruno, "Ada");
+  await expect(bruno.getByText("This may have been refunded already")).toBeVisible();
+  await inspect(bruno, "receipt-recovered");
+  await expect(valley.cli("Bruno", ["refund", "Ada", seq], { HARROW_PIN: "1111" })).rejects.toThrow("may have been this refund");
+  await expect.poll(() => valley.cli("Bruno", ["balance"], { HARROW_PIN: "1111" })).toContain("Bruno: 0.00");
+});
+
 test("a stall's code carries a hostile name whole, and its receipt verifies unless it is altered", async ({ valley }) => {
   const [ada, stall] = [await valley.open("Ada"), await valley.open(MALLORY, "till")];
   await follow(stall, "My stall’s code");

@@ -1,14 +1,14 @@
-//! A stallholder's sales, and which payment settles which.
+//! A stallholder's sales, and which payment pays which.
 //!
-//! A payment on the air names no sale, since every byte of it is paid for on each hop. So the till pairs
-//! them afterwards, by amount and customer. The pairing is worked out afresh each time and moves no money.
+//! A sale is paid only by a certificate that its payer has tied to it with a sale link. The pairing is worked out
+//! afresh each time from the sales, the links and the certificates, so no crash can leave it disagreeing with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Outcome, Payment, Taking};
+use harrow_node::{LinkedOrder, Outcome, Payment, SaleNumber, Taking};
 use serde::{Deserialize, Serialize};
 
 pub const TABLE: u8 = 0x60;
@@ -16,57 +16,127 @@ pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
 /// Five market days at the busiest stall. Forgetting a sale loses its note, and never its payment.
 pub const SALES_MAX: usize = 10_000;
 
-/// An older sale has probably been abandoned, so it gives way to a newer one of the same amount.
-const FRESH: Duration = Duration::from_secs(10 * 60);
+/// After this an unpaid sale leaves the list of those that are waiting.
 const LAPSE: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sale {
     pub id: RequestId,
+    pub number: SaleNumber,
     pub seller: MemberId,
     pub amount: Amount,
-    /// Who was asked by radio. Without one, anybody may pay it.
+    /// Who was asked by radio.
     pub customer: Option<MemberId>,
     pub note: String,
+    /// When the handset that opened it had started.
+    pub till_started_at: Time,
     pub opened_at: Time,
     pub cancelled_at: Option<Time>,
 }
 
 impl Sale {
     pub fn is_open(&self, at: Time) -> bool {
-        (self.opened_at..self.cancelled_at.unwrap_or(self.opened_at + LAPSE)).contains(&at)
+        self.cancelled_at.is_none() && at < self.opened_at + LAPSE
     }
+
+    /// A link can name only a sale that was open to be named, and only its whole price pays it.
+    fn is_named_by(&self, linked: &LinkedOrder) -> bool {
+        linked.order.payment() == Some((self.seller, self.amount)) && self.opened_at <= linked.heard_at
+    }
+
+    /// A payer with altered firmware can link any order of theirs. So the certificate must be one that the till had not
+    /// seen when it opened the sale, nor can have seen before its start and forgotten.
+    fn is_paid_by(&self, linked: &LinkedOrder, taking: &Taking) -> bool {
+        self.is_named_by(linked)
+            && self.opened_at <= taking.received_at
+            && linked.certified_at.is_some_and(|at| self.till_started_at <= at)
+    }
+}
+
+/// A number that no sale on the disk has. It is drawn at random, since a restored handset that counted upwards would
+/// give out the very numbers that it has forgotten.
+pub fn free_number<'a>(sales: impl Iterator<Item = &'a Sale>, mut draw: impl FnMut() -> u16) -> SaleNumber {
+    let taken: BTreeSet<_> = sales.map(|sale| sale.number).collect();
+    loop {
+        let number = SaleNumber(draw());
+        if !taken.contains(&number) {
+            return number;
+        }
+    }
+}
+
+pub struct Paid {
+    pub taking: Taking,
+    pub sale: Option<Sale>,
+    pub payers_note: String,
+    /// It pays no sale, and may be an old payment that the handset had forgotten.
+    pub is_recovered: bool,
+}
+
+impl Paid {
+    /// The stallholder's note, and the payer's if that says something else.
+    pub fn note(&self) -> String {
+        match (self.sale.as_ref().map_or("", |sale| &sale.note), self.payers_note.as_str()) {
+            ("", note) | (note, "") => note.into(),
+            (own, payers) if own == payers => own.into(),
+            (own, payers) => format!("{own} · {payers}"),
+        }
+    }
+}
+
+pub struct Unpaid {
+    pub sale: Sale,
+    /// Who has signed an order for it, which has no certificate yet and may never have one.
+    pub order_from: Option<MemberId>,
 }
 
 /// One member's trade, each list oldest first.
 pub struct Till {
-    /// Each taking, with the sale that it settled.
-    pub paid: Vec<(Taking, Option<Sale>)>,
-    pub unpaid: Vec<Sale>,
+    pub paid: Vec<Paid>,
+    pub unpaid: Vec<Unpaid>,
 }
 
 impl Till {
-    pub fn pair(mut sales: Vec<Sale>, takings: Vec<Taking>) -> Self {
-        sales.sort_by_key(|sale| sale.opened_at);
-        let mut coming = sales.into_iter().peekable();
-        let mut unpaid: BTreeMap<Amount, Vec<Sale>> = BTreeMap::new();
-        let settle = |taking: Taking| {
-            let at = taking.received_at;
-            while let Some(sale) = coming.next_if(|sale| sale.opened_at <= at) {
-                unpaid.entry(sale.amount).or_default().push(sale);
-            }
-            let alike = unpaid.entry(taking.amount).or_default();
-            let best = (alike.iter().enumerate())
-                .filter(|(_, sale)| {
-                    sale.is_open(at) && sale.customer.is_none_or(|asked| asked == taking.payer)
-                })
-                .min_by_key(|(_, sale)| (sale.customer.is_none(), at.since(sale.opened_at) > FRESH));
-            let sale = best.map(|(place, _)| place).map(|place| alike.remove(place));
-            (taking, sale)
+    pub fn pair(
+        sales: Vec<Sale>,
+        takings: Vec<Taking>,
+        mut links: Vec<LinkedOrder>,
+        is_recovered: impl Fn(&Taking) -> bool,
+    ) -> Self {
+        let mut unpaid: BTreeMap<_, _> =
+            sales.into_iter().map(|sale| (sale.number, Unpaid { sale, order_from: None })).collect();
+        let places: BTreeMap<_, _> =
+            takings.iter().enumerate().map(|(place, taking)| ((taking.payer, taking.seq), place)).collect();
+        let place_of = |linked: &LinkedOrder| {
+            linked.certified_at.and(places.get(&(linked.order.payer, linked.order.seq)).copied())
         };
-        let paid = takings.into_iter().map(settle).collect();
-        let mut unpaid: Vec<_> = unpaid.into_values().flatten().chain(coming).collect();
-        unpaid.sort_by_key(|sale| sale.opened_at);
+        // Of two who pay one sale, it stays with the first whose link and certificate were both here.
+        links.sort_by_key(|it| {
+            place_of(it).map_or(it.heard_at, |at| takings[at].received_at.max(it.heard_at))
+        });
+
+        let unlinked = |taking| Paid {
+            is_recovered: is_recovered(&taking),
+            taking,
+            sale: None,
+            payers_note: String::new(),
+        };
+        let mut paid: Vec<_> = takings.into_iter().map(unlinked).collect();
+        for linked in links {
+            let named = linked.memo.sale.and_then(|number| unpaid.get_mut(&number));
+            if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
+                if let Some(number) =
+                    named.filter(|it| it.sale.is_paid_by(&linked, &paid.taking)).and(linked.memo.sale)
+                {
+                    (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
+                }
+                paid.payers_note = linked.memo.note;
+            } else if let Some(waiting) = named.filter(|it| it.sale.is_named_by(&linked)) {
+                waiting.order_from = Some(linked.order.payer);
+            }
+        }
+        let mut unpaid: Vec<_> = unpaid.into_values().collect();
+        unpaid.sort_by_key(|it| it.sale.opened_at);
         Self { paid, unpaid }
     }
 }

@@ -38,10 +38,9 @@ async fn buy(live: &Live) -> Result<(), ClientError> {
     let ([buyer], [(ware, amount)]) = (pick(&REGULARS), pick(&WARES));
     let (id, customer) = (Client::fresh_id(), Some(buyer.into()));
     let sale = NewSale { id, seller: None, amount, customer, note: ware.into() };
-    handset(live, STALLHOLDER).post::<Sale>("/v1/sales", &sale).await?;
+    let Sale { number: sale, .. } = handset(live, STALLHOLDER).post("/v1/sales", &sale).await?;
     tokio::time::sleep(FUMBLING.div_f64(live.speed())).await;
-    let payment =
-        NewPayment { id, payer: None, payee: STALLHOLDER.into(), amount, note: ware.into(), sale: None };
+    let payment = NewPayment { id, payer: None, payee: STALLHOLDER.into(), amount, note: ware.into(), sale };
     handset(live, buyer).pay(&payment).await.map(drop)
 }
 

@@ -106,6 +106,10 @@ impl Handset {
         self.wallet.linked_orders(payee)
     }
 
+    pub fn is_recovered(&self, taking: &Taking) -> bool {
+        self.wallet.is_recovered(taking)
+    }
+
     pub fn may_have_refunded(&self, taking: &Taking) -> bool {
         self.wallet.may_have_refunded(taking)
     }

@@ -10,7 +10,7 @@ pub const CODE_MARGIN: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Ring up a sale at the till
+    /// Ring up a sale at the till. The customer pays it with `pay --sale NUMBER`, or from its code
     Sell {
         /// Like 12.50
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
@@ -25,6 +25,7 @@ pub enum Command {
     },
     /// Stop waiting for a sale to be paid
     CancelSale {
+        /// As `harrow till` shows it
         id: u64,
         #[command(flatten)]
         handset: Handset,
@@ -33,6 +34,9 @@ pub enum Command {
     Code {
         #[arg(value_parser = money::parse)]
         amount: Option<u64>,
+        /// The number of the sale that it is for, as `harrow sell` prints it
+        #[arg(long, value_name = "NUMBER", requires = "amount")]
+        sale: Option<u16>,
         #[command(flatten)]
         handset: Handset,
     },
@@ -67,8 +71,12 @@ pub async fn run(command: Command) -> Result<()> {
         Command::CancelSale { id, handset } => {
             handset.post(&format!("/v1/sales/{id}/cancel"), &(), sale).await
         }
-        Command::Code { amount, handset } => {
-            handset.get(&with_query("/v1/code", [("amount", amount.map(|sum| sum.to_string()))]), code).await
+        Command::Code { amount, sale, handset } => {
+            let price = [
+                ("amount", amount.map(|sum| sum.to_string())),
+                ("sale", sale.map(|number| number.to_string())),
+            ];
+            handset.get(&with_query("/v1/code", price), code).await
         }
         Command::Till(handset) => handset.get("/v1/till", till).await,
         Command::Refund { taking: Taking { payer, seq, handset }, amount } => {
@@ -82,14 +90,20 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-fn sale(Sale { id, amount, customer, note, state, seq, .. }: &Sale) -> String {
-    let (customer, id) = (customer.as_deref().unwrap_or("anyone"), id.unwrap_or_default());
-    let state = match state {
-        SaleState::Waiting => format!("not paid: sale {id} is waiting for {customer}"),
-        SaleState::Paid => format!("paid by {customer} (number {})", seq.unwrap_or_default()),
-        SaleState::Cancelled => format!("not paid: sale {id} is cancelled"),
+fn sale(Sale { id, number, amount, customer, note, state, order_from, recovered, seq, .. }: &Sale) -> String {
+    let (customer, id, seq) =
+        (customer.as_deref().unwrap_or("anyone"), id.unwrap_or_default(), seq.unwrap_or_default());
+    let name = number.map_or("no sale".into(), |number| format!("sale {number}"));
+    let state = match (state, order_from) {
+        (SaleState::Waiting, Some(payer)) => format!("order in hand from {payer}, not yet paid (id {id})"),
+        (SaleState::Waiting, None) => format!("not paid, waiting for {customer} (id {id})"),
+        (SaleState::Paid, _) if *recovered => {
+            format!("an earlier payment by {customer}, recovered (number {seq})")
+        }
+        (SaleState::Paid, _) => format!("paid by {customer} (number {seq})"),
+        (SaleState::Cancelled, _) => "cancelled, not paid".into(),
     };
-    format!("{:>10}  {state}  {note}", money::show(*amount))
+    format!("{:>10}  {name}: {state}  {note}", money::show(*amount))
 }
 
 fn till(Till { count, total, refunded, waiting, paid, .. }: &Till) -> String {

@@ -107,17 +107,17 @@ async fn statement(
         load_till(&turn, own).map(|till| (till, payments_of(turn.node, own), balance))
     };
     let (till, payments, balance) = caller.handle.ask(ask).await??;
-    let taken: i128 = till.paid.iter().map(|(taking, _)| i128::from(taking.amount)).sum();
+    let taken: i128 = till.paid.iter().map(|paid| i128::from(paid.taking.amount)).sum();
     let spent = sum(payments.iter().filter(|payment| is_spent(payment)));
 
-    let paid_in = till.paid.into_iter().map(|(taking, sale)| Line {
-        at_s: taking.received_at.as_secs_f64(),
-        with: caller.name(taking.payer),
-        amount: taking.amount.into(),
+    let paid_in = till.paid.into_iter().map(|paid| Line {
+        at_s: paid.taking.received_at.as_secs_f64(),
+        with: caller.name(paid.taking.payer),
+        amount: paid.taking.amount.into(),
         state: State::Completed,
-        note: sale.map(|sale| sale.note).unwrap_or_default(),
+        note: paid.note(),
         id: None,
-        seq: Some(taking.seq),
+        seq: Some(paid.taking.seq),
     });
     let paid_out = payments.into_iter().map(|payment| Line {
         at_s: payment.keyed_at.as_secs_f64(),

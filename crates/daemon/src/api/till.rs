@@ -15,13 +15,13 @@ use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, Taking, T
 use serde::Deserialize;
 
 use super::account::payments_of;
-use super::forms::{self, NewRefund, NewSale, SaleState};
+use super::forms::{self, NewRefund, NewSale};
 use super::handset::{amount, key_in_payment, taken};
 use super::texts::key_in_text;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::money;
-use crate::till::{SALES, SALES_MAX, Sale, TABLE, Till, refund_of};
+use crate::till::{SALES, SALES_MAX, Sale, TABLE, Till, free_number, refund_of};
+use crate::{Client, money};
 
 const DAY_S: u64 = 86_400;
 
@@ -59,7 +59,8 @@ fn load_sales(turn: &Turn<Handset>) -> Result<BTreeMap<RequestId, Sale>, Problem
 pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, Problem> {
     let sales = load_sales(turn)?.into_values().filter(|sale| sale.seller == seller);
     let takings = turn.node.takings().into_iter().filter(|taking| taking.payee == seller);
-    Ok(Till::pair(sales.collect(), takings.collect()))
+    let links = turn.node.linked_orders(seller);
+    Ok(Till::pair(sales.collect(), takings.collect(), links, |taking| turn.node.is_recovered(taking)))
 }
 
 async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<forms::Till> {
@@ -71,22 +72,21 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
 
     let since_s = listing.since_s.unwrap_or((now.as_secs() / DAY_S * DAY_S) as f64);
     let is_today = |at: Time| at.as_secs_f64() >= since_s;
-    let refunds = till.paid.iter().filter_map(|(taking, _)| refund_of(taking, &payments).ok());
+    let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
     let refunded =
         refunds.filter(|refund| refund.outcome == Some(Outcome::Completed) && is_today(refund.keyed_at));
-    let today = || till.paid.iter().rev().filter(|(taking, _)| is_today(taking.received_at));
-    let paid = today().filter(|(taking, _)| listing.finds(&charter.member(taking.payer).name));
-    let waiting = till.unpaid.iter().rev().filter(|sale| sale.is_open(now));
+    let today = || till.paid.iter().rev().filter(|paid| is_today(paid.taking.received_at));
+    let counted = || today().filter(|paid| !paid.is_recovered);
+    let paid = today().filter(|paid| listing.finds(&charter.member(paid.taking.payer).name));
+    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open(now));
     Ok(Json(forms::Till {
         since_s,
-        count: today().count(),
-        total: today().map(|(taking, _)| i128::from(taking.amount)).sum(),
+        count: counted().count(),
+        total: counted().map(|paid| i128::from(paid.taking.amount)).sum(),
         refunded: refunded.map(|refund| i128::from(refund.purchase.amount)).sum(),
         waiting: waiting.map(|sale| forms::Sale::unpaid(&charter, sale, now)).collect(),
         paid: (paid.take(listing.limit.unwrap_or(usize::MAX)))
-            .map(|(taking, sale)| {
-                forms::Sale::paid(&charter, taking, sale.as_ref(), refund_of(taking, &payments).ok())
-            })
+            .map(|paid| forms::Sale::paid(&charter, paid, refund_of(&paid.taking, &payments).ok()))
             .collect(),
     }))
 }
@@ -104,9 +104,33 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         return Err(Problem::invalid(format!("note: a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")));
     }
     let ask = move |turn: Turn<Handset>| {
-        let request =
-            customer.map(|recipient| Text { sender: seller, recipient, body: request(amount, &note) });
-        open(&turn, Sale { id, seller, amount, customer, note, opened_at: turn.now, cancelled_at: None })?;
+        let sales = load_sales(&turn)?;
+        let sale = match sales.get(&id) {
+            Some(it)
+                if (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note) =>
+            {
+                it.clone()
+            }
+            Some(_) => return Err(taken(id)),
+            None => {
+                let number = free_number(sales.values(), || Client::fresh_id() as u16);
+                let (till_started_at, opened_at, cancelled_at) = (turn.node.started_at(), turn.now, None);
+                let sale = Sale {
+                    id,
+                    number,
+                    seller,
+                    amount,
+                    customer,
+                    note,
+                    till_started_at,
+                    opened_at,
+                    cancelled_at,
+                };
+                open(&turn, &sales, &sale)?;
+                sale
+            }
+        };
+        let request = customer.map(|recipient| Text { sender: seller, recipient, body: request(&sale) });
         request.map(|text| key_in_text(turn, id, text)).transpose()
     };
     caller.handle.ask(ask).await??;
@@ -114,22 +138,19 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
 }
 
 /// A request by radio is a text that anyone can read, and that a page knows to put a button on.
-fn request(amount: Amount, note: &str) -> String {
-    format!("Please pay {}{}{note}", money::show(amount), if note.is_empty() { "" } else { " for " })
+fn request(Sale { amount, note, number, .. }: &Sale) -> String {
+    let joint = if note.is_empty() { "" } else { " for " };
+    format!("Please pay {}{joint}{note} (sale {})", money::show(*amount), number.0)
 }
 
-fn open(turn: &Turn<Handset>, sale: Sale) -> Result<(), Problem> {
-    let (sales, mut writes) = (load_sales(turn)?, Writes::default());
-    if let Some(first) = sales.get(&sale.id) {
-        let again = Sale { opened_at: first.opened_at, cancelled_at: first.cancelled_at, ..sale };
-        return if again == *first { Ok(()) } else { Err(taken(first.id)) };
-    }
+fn open(turn: &Turn<Handset>, sales: &BTreeMap<RequestId, Sale>, sale: &Sale) -> Result<(), Problem> {
+    let mut writes = Writes::default();
     if let Some(oldest) =
         sales.values().min_by_key(|sale| sale.opened_at).filter(|_| sales.len() >= SALES_MAX)
     {
         SALES.remove(&mut writes, &oldest.id);
     }
-    SALES.put(&mut writes, &sale.id, &sale);
+    SALES.put(&mut writes, &sale.id, sale);
     Ok(turn.store.keep(&writes)?)
 }
 
@@ -137,21 +158,27 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
     let (id, sees, charter) = (RequestId(id?.0), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
         let sale = load_sales(&turn)?.remove(&id).filter(|sale| sees(sale.seller));
-        let mut sale =
-            sale.ok_or(Problem(StatusCode::NOT_FOUND, format!("the till has no sale {}", id.0)))?;
-        let till = load_till(&turn, sale.seller)?;
-        if let Some((taking, _)) = till.paid.iter().find(|(_, settled)| settled.as_ref() == Some(&sale)) {
+        let unknown = || {
+            Problem(
+                StatusCode::NOT_FOUND,
+                format!("the till has no sale with the id {}: look it up in the day's sales", id.0),
+            )
+        };
+        let till = load_till(&turn, sale.ok_or_else(unknown)?.seller)?;
+        if let Some(paid) = till.paid.iter().find(|paid| paid.sale.as_ref().is_some_and(|sale| sale.id == id))
+        {
             let payments =
                 turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
-            return Ok(forms::Sale::paid(&charter, taking, Some(&sale), refund_of(taking, &payments).ok()));
+            return Ok(forms::Sale::paid(&charter, paid, refund_of(&paid.taking, &payments).ok()));
         }
-        if cancels && forms::Sale::unpaid(&charter, &sale, turn.now).state == SaleState::Waiting {
+        let mut unpaid = till.unpaid.into_iter().find(|unpaid| unpaid.sale.id == id).ok_or_else(unknown)?;
+        if cancels && unpaid.sale.is_open(turn.now) {
             let mut writes = Writes::default();
-            sale.cancelled_at = Some(turn.now);
-            SALES.put(&mut writes, &id, &sale);
+            unpaid.sale.cancelled_at = Some(turn.now);
+            SALES.put(&mut writes, &id, &unpaid.sale);
             turn.store.keep(&writes)?;
         }
-        Ok(forms::Sale::unpaid(&charter, &sale, turn.now))
+        Ok(forms::Sale::unpaid(&charter, &unpaid, turn.now))
     };
     caller.handle.ask(ask).await?.map(Json)
 }
@@ -162,13 +189,19 @@ struct Price {
     member: Option<String>,
     amount: Option<u64>,
     note: Option<String>,
+    sale: Option<u16>,
 }
 
 /// The link opens the payer's own pages, since every handset has the same address on its own Wi-Fi.
 async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Reply<forms::Code> {
-    let Query(Price { member, amount, note }) = price?;
+    let Query(Price { member, amount, note, sale }) = price?;
     let payee = Some(caller.name(caller.own("member", member.as_deref())?));
-    let values = [("payee", payee), ("amount", amount.map(money::show)), ("note", note)];
+    let values = [
+        ("payee", payee),
+        ("amount", amount.map(money::show)),
+        ("note", note),
+        ("sale", sale.map(|sale| sale.to_string())),
+    ];
     let given =
         values.into_iter().filter_map(|(name, value)| Some((name, value.filter(|it| !it.is_empty())?)));
     let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
@@ -209,13 +242,16 @@ struct Which {
 async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) -> Reply<forms::Receipt> {
     let Query(Which { payer, seq }) = which?;
     let (taking, charter) = (find_taking(&caller, &payer, seq).await?, caller.charter());
-    let payments = caller.handle.ask(|turn| turn.node.payments()).await?;
+    let asked = taking.clone();
+    let ask = move |turn: Turn<Handset>| (turn.node.payments(), turn.node.may_have_refunded(&asked));
+    let (payments, may_be_refunded) = caller.handle.ask(ask).await?;
     let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
     let refund =
         refund_of(&taking, &payments).ok().map(|refund| forms::Payment::new(&charter, refund.clone()));
     Ok(Json(forms::Receipt {
         exchange: charter.name.clone(),
         taking: forms::Taking::new(&charter, taking),
+        may_be_refunded: may_be_refunded && refund.is_none(),
         refund,
     }))
 }

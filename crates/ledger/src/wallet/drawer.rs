@@ -23,6 +23,8 @@ pub struct Held {
     pub stamp: Stamp,
     /// When the till takes the certificate to have been made: see [`Drawer::date`].
     pub certified_at: Time,
+    /// It was made before the handset had started, so it may have been held once already and forgotten.
+    pub is_recovered: bool,
 }
 
 /// What the till knows of one ward's payments to the member.

@@ -281,6 +281,12 @@ impl Wallet {
         own.flat_map(|purse| purse.till.links.iter()).cloned().collect()
     }
 
+    /// Whether the taking may be an old one, which the handset had forgotten and has been shown again.
+    pub fn is_recovered(&self, taking: &Taking) -> bool {
+        (self.purses.iter().filter(|purse| purse.member == taking.payee))
+            .any(|purse| purse.till.held(taking.payer, taking.seq).is_some_and(|held| held.is_recovered))
+    }
+
     /// Whether a payment that the handset has forgotten may have been this taking's refund. If so it makes no other.
     pub fn may_have_refunded(&self, taking: &Taking) -> bool {
         (self.purses.iter().filter(|purse| purse.member == taking.payee))

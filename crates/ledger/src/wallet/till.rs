@@ -94,8 +94,8 @@ impl Till {
         self.drawers.iter().flat_map(|drawer| drawer.held.values()).map(|held| &held.taking)
     }
 
-    pub fn certified_at(&self, payer: MemberId, seq: Seq) -> Option<Time> {
-        self.drawers.iter().find_map(|drawer| Some(drawer.held.get(&(payer, seq))?.certified_at))
+    pub(super) fn held(&self, payer: MemberId, seq: Seq) -> Option<&Held> {
+        self.drawers.iter().find_map(|drawer| drawer.held.get(&(payer, seq)))
     }
 
     pub fn at_least(&self) -> i128 {
@@ -167,7 +167,8 @@ impl Till {
                 let stamp = certificate.batch.stamp;
                 let certified_at = drawer.date(stamp, turn.now);
                 self.links.certify(turn.writes(), order, certified_at);
-                self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at });
+                let is_recovered = certified_at < self.started_at;
+                self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at, is_recovered });
             }
             self.owe_receipt(turn, place, heard, is_new, bustle);
             is_paid = true;
@@ -179,13 +180,14 @@ impl Till {
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &Secret, order: &Order, link: &SaleLink) {
         let Some(memo) = link.check(order, secret, turn.charter) else { return };
         if self.certified_order(turn, order.payer, order.seq).is_none_or(|certified| certified == *order) {
-            let (heard_at, certified_at) = (turn.now, self.certified_at(order.payer, order.seq));
+            let (heard_at, certified_at) =
+                (turn.now, self.held(order.payer, order.seq).map(|held| held.certified_at));
             self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard_at, certified_at });
         }
     }
 
     fn certified_order(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Order> {
-        let held = self.drawers[turn.charter.member(payer).ward.index()].held.get(&(payer, seq))?;
+        let held = self.held(payer, seq)?;
         let certificate = Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?;
         certificate.order_of(payer, seq).map(|(_, order)| *order)
     }

@@ -157,6 +157,7 @@ fn a_cheat_cannot_move_a_payment_to_another_sale_nor_pass_an_old_one_off_as_new(
     exchange.settle();
     let till = exchange.wallet(VENDOR);
     assert!(till.linked_orders(VENDOR)[0].certified_at.unwrap() < till.started_at());
+    assert!(till.is_recovered(&till.takings()[0]));
 }
 
 #[test]

@@ -14,47 +14,48 @@ const REPEAT_S = 10 * 60;
 const greet = (payee) => h("div.person", {}, avatar(payee), h("h2", {}, theirs(payee)));
 
 /** The request's id is in the address, so neither a second tap nor a reload can pay again. */
-function toConfirm({ payee, amount, note }, options) {
+function toConfirm({ payee, amount, note, sale }, options) {
   const hundredths = readMoney(amount);
   if (!hundredths) throw new Error("amount: enter what is to be paid");
   if (payee === me.name) throw new Error("That is you. Go back, and pick whom to pay.");
-  go("confirm", { id: freshId(), payee, amount: hundredths, note }, options);
+  go("confirm", { id: freshId(), payee, amount: hundredths, note, sale }, options);
 }
 
-export function pay({ payee, amount = "", note = "", changing }) {
+export function pay({ payee, amount = "", note = "", sale, changing }) {
   if (!payee) {
     return { title: "Pay", ...directory("Who do you want to pay?", (name) => link("pay", { payee: name })) };
   }
   try {
-    if (!changing) toConfirm({ payee, amount, note }, { replace: true });
+    if (!changing) toConfirm({ payee, amount, note, sale }, { replace: true });
   } catch {
     // No amount came with the link, or no sound one, so the member types it.
   }
   return {
     title: "Pay",
     back: link("pay"),
-    body: [greet(payee), form((typed) => toConfirm({ payee, ...typed }),
+    body: [greet(payee), form((typed) => toConfirm({ payee, sale, ...typed }),
       field("Amount", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
-        `You have ${money(me.account.room)} left to spend.`),
-      field("Note", { name: "note", value: note, maxlength: NOTE_LETTERS_MAX }, "Optional. Only you see it."),
+        `You have ${money(me.account.room)} left to spend.${sale ? " Any other amount leaves the sale unpaid." : ""}`),
+      field("Note", { name: "note", value: note, maxlength: NOTE_LETTERS_MAX }, "Optional. You and they see it, and nobody else."),
       h("button", {}, "Continue"))],
   };
 }
 
 export async function confirm(values) {
-  const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "" };
+  const sale = values.sale ? Number(values.sale) : null;
+  const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "", sale };
   const { id, payee, amount, note } = order;
   const { room, now_s, checked } = me.account;
   const earlier = (await get("/v1/payments")).reverse();
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
   const twin = earlier.find((made) => made.payee === payee && made.amount === amount &&
-    (made.state === "pending" || (made.state === "completed" && now_s - made.keyed_s < REPEAT_S)));
+    (made.state === "pending" || (made.state === "completed" && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
 
   const submit = async () => {
     await post("/v1/payments", order);
     go("payment", { id }, { replace: true });
   };
-  const back = link("pay", { payee, amount: money(amount), note, changing: 1 });
+  const back = link("pay", { payee, amount: money(amount), note, sale, changing: 1 });
   return {
     title: "Check and pay",
     back,

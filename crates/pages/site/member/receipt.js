@@ -6,12 +6,15 @@ import { money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { stateBadge, time, verdict } from "./me.js";
 
+const MAY_BE_REFUNDED = "This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.";
+
 export async function receipt(which) {
   const { payer, seq, amount, signers, received_s } = await get("/v1/receipt", which);
   const refunding = h("div.stack");
-  const drawRefund = (made) => made
-    ? h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, `Refund of ${money(made.amount)}`), stateBadge(made.state))
-    : h("a.button.danger", { href: link("refund", which) }, "Refund");
+  const drawRefund = ({ refund: made, may_be_refunded }) => {
+    if (made) return h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, `Refund of ${money(made.amount)}`), stateBadge(made.state));
+    return may_be_refunded ? h("p.note", {}, MAY_BE_REFUNDED) : h("a.button.danger", { href: link("refund", which) }, "Refund");
+  };
   return {
     title: "Receipt",
     back: link("till"),
@@ -23,7 +26,7 @@ export async function receipt(which) {
       h("small", {}, "Anyone can check the saved file with “harrow verify”, without a radio."),
       refunding,
     ],
-    refresh: async () => show(refunding, (await get("/v1/receipt", which)).refund, drawRefund),
+    refresh: async () => show(refunding, await get("/v1/receipt", which), drawRefund),
   };
 }
 

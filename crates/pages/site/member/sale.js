@@ -44,21 +44,23 @@ export function ask({ id, amount, customer }) {
 }
 
 export async function sale({ id }) {
-  const { amount, note } = await get(`/v1/sales/${id}`);
-  const picture = await drawCode({ amount, note });
-  const isTwin = (other) => String(other.id) !== id && other.amount === amount && !other.customer;
-  const hasTwin = (await get("/v1/till", { limit: 0 })).waiting.some(isTwin);
+  const { amount, note, number } = await get(`/v1/sales/${id}`);
+  const picture = await drawCode({ amount, note, sale: number });
   const [sign, choices] = [h("div", { role: "status" }), h("div.stack")];
   const figure = () => h("p.figure", {}, money(amount));
-  const draw = ({ state, customer }) => {
+  const draw = ({ state, customer, order_from }) => {
     if (state === "paid") return verdict("good", "Paid", figure(), h("p", {}, "by ", h("strong", {}, theirs(customer))));
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
+    if (order_from) {
+      return verdict("waiting", "Order in hand, not yet paid", figure(), h("p", {}, "from ", h("strong", {}, theirs(order_from))),
+        h("p", {}, "It is paid once the witnesses have signed. Until then it can still be refused or cancelled."));
+    }
     return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), picture,
       h("p", {}, customer ? ["Asked of ", theirs(customer), " by radio."] : "Scan this to pay."));
   };
   const cancel = () => post(`/v1/sales/${id}/cancel`).then(wake);
-  const drawChoices = ({ state, customer, seq }) => [
-    hasTwin && h("p.note.waiting", {}, "Another sale has the same price. Check the name when one turns green."),
+  const drawChoices = ({ state, customer, seq, order_from }) => [
+    state === "waiting" && order_from && h("details.centred", {}, h("summary", {}, "Show the code again"), picture),
     state === "waiting" && action("Cancel this sale", cancel, ".danger"),
     state === "paid" && h("a.button.plain", { href: link("receipt", { payer: customer, seq }) }, "Receipt"),
   ];

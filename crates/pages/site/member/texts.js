@@ -7,7 +7,7 @@ import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, personRow, stateBadge, time } from "./me.js";
 
-const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*))?$/s;
+const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))?(?: \(sale (\d{1,5})\))?$/s;
 const TEXTS_SHOWN = 200;
 const SEND = "M4 12l16-8-6 16-3-7z";
 
@@ -61,21 +61,22 @@ export const write = () => ({
   ...directory("Who is it for?", (name) => link("chat", { name })),
 });
 
-/** Gives each request the first later payment of its amount. The newest request has first call. */
+/** Gives each request the first later payment for its sale and of its amount. The newest request has first call. */
 function markRequests(conversation, payments) {
   const unclaimed = payments.filter(({ state }) => state === "pending" || state === "completed");
   for (const text of [...conversation].reverse()) {
-    const [, price, note] = (!text.progress && text.body.match(REQUEST)) || [];
+    const [, price, note, sale] = (!text.progress && text.body.match(REQUEST)) || [];
     if (!price) continue;
     const amount = readMoney(price);
-    const place = unclaimed.findIndex((made) => made.payee === text.name && made.amount === amount && made.keyed_s >= text.at_s);
-    text.request = { amount, note, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
+    const answers = (made) => made.payee === text.name && made.amount === amount && String(made.sale ?? "") === (sale ?? "") && made.keyed_s >= text.at_s;
+    const place = unclaimed.findIndex(answers);
+    text.request = { amount, note, sale, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
   }
 }
 
 function bubble({ name, body, at_s, progress, request }) {
-  const answer = ({ amount, note, state }) =>
-    state ? stateBadge(state) : h("a.button", { href: link("pay", { payee: name, amount: money(amount), note }) }, `Pay ${money(amount)}`);
+  const answer = ({ amount, note, sale, state }) =>
+    state ? stateBadge(state) : h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`);
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),

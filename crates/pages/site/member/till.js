@@ -34,12 +34,15 @@ function keypad() {
 
 const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "Refund pending"], lapsed: ["quiet", "Refund too old to trace"] };
 
-const waitingSale = ({ id, amount, customer, at_s }) =>
-  h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, customer ? theirs(customer) : time(at_s))));
+function waitingSale({ id, amount, customer, order_from, at_s }) {
+  const who = order_from ?? customer;
+  return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
+    order_from && h("small.ordered", {}, "Order in hand")));
+}
 
-function paidSale({ amount, customer, note, at_s, seq, refund }) {
-  const state = refund ? badge(...REFUND_BADGES[refund.state]) : badge("good", "Paid");
-  return personRow(link("receipt", { payer: customer, seq }), customer, [time(at_s), note && [" · ", theirs(note)]], h("span.sum", {}, money(amount)), state);
+function paidSale({ id, amount, customer, note, at_s, seq, refund, recovered }) {
+  const state = badge(...(refund ? REFUND_BADGES[refund.state] : recovered ? ["quiet", "Earlier payment"] : ["good", "Paid"]));
+  return personRow(link("receipt", { payer: customer, seq }), customer, [time(at_s), id == null && " · no sale", note && [" · ", theirs(note)]], h("span.sum", {}, money(amount)), state);
 }
 
 export function till() {
@@ -66,8 +69,8 @@ export function till() {
     body: h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), h("section.stack", { "aria-label": "Today" }, total, finder, paid, chores)),
     async refresh() {
       const day = await get("/v1/till", { limit: PAID_SHOWN, search });
-      const [newest] = day.paid;
-      if (last && day.count > last.count && !search) announce(`${newest.customer} has paid ${money(newest.amount)}.`);
+      const newest = day.paid.find(({ recovered }) => !recovered);
+      if (last && newest && day.count > last.count && !search) announce(`${newest.customer} has paid ${money(newest.amount)}.`);
       last = day;
       show(total, [day.count, day.total, day.refunded], drawTotal);
       show(waitingHeading, day.waiting.length, (count) => `${count} not paid yet`);

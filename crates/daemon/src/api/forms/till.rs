@@ -40,6 +40,8 @@ pub enum SaleState {
 pub struct Sale {
     /// `None` for a payment that the till did not ask for.
     pub id: Option<u64>,
+    /// What the payer gives as `sale`.
+    pub number: Option<u16>,
     pub amount: u64,
     /// Who paid, or else who was asked.
     pub customer: Option<String>,
@@ -47,37 +49,43 @@ pub struct Sale {
     /// When it was paid, or else opened.
     pub at_s: f64,
     pub state: SaleState,
+    /// Whose order for it is in hand, while it is not paid.
+    pub order_from: Option<String>,
+    /// It was made before the handset started and pays no sale, so it may be an old payment that was forgotten.
+    pub recovered: bool,
     pub seq: Option<u32>,
     pub refund: Option<Payment>,
 }
 
 impl Sale {
-    pub fn unpaid(charter: &Charter, sale: &till::Sale, now: Time) -> Self {
+    pub fn unpaid(charter: &Charter, till::Unpaid { sale, order_from }: &till::Unpaid, now: Time) -> Self {
         Self {
             id: Some(sale.id.0),
+            number: Some(sale.number.0),
             amount: sale.amount.hundredths(),
             customer: sale.customer.map(|customer| name(charter, customer)),
             note: sale.note.clone(),
             at_s: sale.opened_at.as_secs_f64(),
             state: if sale.is_open(now) { SaleState::Waiting } else { SaleState::Cancelled },
+            order_from: order_from.map(|payer| name(charter, payer)),
+            recovered: false,
             seq: None,
             refund: None,
         }
     }
 
-    pub fn paid(
-        charter: &Charter,
-        taking: &harrow_node::Taking,
-        sale: Option<&till::Sale>,
-        refund: Option<&harrow_node::Payment>,
-    ) -> Self {
+    pub fn paid(charter: &Charter, paid: &till::Paid, refund: Option<&harrow_node::Payment>) -> Self {
+        let (taking, sale) = (&paid.taking, paid.sale.as_ref());
         Self {
             id: sale.map(|sale| sale.id.0),
+            number: sale.map(|sale| sale.number.0),
             amount: taking.amount.hundredths(),
             customer: Some(name(charter, taking.payer)),
-            note: sale.map(|sale| sale.note.clone()).unwrap_or_default(),
+            note: paid.note(),
             at_s: taking.received_at.as_secs_f64(),
             state: SaleState::Paid,
+            order_from: None,
+            recovered: paid.is_recovered,
             seq: Some(taking.seq),
             refund: refund.map(|refund| Payment::new(charter, refund.clone())),
         }
@@ -108,5 +116,8 @@ pub struct Receipt {
     pub exchange: String,
     #[serde(flatten)]
     pub taking: Taking,
+    /// The handset has forgotten some of its payments, and one may have been the refund.
+    #[serde(default)]
+    pub may_be_refunded: bool,
     pub refund: Option<Payment>,
 }

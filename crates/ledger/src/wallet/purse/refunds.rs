@@ -26,7 +26,7 @@ pub fn load_forgotten_before(member: MemberId, disk: &Disk) -> Result<Time, Dama
 impl Purse {
     /// Whether a payment that this device has forgotten may have been the refund of this taking.
     pub(in crate::wallet) fn may_have_refunded(&self, payer: MemberId, seq: Seq) -> bool {
-        self.till.certified_at(payer, seq).is_none_or(|at| at < self.forgotten_before)
+        self.till.held(payer, seq).is_none_or(|held| held.certified_at < self.forgotten_before)
     }
 
     pub(super) fn may_refund_twice(&self, purchase: &Purchase) -> bool {
