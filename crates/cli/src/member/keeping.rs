@@ -1,6 +1,7 @@
 //! Keeping an account safe: its PIN, backups, and a new handset for a lost one.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use harrow_daemon::api::blank::Claim;
@@ -9,6 +10,9 @@ use harrow_daemon::write_durably;
 use serde_json::json;
 
 use super::handset::{Handset, secret};
+
+const START_POLLS: u32 = 300;
+const START_POLL_GAP: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,6 +77,13 @@ pub async fn run(command: Command) -> Result<()> {
             door = visit.post("/v1/recovery/words", &Claim { words: words()?, new_pin: new_pin()? }).await?;
             if door.members.iter().all(|own| own.has_pin) {
                 door = visit.upload("/v1/recovery/finish", backup.unwrap_or_default()).await?;
+                // The blank handset's pages give way to the member's, and only those can serve the next command.
+                for _ in 0..START_POLLS {
+                    match visit.get::<serde_json::Value>("/v1/status").await {
+                        Ok(_) => break,
+                        Err(_) => tokio::time::sleep(START_POLL_GAP).await,
+                    }
+                }
             }
             handset.print(&door, progress)
         }
