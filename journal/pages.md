@@ -16,11 +16,7 @@ a balance and the reason for a wait change without a notice, and a restored disk
 
 ## Pairing payments with sales
 
-A sale's number in the order would make pairing exact, and cost about 2 bytes on a 6-byte payment on every hop. A text
-from the payer ("that was sale 12") would cost more. So the till pairs by amount and customer, at no airtime. The price is that
-two codes for the same amount can turn green in the other order; the till warns of it and names the payer.
-Strict oldest-first has a worse flaw: one abandoned sale would keep every later customer of that price waiting behind it.
-Hence a sale gives way after ten minutes.
+The till first paired them by amount and customer, at no airtime. That showed sales as paid that were not: [sale-links.md](sale-links.md).
 
 The pairing is not stored. It is worked out from the sales and takings at each request, so no crash or restore can
 leave it disagreeing with the certificates. To see whether that is affordable, 24 handset processes paid one stall 2,000 times (on a band

@@ -52,7 +52,7 @@ export async function sale({ id }) {
     if (state === "paid") return verdict("good", "Paid", figure(), h("p", {}, "by ", h("strong", {}, theirs(customer))));
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
     if (order_from) {
-      return verdict("waiting", "Order in hand, not yet paid", figure(), h("p", {}, "from ", h("strong", {}, theirs(order_from))),
+      return verdict("waiting", "Order in hand, not\u00a0yet\u00a0paid", figure(), h("p", {}, "from ", h("strong", {}, theirs(order_from))),
         h("p", {}, "It is paid once the witnesses have signed. Until then it can still be refused or cancelled."));
     }
     return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), picture,
