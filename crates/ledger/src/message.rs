@@ -38,7 +38,6 @@ macro_rules! messages {
                 match self {
                     // An order is waiting for it.
                     Self::AskStatement { is_urgent: true, .. } => Purpose::Orders,
-                    Self::Link { wants_receipt: true, .. } => Purpose::Retries,
                     $(Self::$name { .. } => Purpose::$purpose,)*
                 }
             }
@@ -67,8 +66,8 @@ macro_rules! messages {
 messages! {
     // A payment, from first to last.
 
-    /// A payer to the payee, on signing. Later it takes the place of `WantReceipt`, until a receipt covers the link.
-    29 Link Orders { order: Order, link: SaleLink, wants_receipt: bool }
+    /// A payer to the payee, on signing and then until a receipt covers it. It can take the place of `WantReceipt`.
+    29 Link Retries { order: Order, link: SaleLink, wants_receipt: bool }
     /// A clerk to the ward's room.
     5 Roll Orders { call: RollCall }
     /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.

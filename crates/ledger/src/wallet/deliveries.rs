@@ -52,6 +52,9 @@ const FAR_PAYEE_CALLS: u32 = 2;
 const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
 /// While the relays round a market are queueing, such a try waits on the handset, and looks again after this.
 const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
+/// A link that a receipt has shown to be missing is said so often in a throng, and after that goes by relays so often.
+const LINK_CALLS: u32 = 3;
+const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 
 struct Delivery {
     order: Order,
@@ -74,8 +77,6 @@ struct Delivery {
     put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
-    /// Whether the payee has just said that they hold the certificate, and not the link.
-    is_receipted: bool,
 }
 
 impl Delivery {
@@ -124,7 +125,7 @@ impl Delivery {
 
     fn ask_or_show(&self, payer: MemberId, seq: Seq) -> Message {
         match &self.link {
-            Some((_, link)) if self.has_asked || self.is_receipted => {
+            Some((_, link)) if self.has_asked => {
                 Message::Link { order: self.order, link: link.clone(), wants_receipt: true }
             }
             _ if self.has_asked => Message::WantReceipt { payer, seq, payee: self.payee },
@@ -132,8 +133,38 @@ impl Delivery {
         }
     }
 
+    /// The link, if that is all that the payee lacks. Only a payment that was keyed in here has one.
+    fn owed_link(&self) -> Option<&SaleLink> {
+        self.link.as_ref().filter(|_| self.request.is_none()).map(|(_, link)| link)
+    }
+
+    /// No money waits for a link. So in a throng it is only said in earshot, and it goes by relays only when they have no queue.
+    fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
+        let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
+        let is_thronged = bustle.is_thronged(turn);
+        if is_thronged && self.tries < LINK_CALLS {
+            let message = Message::Link { order, link, wants_receipt: false };
+            turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
+            self.tries += 1;
+            return AGAIN.after(self.tries);
+        } else if is_thronged || turn.is_queueing() {
+            return SLOW_AGAIN;
+        }
+        turn.send(
+            Address::Handset(payee),
+            Urgency::Text,
+            &Message::Link { order, link, wants_receipt: true },
+        );
+        (self.has_asked, self.searches) = (true, self.searches + 1);
+        let wait = LINK_AGAIN.after(self.searches);
+        if self.was_called(turn, bustle) { wait.max(FAR_AGAIN.first) } else { wait }
+    }
+
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
     fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+        if let Some(link) = self.owed_link() {
+            return self.send_link_again(turn, link.clone(), bustle);
+        }
         let is_far = self.is_far(turn, payer, bustle);
         if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
             return self.try_afar(turn, payer, seq, bustle);
@@ -241,7 +272,6 @@ impl Deliveries {
                     order,
                     certificate,
                     link,
-                    is_receipted: false,
                     payee,
                     is_from_guest: order.is_from_guest(),
                     request,
@@ -272,28 +302,26 @@ impl Deliveries {
         let (&seq, delivery) = self.open.iter_mut().find(|(_, delivery)| delivery.receipt.contains(tag))?;
         let request = delivery.request.take();
         if let Some((memo, _)) = delivery.link.as_ref().filter(|_| tag != delivery.receipt.with_link) {
-            let row = (delivery.order, delivery.certificate.clone(), None, Some(memo.clone()));
-            DELIVERIES.put(turn.writes(), &(self.payer, seq), &row);
-            if request.is_some() && !turn.carrier.is_in_crowd() {
-                delivery.due = turn.now;
+            if request.is_some() {
+                let row = (delivery.order, delivery.certificate.clone(), None, Some(memo.clone()));
+                DELIVERIES.put(turn.writes(), &(self.payer, seq), &row);
+                (delivery.due, delivery.tries, delivery.searches) = (turn.now, 0, 0);
             }
-            delivery.is_receipted = true;
-            return Some(request);
+        } else {
+            self.open.remove(&seq);
+            DELIVERIES.remove(turn.writes(), &(self.payer, seq));
         }
-        self.open.remove(&seq);
-        DELIVERIES.remove(turn.writes(), &(self.payer, seq));
-        if self.open.is_empty() {
+        if self.are_receipted() {
             self.attendance.call_off();
         }
         Some(request)
     }
 
     pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
-        if let Some(delivery) =
-            self.open.get_mut(&seq).filter(|it| payer == self.payer && (it.has_asked || it.is_receipted))
+        if let Some(delivery) = self.open.get_mut(&seq).filter(|it| payer == self.payer && it.has_asked)
             && from.handset() == Some(turn.charter.member(delivery.payee).handset)
         {
-            (delivery.has_asked, delivery.is_receipted) = (false, false);
+            delivery.has_asked = false;
             delivery.due = delivery.due.max(turn.now + rest_after(delivery.silence(turn.now)));
             let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
             turn.send(payee, urgency_of_answer(turn, payer, delivery.payee, from), &delivery.show());
@@ -316,6 +344,11 @@ impl Deliveries {
 
     pub fn due(&self) -> Option<Time> {
         self.open.values().map(|delivery| delivery.due).chain(self.attendance.due()).min()
+    }
+
+    /// Whether every payee holds their certificate, though some may lack the link.
+    pub fn are_receipted(&self) -> bool {
+        self.open.values().all(|delivery| delivery.owed_link().is_some())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -186,6 +186,14 @@ impl Till {
         }
     }
 
+    /// For a link that has come after its certificate. A busy stall needs its airtime for receipts, and is asked later.
+    pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
+        let is_late = self.links.holds(order) && self.held(order.payer, order.seq).is_some();
+        if is_late && matches!(from, Address::InEarshot(_)) && has_ample_airtime(turn) {
+            self.receipts.send(turn.now, *order, from);
+        }
+    }
+
     fn certified_order(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Order> {
         let held = self.held(payer, seq)?;
         let certificate = Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?;

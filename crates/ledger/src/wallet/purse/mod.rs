@@ -228,6 +228,8 @@ impl Purse {
                 self.till.hear_link(turn, &self.secret, order, link);
                 if *wants_receipt {
                     self.till.hear_want_receipt(turn, from, order.payer, order.seq);
+                } else {
+                    self.till.acknowledge_link(turn, from, order);
                 }
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
