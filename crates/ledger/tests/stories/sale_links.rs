@@ -9,6 +9,7 @@ use harrow_ledger::wallet::Outcome::Completed;
 use harrow_ledger::wallet::{PaidFor, Purchase};
 
 use crate::exchange::*;
+use crate::market::{announce, market};
 
 fn anns_order(seq: u32) -> Order {
     let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
@@ -169,4 +170,29 @@ fn a_payer_cannot_fill_a_tills_disk_with_orders_that_are_never_paid() {
     exchange.switch_on(handset(VENDOR));
     let links = links(&mut exchange);
     assert_eq!((links.len(), links[0]), (9, (0, 0, true)));
+}
+
+#[test]
+fn at_a_market_a_missing_link_is_said_again_in_earshot_and_goes_by_relays_only_afterwards() {
+    for lost in [2, usize::MAX] {
+        let (mut exchange, mut links_said) = (market(0.0), 0);
+        exchange.lose(move |_, to, message| {
+            to == handset(VENDOR) && is_link(message) && {
+                links_said += 1;
+                links_said <= lost
+            }
+        });
+        let request = buy(&mut exchange, handset(ANN), 7);
+        for _ in 0..40 {
+            announce(&mut exchange, VENDOR, 8);
+            exchange.wait_s(30);
+        }
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        assert_eq!(links(&mut exchange).len(), usize::from(lost == 2));
+        assert!(exchange.said.iter().all(|(_, to, it)| !is_link(it) || matches!(to, Address::InEarshot(_))));
+        exchange.market = None;
+        exchange.heal();
+        exchange.wait_s(4 * 3600);
+        assert_eq!(links(&mut exchange), [(0, 7, true)]);
+    }
 }
