@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use anyhow::{Result, bail, ensure};
 use harrow_base::{Duration, Time};
 use harrow_daemon::Clock;
-use harrow_radio::Plan;
+use harrow_radio::{Plan, Region};
 use harrow_scenario::{NodeClock, NodeId, Scenario};
 
 /// Below the ports that the system hands out by itself.
@@ -115,7 +115,7 @@ impl Layout {
 
 /// EU868, with made-up frequencies above it if the scenario has more channels than that.
 pub(crate) fn plan(scenario: &Scenario) -> Plan {
-    let mut plan = Plan::eu868();
+    let mut plan = Plan { region: Region::Simulated, ..Plan::eu868() };
     let lacking = usize::from(scenario.charter.band.channels).saturating_sub(plan.channels_hz.len());
     plan.channels_hz.extend((870_100_000..).step_by(200_000).take(lacking));
     plan

@@ -95,6 +95,7 @@ impl Stage {
             relay: None,
             handset: None,
         };
+        let modem_preamble_symbols = scenario.charter.band.preamble_symbols;
         let modem = Port::Tcp(layout.modem_at(node));
         let key = |&member| (scenario.charter.member(member).name.clone(), scenario.member_seed(member));
         let keys: Keys = match scenario.node(node).part {
@@ -105,11 +106,23 @@ impl Stage {
                 [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
             }
             Part::Handset(handset) => {
-                settings.handset = Some(HandsetSettings { modem, forwards: true, guest: false, wifi: None });
+                settings.handset = Some(HandsetSettings {
+                    modem,
+                    modem_preamble_symbols,
+                    forwards: true,
+                    guest: false,
+                    wifi: None,
+                });
                 scenario.charter.handset(handset).members.iter().map(key).collect()
             }
             Part::Clone(member) => {
-                settings.handset = Some(HandsetSettings { modem, forwards: false, guest: true, wifi: None });
+                settings.handset = Some(HandsetSettings {
+                    modem,
+                    modem_preamble_symbols,
+                    forwards: false,
+                    guest: true,
+                    wifi: None,
+                });
                 [member].iter().map(key).collect()
             }
         };

@@ -105,11 +105,7 @@ fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, serv
 
 fn read(folder: &Folder) -> Result<(Settings, Arc<Charter>)> {
     let (settings, charter) = (folder.settings()?, folder.charter()?);
-    let (place, channels) = (folder.path().display(), charter.band.channels);
-    ensure!(
-        settings.plan.channels_hz.len() >= channels.into(),
-        "{place}: the exchange uses {channels} channels: list them all in plan.channels_hz"
-    );
+    settings.check(&charter.band).with_context(|| format!("{}: settings.toml", folder.path().display()))?;
     Ok((settings, Arc::new(charter)))
 }
 

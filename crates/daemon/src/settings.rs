@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use harrow_radio::Plan;
+use anyhow::{Result, ensure};
+use harrow_base::radio::{Band, Preamble, SpreadingFactor};
 use harrow_radio::kiss::Port;
+use harrow_radio::{Plan, Region};
 use serde::{Deserialize, Serialize};
 
 use crate::Clock;
@@ -25,6 +27,36 @@ pub struct Settings {
     pub handset: Option<HandsetSettings>,
 }
 
+impl Settings {
+    /// Whether a node with these settings can take part in an exchange on this band, and keep its region's rules.
+    pub fn check(&self, band: &Band) -> Result<()> {
+        let channels = band.channels;
+        ensure!(
+            self.plan.channels_hz.len() >= channels.into(),
+            "the exchange uses {channels} channels: list them all in plan.channels_hz"
+        );
+        if self.plan.region == Region::Simulated {
+            return Ok(());
+        }
+        self.plan.check(band)?;
+        ensure!(
+            self.clock.speed == 1.0,
+            "clock.speed: a real radio's airtime must be counted in real time: \
+             leave it out, or behind `harrow air` set plan.region = \"simulated\""
+        );
+        let budgeted = band.preamble_symbols;
+        let sent = self.handset.as_ref().map_or(budgeted, |own| own.modem_preamble_symbols);
+        ensure!(
+            SpreadingFactor::ALL.into_iter().all(|sf| sent.symbols(sf) <= budgeted.symbols(sf)),
+            "handset.modem_preamble_symbols: the modem sends {:?} and the exchange counts {:?}, so it would pass \
+             the legal duty cycle: rebuild its firmware as docs/handset.md says, and then correct this setting",
+            sent.0,
+            budgeted.0
+        );
+        Ok(())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelaySettings {
@@ -41,6 +73,9 @@ pub struct RelaySettings {
 #[serde(deny_unknown_fields)]
 pub struct HandsetSettings {
     pub modem: Port,
+    /// What the modem's firmware sends. The modem cannot be asked, or told.
+    #[serde(default = "stock_firmware")]
+    pub modem_preamble_symbols: Preamble,
     /// Whether it spends its battery on other people's frames.
     pub forwards: bool,
     /// A second device with one member's key, used only to pay.
@@ -60,6 +95,10 @@ pub struct WifiSettings {
     /// Only a rehearsal changes it: stalls' codes lead to the usual one.
     #[serde(default = "usual_address")]
     pub address: SocketAddr,
+}
+
+fn stock_firmware() -> Preamble {
+    Preamble::MESHCORE
 }
 
 fn usual_address() -> SocketAddr {

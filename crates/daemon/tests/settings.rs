@@ -1,3 +1,4 @@
+use harrow_base::radio::{Band, Preamble};
 use harrow_daemon::settings::Settings;
 use harrow_radio::Plan;
 use harrow_radio::kiss::Port;
@@ -10,4 +11,28 @@ fn the_shipped_settings_can_be_read_and_use_the_eu868_plan() {
     assert_eq!((relay.clock, relay.clock.speed), (handset.clock, 1.0));
     assert!(!relay.relay.unwrap().fault_tests);
     assert_eq!(handset.handset.unwrap().modem, Port::Serial("/dev/ttyACM0".into()));
+}
+
+#[test]
+fn settings_that_would_pass_the_duty_cycle_are_refused() {
+    let shipped = include_str!("../../../deploy/handset/settings.toml");
+    let check =
+        |text: &str, band| toml::from_str::<Settings>(text).unwrap().check(band).map_err(|it| it.to_string());
+    let long = Band { preamble_symbols: Preamble::MESHCORE, ..Band::EU868 };
+    let rebuilt = shipped.replace("= [32, 32, 16, 16]", "= [8, 8, 8, 8]");
+    assert_eq!(
+        [check(shipped, &long), check(&rebuilt, &long), check(&rebuilt, &Band::EU868)],
+        [Ok(()), Ok(()), Ok(())]
+    );
+
+    let fast = rebuilt.replace("[clock]", "[clock]\nspeed = 2.0");
+    for (text, field) in [
+        (shipped, "handset.modem_preamble_symbols"),
+        (&shipped.replace("modem_preamble_symbols =", "# "), "handset.modem_preamble_symbols"),
+        (&fast, "clock.speed"),
+        (&rebuilt.replace("power_dbm = 14", "power_dbm = 22"), "plan.power_dbm"),
+    ] {
+        assert!(check(text, &Band::EU868).unwrap_err().starts_with(field), "{field}");
+    }
+    assert_eq!(check(&fast.replace("region = \"eu868\"", "region = \"simulated\""), &Band::EU868), Ok(()));
 }

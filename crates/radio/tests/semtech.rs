@@ -29,7 +29,7 @@ impl Roof {
         let [server, forwarder] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         forwarder.connect(server.local_addr().unwrap()).unwrap();
         forwarder.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        let plan = Plan { channels_hz: vec![869_100_000, 863_009_810], power_dbm: 14 };
+        let plan = Plan { channels_hz: vec![869_100_000, 863_009_810], ..Plan::eu868() };
         let (sender, signals) = channel();
         let signal = move |signal| sender.send(signal).is_ok();
         Self {
