@@ -28,6 +28,9 @@ enum Command {
     Relay(node::Args),
     /// Run a handset, behind a KISS modem
     Handset(node::Args),
+    /// Print the NetworkManager profile of a handset's Wi-Fi, for the service harrow-wifi
+    #[command(hide = true)]
+    AccessPoint(node::Args),
     Audit(audit::Args),
     Plan(plan::Args),
     Wards(wards::Args),
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         Command::Directory(args) => directory::run(args),
         Command::Relay(args) => node::relay(args),
         Command::Handset(args) => node::handset(args),
+        Command::AccessPoint(args) => node::access_point(args),
         Command::Audit(args) => audit::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Wards(args) => wards::run(args),

@@ -19,3 +19,8 @@ pub fn handset(args: Args) -> anyhow::Result<()> {
     harrow_cluster::process::follow_parent();
     harrow_daemon::run_handset(&Folder::at(args.folder))
 }
+
+pub fn access_point(args: Args) -> anyhow::Result<()> {
+    print!("{}", harrow_daemon::wifi::profile(&Folder::at(args.folder))?);
+    Ok(())
+}

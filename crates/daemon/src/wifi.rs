@@ -1,6 +1,6 @@
 //! The handset's own Wi-Fi network, on which it serves its pages to paired phones.
 //!
-//! The operating system runs the access point. This module says what it is called, and listens on it.
+//! NetworkManager runs the access point. This module writes the profile for it, and listens on it.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
 
@@ -53,6 +53,21 @@ impl Network {
         };
         format!("WIFI:T:WPA;S:{};P:{};;", escaped(&self.name), escaped(&self.passphrase))
     }
+}
+
+/// The NetworkManager profile of a handset's access point, as a keyfile. Phones get their addresses by DHCP, and
+/// cannot reach each other.
+pub fn profile(folder: &Folder) -> Result<String> {
+    let settings = folder.settings()?.handset.and_then(|own| own.wifi);
+    let WifiSettings { interface, address } = settings.context("add [handset.wifi] to settings.toml")?;
+    let (Network { name, passphrase }, ip) = (Network::of(folder)?, address.ip());
+    Ok(format!(
+        "[connection]\nid=harrow\ntype=wifi\ninterface-name={interface}\nautoconnect-priority=100\n\n\
+         [wifi]\nmode=ap\nband=bg\nssid={name}\nap-isolation=1\n\n\
+         [wifi-security]\nkey-mgmt=wpa-psk\nproto=rsn;\npairwise=ccmp;\ngroup=ccmp;\npsk={passphrase}\n\n\
+         [ipv4]\nmethod=shared\naddress1={ip}/24\n\n\
+         [ipv6]\nmethod=disabled\n"
+    ))
 }
 
 fn letters(count: usize) -> String {
