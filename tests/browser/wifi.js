@@ -61,6 +61,8 @@ export async function privateNetwork() {
     async phone({ name, subnet }) {
       const [number, phone] = [++count, await namespace([...home.enter, "unshare", "--net"])];
       await home.shell(`ip link add phone${number} type veth peer name wifi netns ${phone.pid}; ip link set phone${number} master ${name} up`);
+      // An IPv6 address would come a second later, and Chromium drops its requests whenever an address changes.
+      await phone.shell("ip link set wifi addrgenmode none");
       await phone.shell(`ip address add ${subnet}.${100 + number}/24 dev wifi; ip link set wifi up; ip route add 192.168.72.1 via ${subnet}.1`);
       const executablePath = join(scratch, `chromium${number}`);
       writeFileSync(executablePath, `#!/bin/sh\nexec ${phone.enter.join(" ")} "${config.use.launchOptions.executablePath}" "$@"\n`, { mode: 0o755 });

@@ -87,6 +87,14 @@ pub struct NewMember {
     pub enrolment: Enrolment,
 }
 
+impl NewMember {
+    /// A place for someone who is admitted later. It counts when the wards are drawn.
+    pub fn vacancy(handset: HandsetId) -> Self {
+        let enrolment = Enrolment { key: PublicKey::nobodys() };
+        Self { name: String::new(), handset, credit_limit: Amount::ZERO, enrolment }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("an exchange needs at least seven relays, and this one has {0}: add more")]
 pub struct TooFewRelays(pub usize);

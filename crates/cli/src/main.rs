@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::member::verify;
-use crate::steward::{audit, directory, plan, wards};
+use crate::steward::{audit, directory, found, plan, wards};
 
 /// Payments and texts for a valley, over LoRa alone.
 #[derive(Parser)]
@@ -22,6 +22,7 @@ enum Command {
     Verify(verify::Args),
     #[command(name = "public-keys")]
     Directory(directory::Args),
+    Found(found::Args),
     Keys(steward::keys::Args),
     Steward(steward::Args),
     /// Run a relay, behind a Semtech packet forwarder
@@ -42,6 +43,7 @@ enum Command {
 fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Member(command) => member::run(command),
+        Command::Found(args) => found::run(args),
         Command::Keys(args) => steward::keys::run(args),
         Command::Steward(args) => steward::run(args),
         Command::Verify(args) => verify::run(args),

@@ -43,7 +43,7 @@ impl Cluster {
         layout.check(&scenario)?;
         let stage = Arc::new(Stage::set(scenario, layout, out)?);
         let air = (machine == 0)
-            .then(|| Process::start(air_arguments(&stage, source), stage.log(AIR)))
+            .then(|| Process::start(air_arguments(&stage.layout, source, &stage.diary(AIR)), stage.log(AIR)))
             .transpose()?;
         let nodes: Vec<_> =
             stage.scenario.node_ids().filter(|&node| stage.layout.machine_of(node) == machine).collect();
@@ -151,9 +151,9 @@ async fn settling(stage: &Stage, mut played: mpsc::Receiver<NodeId>) {
     }
 }
 
-fn air_arguments(stage: &Stage, source: &Path) -> Vec<OsString> {
-    let Layout { start_unix_s, speed, machines, first_port } = &stage.layout;
-    let mut arguments = vec!["air".into(), source.into(), "--diary".into(), stage.diary(AIR).into()];
+pub(crate) fn air_arguments(layout: &Layout, source: &Path, diary: &Path) -> Vec<OsString> {
+    let Layout { start_unix_s, speed, machines, first_port } = layout;
+    let mut arguments = vec!["air".into(), source.into(), "--diary".into(), diary.into()];
     let options =
         [format!("--start-at={start_unix_s}"), format!("--speed={speed}"), format!("--port={first_port}")];
     let machines = machines.iter().map(|machine| format!("--machines={machine}"));

@@ -16,6 +16,7 @@ pub mod process;
 pub mod script;
 mod skew;
 mod stage;
+mod testbed;
 mod translate;
 
 pub use cluster::Cluster;
@@ -23,3 +24,4 @@ pub use layout::Layout;
 pub use live::{Live, Sighting};
 pub use merge::{Health, merge};
 pub use skew::Skew;
+pub use testbed::Testbed;

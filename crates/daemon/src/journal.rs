@@ -9,7 +9,8 @@ use crate::{Clock, money};
 
 /// What was brought forward, every payment since, and last an assertion of every balance, so that `hledger check` adds it all up afresh.
 pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
-    let unit = &charter.stewardship.currency;
+    let currency = &charter.stewardship.currency;
+    let unit = if currency.contains(' ') { format!("\"{currency}\"") } else { currency.clone() };
     let day =
         |reading_s| humantime::format_rfc3339_seconds(clock.date(reading_s)).to_string()[..10].to_string();
     let mut lines =

@@ -9,6 +9,7 @@ mod battery;
 mod client;
 mod clock;
 pub mod driver;
+pub mod expected;
 mod folder;
 mod journal;
 pub mod money;

@@ -1,6 +1,7 @@
 //! Advice for a steward, from a flow model of the busiest hour. The model routes perfectly and knows
 //! no collisions, so trust its ranking more than its figures, and confirm a plan with a run.
 //!
+//! `reach` refuses a plan that cannot work.
 //! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
 //! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
 //! one more would change.
@@ -8,6 +9,7 @@
 mod demand;
 mod flow;
 mod losses;
+mod reach;
 mod report;
 mod siting;
 mod streams;
@@ -18,6 +20,7 @@ use serde::Serialize;
 
 use demand::Demand;
 pub use losses::Loss;
+pub use reach::{HILLS_DB, Reach, refuse};
 pub use siting::Siting;
 use valley::Valley;
 
@@ -32,6 +35,8 @@ pub struct Plan {
     pub texts: usize,
     /// The busiest relays, the worst first.
     pub bottlenecks: Vec<Bottleneck>,
+    /// The relays and spots that would be cut off if the links were a few decibels weaker than surveyed.
+    pub faint: Vec<String>,
     /// The relays that someone cannot do without.
     pub losses: Vec<Loss>,
     /// Where one more relay would help, the best first.
@@ -50,6 +55,8 @@ pub struct Bottleneck {
 impl Plan {
     pub fn make(draft: &Draft) -> Result<Self, ScenarioError> {
         let scenario = Scenario::found(draft)?;
+        let reach = Reach::of(&scenario.charter);
+        reach.check()?;
         let valley = Valley::of(&scenario.charter, draft.settings.nearby_km);
         let [texting, paying] =
             Demand::peaks(&scenario).map(|demand| (flow::route(&valley, &demand), demand));
@@ -66,6 +73,7 @@ impl Plan {
             payments: demand.payments.len(),
             texts: demand.texts.len(),
             bottlenecks: busiest.iter().map(bottleneck).collect(),
+            faint: reach.faint().iter().map(|&site| valley.survey.site(site).name.clone()).collect(),
             losses: losses::find(&valley),
             sitings: siting::advise(&valley, &demand, &loads),
         })

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::Plan;
+use crate::{HILLS_DB, Plan};
 
 impl Display for Plan {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
@@ -36,6 +36,14 @@ impl Display for Plan {
                 write!(out, "; {} cut off at home, in {villages}", loss.members_cut_off)?;
             }
             writeln!(out)?;
+        }
+
+        if !self.faint.is_empty() {
+            writeln!(
+                out,
+                "  Cut off if the links are {HILLS_DB} dB weaker than surveyed: {}",
+                self.faint.join(", ")
+            )?;
         }
 
         writeln!(out, "\nOne more relay: where it would help most")?;

@@ -128,3 +128,22 @@ fn a_few_payments_can_make_a_busier_hour_than_more_texts() {
     let plan = Plan::make(&draft).unwrap();
     assert_eq!((plan.busiest_from_s, plan.payments, plan.texts), (7200, 40, 0));
 }
+
+#[test]
+fn a_plan_is_refused_if_it_has_no_links_or_falls_in_two() {
+    let refusal = |keeps: fn(&LinkRow) -> bool| {
+        let mut draft = two_towns();
+        draft.links.retain(keeps);
+        Plan::make(&draft).unwrap_err().to_string()
+    };
+    assert!(refusal(|_| false).contains("a handset at west-green, east-green, market would be out of reach"));
+    assert!(refusal(|link| link.from != "pass").contains("east0, east1"));
+}
+
+#[test]
+fn a_place_that_rests_on_weak_links_is_named() {
+    let mut draft = two_towns();
+    assert_eq!(Plan::make(&draft).unwrap().faint, [""; 0]);
+    draft.links.iter_mut().filter(|link| link.from == "east-green").for_each(|link| link.snr_db = -13.0);
+    assert_eq!(Plan::make(&draft).unwrap().faint, ["east-green"]);
+}

@@ -11,7 +11,6 @@ mod error;
 mod events;
 pub mod fates;
 pub mod figures;
-pub mod founding;
 mod join;
 mod names;
 pub mod promises;

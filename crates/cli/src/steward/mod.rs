@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod directory;
+pub mod found;
 pub mod keys;
 pub mod plan;
 pub mod wards;
@@ -11,18 +12,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use harrow_charter::keys::Secret;
 use harrow_daemon::api::steward::forms::{
     Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
 };
-use harrow_daemon::{Folder, entropy, money, write_charter, write_durably};
+use harrow_daemon::{money, write_durably};
 use serde_json::json;
 
 use crate::member::handset::{Handset, lines};
 
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
 
-/// Found an exchange and keep it
+/// Work the steward's desk, on their running handset
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -31,16 +31,6 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Make the charter and the steward's key from a folder of files, as docs/steward.md lists them
-    Found {
-        folder: PathBuf,
-        /// The folder of the steward's own handset. It gets charter.bin and steward.key
-        #[arg(long, value_name = "FOLDER")]
-        out: PathBuf,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-    },
     /// Admit a member, with a handset of their own
     Admit {
         name: String,
@@ -129,7 +119,6 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn work(command: Command) -> Result<()> {
     match command {
-        Command::Found { folder, out, json } => found(&folder, &out, json),
         Command::Admit { name, application, home, limit, desk } => {
             desk.post("/v1/steward/admit", &Admission { name, home, limit, application }, wording::entry)
                 .await
@@ -161,34 +150,6 @@ async fn work(command: Command) -> Result<()> {
             desk.print(&json!({ "file": file }), |_| format!("saved {}", file.display()))
         }
     }
-}
-
-fn found(folder: &Path, out: &Path, as_json: bool) -> Result<()> {
-    let (desk, seed, file) = (Folder::at(out), entropy(), out.join("charter.bin"));
-    ensure!(
-        !file.exists() && desk.steward_key()?.is_none(),
-        "{} belongs to an exchange already: give another --out",
-        out.display()
-    );
-    let charter = harrow_scenario::founding::found(folder, entropy(), Secret::from_seed(&seed).enrol().key)?;
-    std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-    desk.set_steward_key(&seed)?;
-    write_charter(&file, &charter)?;
-    let (members, vacancies, wards) =
-        (charter.directory().count(), charter.vacancies().count(), charter.wards.len());
-    if as_json {
-        println!(
-            "{:#}",
-            json!({ "charter": file, "members": members, "vacancies": vacancies, "wards": wards })
-        );
-    } else {
-        println!("founded {}: {members} members, {vacancies} vacancies, {wards} wards", charter.name);
-        println!(
-            "Give every relay and handset a copy of {}. Keep a copy of steward.key somewhere safe.",
-            file.display()
-        );
-    }
-    Ok(())
 }
 
 async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {

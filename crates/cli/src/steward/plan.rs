@@ -2,12 +2,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use harrow_plan::Plan;
-use harrow_scenario::Draft;
 
 /// Find the bottleneck, the relays that nobody can do without, and where one more would help most
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario's folder
+    /// The folder of a scenario, or of an exchange as `harrow found` keeps it
     scenario: PathBuf,
     /// Write the scenario with the best new relay to this folder, to try the advice with `harrow sim`
     #[arg(long, value_name = "FOLDER")]
@@ -18,7 +17,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut draft = Draft::read(&args.scenario)?;
+    let mut draft = harrow_founding::read_draft(&args.scenario)?;
     let plan = Plan::make(&draft)?;
     if args.json {
         println!("{}", serde_json::to_string_pretty(&plan)?);

@@ -6,7 +6,7 @@ use harrow_scenario::Scenario;
 /// Play the radios and the hills between them, for relays and handsets that run as real processes
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario's folder
+    /// The folder of a scenario, or of an exchange as `harrow found` keeps it
     scenario: PathBuf,
     /// The file to note every frame in
     #[arg(long, value_name = "FILE")]
@@ -33,5 +33,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         machines: args.machines,
         first_port: args.port,
     };
-    harrow_cluster::air::run(&Scenario::load(&args.scenario, None)?, &layout, &args.diary)
+    harrow_cluster::air::run(
+        &Scenario::found(&harrow_founding::read_draft(&args.scenario)?)?,
+        &layout,
+        &args.diary,
+    )
 }

@@ -5,7 +5,8 @@ use anyhow::{Context, Result, bail};
 use harrow_base::Time;
 use harrow_cluster::{Cluster, Layout, Skew, process};
 use harrow_daemon::Clock;
-use harrow_scenario::{Draft, Scenario};
+use harrow_founding::read_draft;
+use harrow_scenario::Scenario;
 
 use crate::trial::sim::progress_bar;
 use crate::trial::summary::{Summary, title};
@@ -16,7 +17,7 @@ const SPREAD_PORT: u16 = 17_000;
 /// Play a scenario with every node its own process, on real sockets and disks
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario's folder
+    /// The folder of a scenario, or of an exchange as `harrow found` keeps it
     scenario: PathBuf,
     /// The folder for the nodes' disks and the run's record
     #[arg(long, value_name = "RUN")]
@@ -57,12 +58,12 @@ struct Spread {
 
 pub fn run(mut args: Args) -> Result<()> {
     if let Some(faults) = args.storm {
-        let stormy = Draft::read(&args.scenario)?.with_storm_in_the_rush(faults)?;
+        let stormy = read_draft(&args.scenario)?.with_storm_in_the_rush(faults)?;
         args.scenario = args.out.join("scenario");
         stormy.write(&args.scenario)?;
     }
     let began = Instant::now();
-    let scenario = Scenario::load(&args.scenario, None)?;
+    let scenario = Scenario::found(&read_draft(&args.scenario)?)?;
     let Spread { machines, me, start_at, merge } = args.spread;
     if !merge.is_empty() {
         return report(&scenario, &merge, &args.out);

@@ -19,7 +19,7 @@ const LISTED_MAX: usize = 12;
 /// Play a scenario with every node in this process, on virtual time
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario's folder
+    /// The folder of a scenario, or of an exchange as `harrow found` keeps it
     scenario: PathBuf,
     /// The folder to write the run's record to
     #[arg(long, value_name = "RUN")]
@@ -87,7 +87,10 @@ fn play(args: &Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let bar = if args.trace.is_on() { ProgressBar::hidden() } else { progress_bar(1) };
     bar.set_message("making keys");
-    let mut scenario = Scenario::load(&args.scenario, args.seed)?;
+    let mut draft = harrow_founding::read_draft(&args.scenario)?;
+    draft.settings.seed = args.seed.unwrap_or(draft.settings.seed);
+    let mut scenario = Scenario::found(&draft)?;
+    drop(draft);
     if let Some(stop) = args.stop.map(Time::from_secs) {
         scenario.end = scenario.end.min(stop);
         scenario.events.retain(|event| event.at <= stop);

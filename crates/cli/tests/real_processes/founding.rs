@@ -1,63 +1,125 @@
-//! An exchange founded from files, with keys that their holders made.
+//! One folder is planned, played and founded from the command line. The pages are tested in a browser.
 
 use std::fs;
-use std::path::Path;
 
-use harrow_daemon::{Folder, read_charter, relay_of, words};
-use harrow_scenario::draw::Recipe;
+use harrow_daemon::{Folder, relay_of, words};
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::{fails, harrow, succeeds};
 
-const EXCHANGE: &str = r#"
-name = "Fell Exchange"
-currency = "Fells"
-steward = "Ann"
-vacancies_per_spot = 3
-nearby_km = 6.0
-radio = { channels = 8, max_frame_bytes = 200, duty_cycle = 0.01, duty_window_s = 3600, fading_db = 3.0 }
-"#;
+const TERMS: &str =
+    "name = 'Fell Exchange'\ncurrency = 'Fell Pounds'\nsteward = 'Ann Lee'\nroom_per_village = 2";
+const PLACES: &str = "name,kind,east_km,north_km,card
+Fell Foot,village,0,0
+The Green,market,0.5,0.5
+Old Mill,relay,0,0.4
+Church,relay,0.5,-0.4
+The Ram's Head,relay,1,0.4
+High Barn,relay,1.5,-0.4
+School,relay,-0.5,-0.4
+Quarry,relay,-1,0.4
+";
+const SEVENTH: &str = "Far End,relay,2,0.4";
+const MEMBERS: &str =
+    "name,village,limit,household,application\nAnn Lee,Fell Foot,50\nCy Twombly,Fell Foot,20\n";
+
+struct Exchange(TempDir);
+
+impl Exchange {
+    fn with(more_places: &str, more_members: &str) -> Self {
+        let exchange = Self(tempfile::tempdir().unwrap());
+        fs::write(exchange.at("exchange.toml"), TERMS).unwrap();
+        fs::write(exchange.at("places.csv"), format!("{PLACES}{more_places}")).unwrap();
+        fs::write(exchange.at("members.csv"), format!("{MEMBERS}{more_members}")).unwrap();
+        exchange
+    }
+
+    fn at(&self, name: &str) -> String {
+        self.0.path().join(name).to_str().unwrap().into()
+    }
+
+    fn run(&self, command: &str, options: &[&str]) -> std::process::Command {
+        harrow(&[&[command, &self.at("")], options].concat())
+    }
+}
 
 fn keys(arguments: &[&str]) -> Value {
     serde_json::from_str(&succeeds(harrow(&["keys", "--json"]).args(arguments))).unwrap()
 }
 
 #[test]
-fn a_steward_founds_an_exchange_from_slips_and_is_told_which_row_is_wrong() {
-    let (scratch, draft) = (tempfile::tempdir().unwrap(), Recipe::HAMLET.draw(1));
-    let at = |name: &str| scratch.path().join(name).to_str().unwrap().to_string();
-    draft.write(scratch.path()).unwrap();
-    fs::write(at("exchange.toml"), EXCHANGE).unwrap();
-    let mut relays = String::from("relay,card\n");
-    for name in (0..Recipe::HAMLET.relays).map(|relay| format!("r{relay}")) {
-        fs::create_dir(at(&name)).unwrap();
-        fs::write(
-            at(&format!("{name}/settings.toml")),
-            include_str!("../../../../deploy/relay/settings.toml"),
-        )
-        .unwrap();
-        relays += &format!("{name},{}\n", keys(&["relay", &at(&name), &name])["slip"]);
+fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
+    let exchange = Exchange::with(SEVENTH, "");
+    assert!(succeeds(&mut exchange.run("plan", &[])).contains("No single relay's loss"));
+    let wards = succeeds(&mut exchange.run("wards", &[]));
+    succeeds(&mut exchange.run("sim", &["--out", &exchange.at("run")]));
+    let history = fs::read_to_string(exchange.at("run/history.jsonl")).unwrap();
+    assert!(history.contains(r#""state":"completed""#) && history.contains("Cy Twombly"));
+
+    let said = succeeds(&mut exchange.run("found", &["--now"]));
+    assert!(fails(&mut exchange.run("found", &["--now"])).contains("founded already"));
+    let desk = Folder::at(exchange.at("founded/steward-handset"));
+    let charter = desk.charter().unwrap();
+    let seats = charter.wards[0].seats.map(|relay| charter.relay_name(relay)).join(", ");
+    assert_eq!(wards, format!("ward 0: 4 members, witnessed by {seats}\n"));
+    assert_eq!((charter.directory().count(), charter.vacancies().count()), (1, 3));
+
+    let (_, seed) = words::holder(&words::read(said.lines().last().unwrap()).unwrap(), &charter).unwrap();
+    assert!(desk.keys().unwrap().seeds().eq([seed]));
+    assert_eq!(charter.steward().unwrap().key, desk.steward_key().unwrap().unwrap().enrol().key);
+    assert!(Folder::at(exchange.at("founded/blank-handset")).is_blank().unwrap());
+}
+
+#[test]
+fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
+    for (places, reason) in [
+        ("", "the plan has 6: add 1 more"),
+        ("Far End,relay,9,0", "Far End would be out of reach of the other relays"),
+        ("Far End,relay,2,0\nOver Yonder,village,6,0", "a handset at Over Yonder would be out of reach"),
+        ("Far End,relay,2,0\nMart,market,0,5", "a handset at market (Mart) would be out of reach"),
+        ("Far End,relay,two,0", "places.csv: line 10: write “east_km” as a number"),
+        ("Church,relay,2,0", "two places are called “Church”"),
+        ("../up,relay,2,0", "cannot name a folder"),
+    ] {
+        let exchange = Exchange::with(places, "");
+        let out = ["--out", &exchange.at("run")];
+        let commands =
+            [("plan", &[][..]), ("wards", &[]), ("sim", &out), ("cluster", &out), ("found", &["--now"])];
+        for (command, options) in commands {
+            let said = fails(&mut exchange.run(command, options));
+            assert!(said.contains(reason), "{command}: {said}");
+        }
+        assert!(!fs::exists(exchange.at("founded")).unwrap());
     }
-    fs::write(at("relays.csv"), relays).unwrap();
-    let (ann, ben, home) = (keys(&["apply"]), keys(&["apply"]), &draft.handsets[0].home);
-    let found = |bens: &Value| {
-        let rows = format!("Ann,farm,{home},5000,{}\nBen,farm,{home},0,{bens}\n", ann["slip"]);
-        fs::write(at("members.csv"), format!("member,handset,home,credit_limit,application\n{rows}"))
-            .unwrap();
-        harrow(&["steward", "found", &at(""), "--out", &at("desk")])
+}
+
+#[test]
+fn founding_members_and_relays_can_bring_keys_that_the_steward_never_sees() {
+    let relay = tempfile::tempdir().unwrap();
+    fs::write(relay.path().join("settings.toml"), include_str!("../../../../deploy/relay/settings.toml"))
+        .unwrap();
+    let seventh =
+        format!("{SEVENTH},{}", keys(&["relay", relay.path().to_str().unwrap(), "Far End"])["slip"]);
+    let (ben, di) = (keys(&["apply"]), keys(&["apply"]));
+    let with = |dis: &Value| {
+        Exchange::with(
+            &seventh,
+            &format!("Ben,Fell Foot,0,farm,{}\nDi,Fell Foot,0,farm,{dis}\n", ben["slip"]),
+        )
     };
+    let refusal = |dis: &Value| fails(&mut with(dis).run("found", &["--now"]));
+    assert!(refusal(&"apply:00".into()).contains("the application of Di: it should begin with `apply:`"));
+    assert!(refusal(&ben["slip"]).contains("the application of Di: that key is"));
 
-    assert!(
-        fails(&mut found(&"apply:00".into())).contains("members.csv, line 3: it should begin with `apply:`")
-    );
-    assert!(fails(&mut found(&ann["slip"])).contains("members.csv, line 3: that key is"));
-    assert!(succeeds(&mut found(&ben["slip"])).contains("2 members, 3 vacancies"));
-    assert!(fails(&mut found(&ben["slip"])).contains("belongs to an exchange already"));
-
-    let charter = read_charter(Path::new(&at("desk/charter.bin"))).unwrap();
-    let bens_words = words::read(ben["words"].as_str().unwrap()).unwrap();
-    assert_eq!(words::holder(&bens_words, &charter).map(|(member, _)| member), charter.named("Ben"));
-    assert_eq!(relay_of(&Folder::at(at("r3")), &charter).unwrap().0.0, 3);
-    let steward = Folder::at(at("desk")).steward_key().unwrap().unwrap();
-    assert_eq!(charter.steward().unwrap().key, steward.enrol().key);
+    let exchange = with(&di["slip"]);
+    succeeds(&mut exchange.run("found", &["--now"]));
+    let far_end = Folder::at(exchange.at("founded/relays/Far End"));
+    let charter = far_end.charter().unwrap();
+    assert!(far_end.is_blank().unwrap());
+    assert_eq!(charter.relay_name(relay_of(&Folder::at(relay.path()), &charter).unwrap().0), "Far End");
+    let holder =
+        |made: &Value| words::holder(&words::read(made["words"].as_str().unwrap()).unwrap(), &charter);
+    let [ben, di] = [&ben, &di].map(|made| charter.member(holder(made).unwrap().0));
+    assert_eq!((ben.name.as_str(), ben.handset), ("Ben", di.handset));
 }

@@ -34,6 +34,7 @@ async function welcome() {
     applied && h("button", { onclick: () => joining.resume(applied) }, "Go on joining as ", theirs(applied.name)),
     choice("I want to join", joining.apply),
     choice("I lost my handset", () => askWords([])),
+    choice("I already have recovery words", () => askWords([])),
     choice("My handset was stolen", moveAccount),
     file());
 }

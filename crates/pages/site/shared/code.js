@@ -23,7 +23,7 @@ export function largeCode(code, label) {
     announce(copied.textContent);
   };
   return h("div.stack.large-code", {}, qr(code, label),
-    h("details", {}, h("summary", {}, "No camera? Copy the code as text"), h("div.stack", {}, text, action("Copy", copy, ".plain"), copied)));
+    h("details", {}, h("summary", {}, "No camera? Copy it as text"), h("div.stack", {}, text, action("Copy", copy, ".plain"), copied)));
 }
 
 /** The values in a code's link that was pasted as text, or null if it is not a link to that view. */

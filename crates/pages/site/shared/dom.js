@@ -74,6 +74,14 @@ export function field(label, attributes, hint) {
     h(tag, { id, autocomplete: "off", "aria-describedby": described, ...attributes }));
 }
 
+/** A list to pick from, with its label. Each option is `[value, words]`. */
+export function choice(label, name, options, chosen) {
+  const id = `field-${++fields}`;
+  return h("div.field", {},
+    h("label", { for: id }, label),
+    h("select", { id, name }, options.map(([value, words]) => h("option", { value, selected: value === chosen }, words))));
+}
+
 /** The API's errors read `field: what is wrong: the cure`. */
 export function sentence(error) {
   const words = error.message.replace(/^[a-z_]+: /, "");

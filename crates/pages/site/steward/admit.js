@@ -1,11 +1,11 @@
 // Admitting a newcomer: scan their code, say where they live, and show them a code in return.
 
-import { download, post } from "../shared/api.js";
+import { download, get, post } from "../shared/api.js";
 import { largeCode, valuesIn } from "../shared/code.js";
-import { action, field, form, h, show, theirs } from "../shared/dom.js";
-import { readMoney } from "../shared/format.js";
+import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
+import { money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
-import { SLIP, choice, desk, state } from "./desk.js";
+import { SLIP, desk, state } from "./desk.js";
 
 const FRAME = { back: link("members"), tab: "members" };
 
@@ -25,24 +25,39 @@ function askCode() {
   ];
 }
 
-function terms({ name, application, edition }) {
+async function terms({ name = "", application, edition }) {
   const homes = Object.entries(desk.vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
-  if (!homes.length) return h("p.note.waiting", {}, "Every vacancy that was set aside at the founding has been filled.");
+  if (!homes.length) return { body: h("p.note.waiting", {}, "Every vacancy that was set aside at the founding has been filled.") };
   async function submit(typed) {
     await post("/v1/steward/admit", { name: typed.name.trim(), home: typed.home, limit: readMoney(typed.limit, "limit"), application });
     go("welcome", { application, edition }, { replace: true });
   }
-  return form(submit,
-    field("Name", { name: "name", value: name }, "As everyone will see it in the directory."),
+  const expected = await get("/v1/steward/expected");
+  function fillIn() {
+    const { name, home, limit } = element.elements;
+    const listed = expected.find((one) => one.name.toLowerCase() === name.value.trim().toLowerCase());
+    if (listed) limit.value = money(listed.limit);
+    if (desk.vacancies[listed?.home]) home.value = listed.home;
+  }
+  const element = form(submit,
+    field("Name", { name: "name", value: name, list: "expected", oninput: fillIn }, "As everyone will see it in the directory."),
+    h("datalist", { id: "expected" }, expected.map((one) => h("option", { value: one.name }))),
     choice("Home", "home", homes),
     field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
+    h("p.note.waiting", { role: "status" }),
     h("button", {}, "Admit"));
+  fillIn();
+  function refresh() {
+    element.querySelector("button").disabled = !desk.ready;
+    show(element.querySelector(".note"), desk.ready, (ready) => !ready && "This handset has just started, and is waiting to hear from five of the relays. That can take some minutes. The button will come on by itself.");
+  }
+  return { body: element, refresh };
 }
 
 /** A code that has been admitted already leads to its welcome again. */
 export async function admit(shown) {
   if (shown.application && (await welcomeFor(shown))) return welcome(shown);
-  return { title: "Admit a member", ...FRAME, body: shown.application ? terms(shown) : askCode() };
+  return { title: "Admit a member", ...FRAME, ...(shown.application ? await terms(shown) : { body: askCode() }) };
 }
 
 function codesInTurn(codes) {

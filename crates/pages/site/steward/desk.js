@@ -16,16 +16,6 @@ export async function amend(what, form) {
   go("log");
 }
 
-let choices = 0;
-
-/** A list to pick from, with its label. Each option is `[value, words]`. */
-export function choice(label, name, options) {
-  const id = `choice-${++choices}`;
-  return h("div.field", {},
-    h("label", { for: id }, label),
-    h("select", { id, name }, options.map(([value, words]) => h("option", { value }, words))));
-}
-
 export const SLIP = { rows: 4, class: "slip", spellcheck: "false", autocapitalize: "none" };
 
 const DEEDS = {

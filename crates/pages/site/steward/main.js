@@ -1,12 +1,12 @@
 // The steward's desk. It is behind the PIN of its handset's first member, which the member's pages ask for.
 
 import { LOCKED, download, post } from "../shared/api.js";
-import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 import { run } from "../shared/shell.js";
 import { admit, welcome } from "./admit.js";
 import { audit } from "./audit.js";
-import { amendmentRow, choice, desk, refreshDesk } from "./desk.js";
+import { amendmentRow, desk, refreshDesk } from "./desk.js";
 import { member, members, move } from "./members.js";
 import { relay, relays, replace } from "./relays.js";
 

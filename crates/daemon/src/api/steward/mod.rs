@@ -33,6 +33,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward", get(overview))
         .route("/v1/steward/members", get(members))
         .route("/v1/steward/admit", post(admit))
+        .route("/v1/steward/expected", get(welcoming::expected))
         .route("/v1/steward/welcome", post(welcoming::welcome))
         .route("/v1/steward/limit", post(limit))
         .route("/v1/steward/freeze", post(freeze))

@@ -10,6 +10,7 @@ use super::{Form, Steward, slip};
 use crate::api::code::code;
 use crate::api::forms::Code;
 use crate::api::{Problem, Reply};
+use crate::expected::{self, Expected};
 use crate::welcome;
 
 /// What the newcomer's code holds, but for their name.
@@ -49,4 +50,10 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     let paths = if paths.len() <= welcome::PARTS_MAX { paths } else { Vec::new() };
     let codes = paths.iter().map(|path| code(path)).collect::<Option<_>>();
     Ok(Json(Some(Welcome { name: member.name.clone(), number, codes: codes.unwrap_or_default() })))
+}
+
+pub(super) async fn expected(steward: Steward) -> Reply<Vec<Expected>> {
+    let (mut list, charter) = (expected::read(&steward.0.folder)?, steward.0.charter());
+    list.retain(|listed| charter.named(&listed.name).is_none());
+    Ok(Json(list))
 }

@@ -1,0 +1,67 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use harrow_charter::keys::Words;
+use harrow_daemon::{Clock, entropy, words};
+use harrow_founding::{Founded, Proposal, found, pages};
+
+const DAY_S: u64 = 86_400;
+
+/// Plan, rehearse and found an exchange, in a browser
+#[derive(clap::Args)]
+pub struct Args {
+    /// The exchange's folder. It is made if it is not there
+    folder: PathBuf,
+    /// How many times faster than life a rehearsal runs
+    #[arg(long, value_name = "N", default_value_t = 10.0)]
+    speed: f64,
+    /// Open no pages, and found the exchange from the folder's files as they are
+    #[arg(long)]
+    now: bool,
+    /// With --now: the last local midnight, as `date -d 0:00 +%s` gives it. Otherwise days begin at midnight UTC
+    #[arg(long, value_name = "SECONDS", requires = "now")]
+    midnight: Option<u64>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    if args.now {
+        return at_once(&args.folder, args.midnight.unwrap_or(Clock::unix_now().as_secs() / DAY_S * DAY_S));
+    }
+    let serving = pages::serve(args.folder, args.speed, |link| {
+        println!(
+            "Open this address in a browser on this computer. Ctrl-C ends it, and the plan is kept.\n\n    {link}\n"
+        );
+    });
+    until_interrupted(serving)
+}
+
+/// A rehearsal's folders are removed on the way out.
+#[cfg(feature = "trials")]
+fn until_interrupted(serving: impl Future<Output = Result<()>>) -> Result<()> {
+    use harrow_cluster::process;
+    process::runtime()?.block_on(async {
+        tokio::select! {
+            () = process::interruption()? => Ok(()),
+            failed = serving => failed,
+        }
+    })
+}
+
+#[cfg(not(feature = "trials"))]
+fn until_interrupted(serving: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serving)
+}
+
+fn at_once(folder: &Path, start_unix_s: u64) -> Result<()> {
+    let (proposal, out) = (Proposal::read(folder)?, Founded::path_in(folder));
+    let made = proposal.check_ready()?.application.is_empty().then(|| Words(entropy()));
+    found(&proposal, made.as_ref(), start_unix_s, &out)?;
+    println!("Founded {}. Each node's folder is in {}.", proposal.terms.name, out.display());
+    if let Some(made) = made {
+        let (steward, made) = (&proposal.terms.steward, words::of(&made));
+        println!(
+            "These are the recovery words of {steward}. Write them on paper. They are kept nowhere else:\n\n{made}"
+        );
+    }
+    Ok(())
+}

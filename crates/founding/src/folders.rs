@@ -1,0 +1,86 @@
+//! What a founding leaves: a folder for each node, ready to be put on it.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use harrow_daemon::expected::{self, Expected};
+use harrow_daemon::{Folder, sync_parent, write_charter, write_durably};
+
+use crate::Proposal;
+use crate::found::Made;
+
+const RELAY_SETTINGS: &str = include_str!("../../../deploy/relay/settings.toml");
+const HANDSET_SETTINGS: &str = include_str!("../../../deploy/handset/settings.toml");
+
+pub struct Founded(PathBuf);
+
+impl Founded {
+    pub fn at(path: &Path) -> Self {
+        Self(path.into())
+    }
+
+    /// Where an exchange's folder keeps its real founding.
+    pub fn path_in(folder: &Path) -> PathBuf {
+        folder.join("founded")
+    }
+
+    pub fn relay(&self, name: &str) -> Folder {
+        Folder::at(self.0.join("relays").join(name))
+    }
+
+    pub fn steward_handset(&self) -> Folder {
+        Folder::at(self.0.join("steward-handset"))
+    }
+
+    /// Every other handset starts as a copy of this.
+    pub fn blank_handset(&self) -> Folder {
+        Folder::at(self.0.join("blank-handset"))
+    }
+
+    /// All of it appears at once, or none.
+    pub(crate) fn write(&self, made: &Made, proposal: &Proposal, start_unix_s: u64) -> Result<()> {
+        let cure = || format!("cannot write {}", self.0.display());
+        let beside = std::path::absolute(&self.0)?.parent().with_context(cure)?.to_owned();
+        let scratch = tempfile::tempdir_in(beside).with_context(cure)?;
+        let draft = Self(scratch.path().join("draft"));
+        let furnish = |folder: &Folder, settings: &str| {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder.path()).with_context(cure)?;
+            write_durably(
+                &folder.path().join("settings.toml"),
+                with_start(settings, start_unix_s).as_bytes(),
+            )?;
+            write_charter(&folder.path().join("charter.bin"), &made.charter)?;
+            anyhow::Ok(sync_parent(folder.path())?)
+        };
+        // A folder may be copied to its node more than once, so none claims that its keys are unused.
+        for (name, seed) in &made.relays {
+            furnish(&draft.relay(name), RELAY_SETTINGS)?;
+            seed.iter().try_for_each(|&seed| {
+                draft.relay(name).recover(&[(name.clone(), seed)].into_iter().collect())
+            })?;
+        }
+        furnish(&draft.blank_handset(), HANDSET_SETTINGS)?;
+        let desk = draft.steward_handset();
+        furnish(&desk, HANDSET_SETTINGS)?;
+        desk.set_steward_key(&made.steward_key)?;
+        made.steward_account
+            .iter()
+            .try_for_each(|account| desk.recover(&[account.clone()].into_iter().collect()))?;
+        let to_come = proposal.members.iter().filter(|member| made.charter.named(&member.name).is_none());
+        let to_come =
+            to_come.map(|it| Expected { name: it.name.clone(), home: it.village.clone(), limit: it.limit });
+        expected::write(&desk, &to_come.collect::<Vec<_>>())?;
+        fs::rename(&draft.0, &self.0).and_then(|()| sync_parent(&self.0)).with_context(cure)
+    }
+}
+
+/// Changes that one line, and so keeps the comments for whoever sets the node up.
+fn with_start(settings: &str, start_unix_s: u64) -> String {
+    let line = |line: &str| match line.starts_with("start_unix_s =") {
+        true => format!("start_unix_s = {start_unix_s}\n"),
+        false => format!("{line}\n"),
+    };
+    settings.lines().map(line).collect()
+}

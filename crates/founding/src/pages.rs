@@ -1,0 +1,136 @@
+//! The API behind the founding pages. The folder is all the state there is, so its files can be edited meanwhile.
+
+#[cfg(feature = "rehearsal")]
+mod rehearsing;
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use axum::body::Bytes;
+use axum::extract::rejection::{BytesRejection, JsonRejection};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_charter::keys::Words;
+use harrow_daemon::api::{self, Problem};
+use harrow_daemon::{entropy, words};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+use crate::review::Coverage;
+use crate::{Founded, Member, Place, Proposal, Review, found, tables};
+
+/// Ten thousand members with their slips.
+const BODY_BYTES_MAX: usize = 16 << 20;
+
+type Reply<T> = Result<Json<T>, Problem>;
+type Form<T> = Result<Json<T>, JsonRejection>;
+type Folder = State<Arc<PathBuf>>;
+
+/// Serves the pages on loopback until the future is dropped. `ready` is given their link, and `speed` is a rehearsal's.
+#[cfg_attr(not(feature = "rehearsal"), expect(unused_variables))]
+pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Result<()> {
+    ensure!(
+        !folder.join("scenario.toml").exists(),
+        "{} holds a scenario: name another folder",
+        folder.display()
+    );
+    std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let folder = Arc::new(std::path::absolute(folder)?);
+    let routes = Router::new()
+        .route("/v1/proposal", get(show).post(save))
+        .route("/v1/import/places", post(import_places))
+        .route("/v1/import/members", post(import_members))
+        .route("/v1/review", get(review))
+        .route("/v1/words", post(make_words))
+        .route("/v1/found", post(found_exchange))
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .with_state(folder.clone())
+        .merge(harrow_pages::routes("founding"));
+    #[cfg(feature = "rehearsal")]
+    let routes = routes.merge(rehearsing::routes(folder, speed));
+
+    let (listener, token) =
+        (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, hex::encode(&entropy()[..16]));
+    let address = listener.local_addr()?;
+    ready(&format!("http://{address}/#token={token}"));
+    Ok(axum::serve(listener, api::guarded(routes, address, &token)).await?)
+}
+
+/// Whatever goes wrong here is for the steward to mend.
+fn refusal(error: anyhow::Error) -> Problem {
+    Problem::invalid(format!("{error:#}"))
+}
+
+/// For work that takes seconds in a large valley.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Reply<T> {
+    let done = tokio::task::spawn_blocking(work).await.map_err(anyhow::Error::from)?;
+    done.map(Json).map_err(refusal)
+}
+
+#[derive(Serialize)]
+struct Shown {
+    folder: PathBuf,
+    proposal: Proposal,
+    coverage: Coverage,
+    /// Where the nodes' folders are, once the exchange is founded.
+    founded: Option<PathBuf>,
+    can_rehearse: bool,
+}
+
+async fn show(State(folder): Folder) -> Reply<Shown> {
+    let proposal = Proposal::read(&folder).map_err(refusal)?;
+    let (coverage, founded) =
+        (proposal.coverage(), Some(Founded::path_in(&folder)).filter(|path| path.exists()));
+    let can_rehearse = cfg!(feature = "rehearsal");
+    Ok(Json(Shown { folder: folder.to_path_buf(), proposal, coverage, founded, can_rehearse }))
+}
+
+async fn save(folder: Folder, form: Form<Proposal>) -> Reply<Shown> {
+    form?.write(&folder).map_err(refusal)?;
+    show(folder).await
+}
+
+/// A spreadsheet that is not saved as UTF-8 would garble names that can never be changed.
+fn text(file: Result<Bytes, BytesRejection>) -> Result<String, Problem> {
+    String::from_utf8(file?.into())
+        .map_err(|_| Problem::invalid("that is not plain text: save it as “CSV UTF-8”"))
+}
+
+/// These two only read the table. The page puts it into the proposal.
+async fn import_places(file: Result<Bytes, BytesRejection>) -> Reply<Vec<Place>> {
+    tables::read_places(&text(file)?).map(Json).map_err(refusal)
+}
+
+async fn import_members(file: Result<Bytes, BytesRejection>) -> Reply<Vec<Member>> {
+    tables::read_members(&text(file)?).map(Json).map_err(refusal)
+}
+
+async fn review(State(folder): Folder) -> Reply<Review> {
+    aside(move || Proposal::read(&folder)?.review()).await
+}
+
+/// New words for the steward's own account, if the exchange is ready to be founded. They are not kept.
+async fn make_words(State(folder): Folder) -> Reply<String> {
+    Proposal::read(&folder).and_then(|proposal| proposal.check_ready().map(drop)).map_err(refusal)?;
+    Ok(Json(words::of(&Words(entropy()))))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Order {
+    words: Option<String>,
+    start_unix_s: u64,
+}
+
+async fn found_exchange(State(folder): Folder, form: Form<Order>) -> Reply<()> {
+    let Json(order) = form?;
+    aside(move || {
+        let words = order.words.as_deref().map(words::read).transpose()?;
+        found(&Proposal::read(&folder)?, words.as_ref(), order.start_unix_s, &Founded::path_in(&folder))
+            .map(drop)
+    })
+    .await
+}

@@ -1,0 +1,178 @@
+//! An exchange before it is founded, and the three files that hold it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use harrow_base::radio::Band;
+use harrow_charter::Amount;
+use harrow_charter::stewardship::{AmendmentError, is_fit_name};
+use harrow_daemon::write_durably;
+use serde::{Deserialize, Serialize};
+
+use crate::tables;
+
+const TERMS: &str = "exchange.toml";
+const PLACES: &str = "places.csv";
+const MEMBERS: &str = "members.csv";
+
+const ROOM_MAX: usize = 1000;
+const PLACES_MAX: usize = 2000;
+/// Further than any place on Earth is from another.
+const KM_MAX: f64 = 40_000.0;
+
+/// It may be unfinished. [`Proposal::obstacles`] says what keeps it from being founded.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub terms: Terms,
+    pub places: Vec<Place>,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Terms {
+    pub name: String,
+    pub currency: String,
+    /// The member on whose handset the steward's desk runs.
+    pub steward: String,
+    /// Vacancies in each village, beyond those for the listed members.
+    pub room_per_village: usize,
+    /// How far from home a member's witnesses may stand.
+    pub nearby_km: f64,
+    pub radio: Band,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        let [name, currency, steward] = Default::default();
+        Self { name, currency, steward, room_per_village: 10, nearby_km: 6.0, radio: Band::EU868 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Relay,
+    Village,
+    Market,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub name: String,
+    pub kind: Kind,
+    pub east_km: f64,
+    pub north_km: f64,
+    /// The market that a village uses. If empty, the nearest.
+    #[serde(default)]
+    pub market: String,
+    /// The slip of a relay that has made its own key. If empty, the founding makes one.
+    #[serde(default)]
+    pub card: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub village: String,
+    /// In hundredths.
+    pub limit: u64,
+    /// The slip of a founding member. Without one they get a vacancy, and join by code afterwards.
+    #[serde(default)]
+    pub application: String,
+    /// Founding members who give the same word here share a handset.
+    #[serde(default)]
+    pub household: String,
+}
+
+impl Proposal {
+    /// Whether the folder is an exchange's, and not a scenario's.
+    pub fn is_in(folder: &Path) -> bool {
+        [TERMS, PLACES].iter().any(|file| folder.join(file).exists())
+    }
+
+    /// A file that is missing counts as empty.
+    pub fn read(folder: &Path) -> Result<Self> {
+        let text = |file| match fs::read_to_string(folder.join(file)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+            read => read.with_context(|| format!("cannot read {}", folder.join(file).display())),
+        };
+        let proposal = Self {
+            terms: toml::from_str(&text(TERMS)?).context(TERMS)?,
+            places: tables::read_places(&text(PLACES)?).context(PLACES)?,
+            members: tables::read_members(&text(MEMBERS)?).context(MEMBERS)?,
+        };
+        proposal.check().map(|()| proposal)
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        self.check()?;
+        write_durably(&folder.join(PLACES), &tables::write_places(&self.places))?;
+        write_durably(&folder.join(MEMBERS), &tables::write_members(&self.members))?;
+        write_durably(&folder.join(TERMS), toml::to_string(&self.terms)?.as_bytes())
+    }
+
+    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Place> + Clone {
+        self.places.iter().filter(move |place| place.kind == kind)
+    }
+
+    /// What must hold even of an unfinished one: that its names are fit, and each refers to something.
+    pub fn check(&self) -> Result<()> {
+        let is_named = |kind, name: &str| self.of_kind(kind).any(|place| place.name == name);
+        ensure!(self.terms.room_per_village <= ROOM_MAX, "keep the room in each village to {ROOM_MAX}");
+        ensure!(self.places.len() <= PLACES_MAX, "keep the map to {PLACES_MAX} places");
+        let mut sites = BTreeSet::new();
+        for place @ Place { name, kind, east_km, north_km, market, .. } in &self.places {
+            ensure!(is_fit_name(name), "“{name}” cannot name a place: {}", AmendmentError::BadName);
+            let is_plain = !name.contains('/') && !name.starts_with('.');
+            ensure!(
+                is_plain,
+                "“{name}” cannot name a folder: leave out any slash, and any point at the start"
+            );
+            let is_mistakable = *kind == Kind::Village && name.starts_with("market");
+            ensure!(!is_mistakable, "the village “{name}” would be taken for a market: give it a capital M");
+            ensure!(
+                sites.insert(place.site_name()),
+                "two places are called “{name}”: add a word to one, such as “roof”"
+            );
+            ensure!(
+                east_km.abs() < KM_MAX && north_km.abs() < KM_MAX,
+                "“{name}” is off the map: give its place in kilometres"
+            );
+            ensure!(
+                market.is_empty() || is_named(Kind::Market, market),
+                "“{name}” uses the market “{market}”, which is not on the map: put it there, or choose another"
+            );
+        }
+        let mut names = BTreeSet::new();
+        for Member { name, village, limit, .. } in &self.members {
+            ensure!(is_fit_name(name), "“{name}” cannot name a member: {}", AmendmentError::BadName);
+            ensure!(names.insert(name), "two members are called “{name}”: add something to tell them apart");
+            ensure!(
+                Amount::try_from(*limit).is_ok(),
+                "the limit of “{name}” is more than an account can hold: lower it"
+            );
+            if !is_named(Kind::Village, village) {
+                bail!(
+                    "“{name}” lives in “{village}”, which would not be a village on the map: put it there, or change their village"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Place {
+    /// Its name in the charter and in a scenario, where a market's must begin with `market`.
+    pub(crate) fn site_name(&self) -> String {
+        let needs_word = self.kind == Kind::Market && !self.name.starts_with("market");
+        if needs_word { format!("market ({})", self.name) } else { self.name.clone() }
+    }
+
+    pub(crate) fn km_to(&self, other: &Self) -> f64 {
+        (self.east_km - other.east_km).hypot(self.north_km - other.north_km)
+    }
+}

@@ -1,0 +1,80 @@
+// The plan from above, on a grid of kilometres. North is up.
+
+import { svg } from "../shared/dom.js";
+
+const [WIDTH, HEIGHT] = [360, 300];
+/** There is always this much empty map round the places, to put the next one on. */
+const MARGIN_KM = 1;
+const SPAN_MIN_KM = 5;
+const GRID_KM = [1, 2, 5, 10, 20, 50, 100, 1000, 10_000];
+/** With more places than this, they are drawn smaller. */
+const LARGE_MAX = 24;
+/** The size of a name's letter, and of a shape. */
+const [LETTER_WIDTH, LETTER_HEIGHT, SHAPE_WIDTH] = [6, 11, 14];
+
+export const SHAPES = {
+  relay: "M0-8L7 6H-7z",
+  village: "M-6 7V-2L0-7L6-2V7z",
+  market: "M0-8L8 0L0 8L-8 0z",
+};
+
+function frame(places) {
+  const extent = (axis) => {
+    const all = places.length ? places.map((place) => place[axis]) : [0];
+    const [low, high] = [Math.min(...all), Math.max(...all)];
+    return { middle: (low + high) / 2, span: high - low + 2 * MARGIN_KM };
+  };
+  const [east, north] = [extent("east_km"), extent("north_km")];
+  const scale = Math.min(WIDTH / Math.max(east.span, SPAN_MIN_KM), HEIGHT / north.span);
+  const rounded = (km) => Math.round(km * 20) / 20;
+  return {
+    scale,
+    point: ({ east_km, north_km }) => [WIDTH / 2 + (east_km - east.middle) * scale, HEIGHT / 2 - (north_km - north.middle) * scale],
+    place: (x, y) => ({ east_km: rounded(east.middle + (x - WIDTH / 2) / scale), north_km: rounded(north.middle - (y - HEIGHT / 2) / scale) }),
+  };
+}
+
+function grid({ scale, point, place }) {
+  const step = GRID_KM.find((km) => km * scale >= 28) ?? GRID_KM.at(-1);
+  const [low, high] = [place(0, HEIGHT), place(WIDTH, 0)];
+  const marks = (axis) => Array.from({ length: (high[axis] - low[axis]) / step + 1 }, (_, count) => (Math.ceil(low[axis] / step) + count) * step);
+  const at = (km) => point({ east_km: km, north_km: km });
+  return svg("g", { class: "grid" },
+    marks("east_km").map((km) => [svg("path", { d: `M${at(km)[0]} 0V${HEIGHT}` }), svg("text", { x: at(km)[0] + 2, y: HEIGHT - 3 }, String(km))]),
+    marks("north_km").map((km) => [svg("path", { d: `M0 ${at(km)[1]}H${WIDTH}` }), svg("text", { x: 2, y: at(km)[1] - 2 }, String(km))]));
+}
+
+/** Each name goes beside its place, wherever it covers nothing. Villages come first, and a name with no room is left out. */
+function names(places, { point }, size) {
+  const taken = places.map((place) => [...point(place), SHAPE_WIDTH * size, SHAPE_WIDTH * size]);
+  const isFree = ([x, y, width, height]) =>
+    Math.abs(x - WIDTH / 2) < (WIDTH - width) / 2 && taken.every(([x2, y2, width2, height2]) => 2 * Math.abs(x - x2) >= width + width2 || 2 * Math.abs(y - y2) >= height + height2);
+  return places.toSorted((one, other) => (one.kind === "relay") - (other.kind === "relay")).map((place) => {
+    const [[x, y], width] = [point(place), place.name.length * LETTER_WIDTH];
+    const [across, down] = [(width + SHAPE_WIDTH * size) / 2 + 1, (LETTER_HEIGHT + SHAPE_WIDTH * size) / 2 + 1];
+    const box = [[x, y + down], [x, y - down], [x + across, y], [x - across, y]].map((middle) => [...middle, width, LETTER_HEIGHT]).find(isFree);
+    return box && taken.push(box) && svg("text", { class: "name", x: box[0], y: box[1] }, place.name);
+  });
+}
+
+/** `pin` is a position to mark. `onGround(position)` and `onPlace(place)` are called on a tap, if they are given. */
+export function drawMap({ places, coverage, pin, onGround, onPlace }) {
+  const view = frame(places);
+  const size = places.length > LARGE_MAX ? 0.55 : 1;
+  const line = ({ ends, faint }) => svg("path", { class: faint ? "link faint" : "link", d: `M${ends.map((end) => view.point(places[end])).join("L")}` });
+  const mark = (place, index) => {
+    const tone = coverage.cut_off.includes(index) ? "cut-off" : coverage.faint.includes(index) ? "faint" : "";
+    const onclick = (event) => onPlace && (event.stopPropagation(), onPlace(place));
+    return svg("g", { class: `place ${place.kind} ${tone}`, transform: `translate(${view.point(place)}) scale(${size})`, onclick },
+      svg("title", {}, place.name),
+      tone && svg("circle", { r: 12 }),
+      svg("path", { d: SHAPES[place.kind] }));
+  };
+  function onclick(event) {
+    const { x, y } = new DOMPoint(event.clientX, event.clientY).matrixTransform(event.currentTarget.getScreenCTM().inverse());
+    onGround?.(view.place(x, y));
+  }
+  return svg("svg", { class: "map", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Map", onclick },
+    grid(view), coverage.links.map(line), places.map(mark), names(places, view, size),
+    pin && svg("path", { class: "pin", d: "M-11 0H11M0-11V11", transform: `translate(${view.point(pin)})` }));
+}

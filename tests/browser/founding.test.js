@@ -1,0 +1,234 @@
+// From an empty folder to a payment: once on the folders of a real founding, with phones on their handsets' own
+// Wi-Fi, and once in the rehearsal that the founding pages run, as docs/founding.md describes it.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test as base } from "@playwright/test";
+import { PROGRAM, addressOf, choosePin, copyWords, expect, follow, harrow, heading, inspect, preparePayment, press, problem, tab } from "./valley.js";
+import { pair, privateNetwork, readCode, visit } from "./wifi.js";
+
+const RELAYS = [
+  ["Church tower", 0, 0.6], ["Old Mill", -0.4, -0.5], ["The Ram's Head", 0.7, 0], ["Packhorse Bridge", 1.3, 0.5],
+  ["High Barn", 1.6, -0.4], ["School", 2.3, 0.7], ["Quarry", 2.7, -0.2],
+];
+const SPEED = 10;
+const FIRST_PORT = 17000;
+
+const test = base.extend({
+  async exchange({ page }, use, info) {
+    const folder = info.outputPath("fell valley");
+    const server = spawn(PROGRAM, ["found", folder], { stdio: ["ignore", "pipe", "inherit"] });
+    const [ended, thrown] = [once(server, "exit"), []];
+    page.context().on("weberror", (error) => thrown.push(error.error().stack));
+    await page.goto(await addressOf(server));
+    await use(folder);
+    server.kill("SIGTERM");
+    await ended;
+    expect(thrown).toEqual([]);
+  },
+});
+
+async function nameIt(page) {
+  await page.getByLabel("Name of the exchange").fill("Fell Valley Exchange");
+  await page.getByLabel("Name of the currency").fill("Fell Pounds");
+  await press(page, "Save, and go on to the map");
+}
+
+async function place(page, kind, name, east, north) {
+  await page.getByLabel("Kind").selectOption(kind);
+  await page.getByLabel("Name").fill(name);
+  await page.getByLabel("East, km").fill(String(east));
+  await page.getByLabel("North, km").fill(String(north));
+  await press(page, "Add");
+  await expect(page.getByRole("button", { name })).toBeVisible();
+}
+
+async function importTable(page, what, text) {
+  if (!(await page.getByLabel("CSV file").isVisible())) await page.getByText(`Import ${what} from a file`).click();
+  await page.getByLabel("CSV file").setInputFiles({ name: `${what}.csv`, mimeType: "text/csv", buffer: Buffer.from(text) });
+  await press(page, "Import");
+}
+
+async function apply(phone, name) {
+  await press(phone, "I want to join");
+  await phone.getByLabel("Your name").fill(name);
+  await press(phone, "Make my words");
+  await copyWords(phone);
+}
+
+/** A handset hears of those who join after it only if it is listening then, or asks. */
+async function pays(payer, payee, amount) {
+  await tab(payer, "Pay");
+  await payer.getByRole("searchbox").fill(payee);
+  await payer.getByText("Ask the network for new members").dispatchEvent("click");
+  await expect(payer.getByRole("link", { name: payee })).toBeVisible();
+  await preparePayment(payer, payee, amount);
+  await press(payer, `Pay ${amount}`);
+  await expect(heading(payer, "Paid")).toBeVisible();
+}
+
+/** Runs the founding's own folders, with nothing changed but the settings for the radio and the clock. */
+async function radios(folder) {
+  const [network, children, start] = [await privateNetwork(), [], Math.floor(Date.now() / 1000)];
+  const run = (...words) => children.push(network.spawn([PROGRAM, ...words.map(String)], { stdio: ["ignore", "pipe", "inherit"] }));
+  run("air", folder, "--diary", join(folder, "frames"), "--start-at", start, "--speed", SPEED, "--port", FIRST_PORT);
+  await once(children[0].stdout, "data");
+  let port = FIRST_PORT;
+  function wire(node) {
+    const [file, address] = [join(node, "settings.toml"), `"127.0.0.1:${port++}"`];
+    // The relays go up on the roofs a month after the founding.
+    writeFileSync(file, readFileSync(file, "utf8")
+      .replace(/^start_unix_s = .*/m, `start_unix_s = ${start}\nstart_reading_s = ${30.4 * 86400}\nspeed = ${SPEED}`)
+      .replace(/^region = .*/m, 'region = "simulated"')
+      .replace(/^listen = .*/m, `listen = ${address}`).replace(/^tx_delay_ms = .*/m, "tx_delay_ms = 10")
+      .replace(/^modem\.serial = .*/m, `modem.tcp = ${address}`).replace(/^\[handset\.wifi\][^[]*/m, ""));
+  }
+  return {
+    relay: (node) => (wire(node), run("relay", node)),
+    /** Gives the page of a phone that has been paired with it. */
+    async handset(node) {
+      wire(node);
+      const point = await network.accessPoint(node);
+      run("handset", node);
+      let card;
+      await expect(async () => (card = JSON.parse(await network.run([PROGRAM, "pair", "--handset", node, "--json"])))).toPass();
+      return pair(await network.phone(point), card.pair.link, "My phone");
+    },
+    async close() {
+      children.forEach((child) => child.kill("SIGKILL"));
+      await network.close();
+    },
+  };
+}
+
+const scan = async (screen, label, phone) => visit(phone.context(), await readCode(screen.getByRole("img", { name: label })));
+
+test("seven relays are founded from nothing, two members join by codes, and one pays the other from a paired phone", async ({ page, exchange }) => {
+  test.skip(process.platform !== "linux", "network namespaces are Linux's");
+  await inspect(page, "founding-terms");
+  await nameIt(page);
+  await page.getByRole("img", { name: "Map" }).click();
+  await expect(page.getByLabel("East, km")).toHaveValue("0");
+  await page.getByLabel("Name").fill("Fell Foot");
+  await press(page, "Add");
+  await expect(page.getByRole("button", { name: "Fell Foot" })).toBeVisible();
+  await place(page, "village", "High Fell", 2.2, 0.1);
+  await place(page, "market", "The Green", 0.9, -0.6);
+  for (const relay of RELAYS.slice(0, 6)) await place(page, "relay", ...relay);
+  await tab(page, "Check");
+  await expect(page.getByText("the plan has 6: add 1 more")).toBeVisible();
+  await tab(page, "Map");
+  await place(page, "relay", "Quarry", 9, 0);
+  await expect(page.getByText("Quarry would be out of reach")).toBeVisible();
+  await inspect(page, "founding-map-cut-off");
+  await expect(harrow(["plan", exchange])).rejects.toThrow("Quarry would be out of reach");
+  await page.getByRole("button", { name: "Quarry" }).click();
+  await page.getByLabel("East, km").fill("2.7");
+  await inspect(page, "founding-place");
+  await press(page, "Save");
+  await expect(page.getByText("Every place is within reach")).toBeVisible();
+
+  await follow(page, "Next: members");
+  await page.getByLabel("Name").fill("Sam Steward");
+  await press(page, "Add");
+  await expect(page.getByRole("link", { name: "Sam Steward" })).toBeVisible();
+  await importTable(page, "members", "Name,Village,Limit\nAnn Lee,Fell Foot,50\nBen O'Neill,High Fell,20.00\n");
+  await expect(page.getByText("2 members imported")).toBeVisible();
+  await inspect(page, "founding-members");
+  await follow(page, "Next: check the plan");
+  await expect(page.getByText("This plan can work")).toBeVisible();
+  await inspect(page, "founding-check");
+  const [, witnesses] = (await harrow(["wards", exchange])).trim().split("witnessed by ");
+  await expect(page.getByText(`Up to 23 members, witnessed by ${witnesses}`)).toBeVisible();
+  await follow(page, "Next: rehearse, or found");
+  await expect(heading(page, "Found it for real")).toBeVisible();
+  await inspect(page, "founding-found");
+  await press(page, "Found the exchange");
+  await expect(heading(page, "Write these words on paper")).toBeVisible();
+  await inspect(page, "founding-words");
+  await copyWords(page, "Found the exchange");
+  await expect(heading(page, "Fell Valley Exchange is founded")).toBeVisible();
+  await inspect(page, "founding-founded");
+
+  const [air, founded] = [await radios(exchange), join(exchange, "founded")];
+  try {
+    RELAYS.forEach(([name]) => air.relay(join(founded, "relays", name)));
+    const steward = await air.handset(join(founded, "steward-handset"));
+    await tab(steward, "More");
+    await follow(steward, "Choose a PIN");
+    await choosePin(steward, "1357", "Set PIN");
+    await expect(steward.getByRole("button", { name: "Lock" })).toBeVisible();
+
+    const members = [];
+    for (const [name, limit] of [["Ann Lee", "50.00"], ["Ben O'Neill", "20.00"]]) {
+      cpSync(join(founded, "blank-handset"), join(exchange, name), { recursive: true });
+      const phone = await air.handset(join(exchange, name));
+      await apply(phone, name);
+      const desk = await scan(phone, "Your code", steward);
+      await desk.getByLabel("PIN", { exact: true }).fill("1357");
+      await press(desk, "Unlock");
+      await expect(desk.getByLabel("Credit limit")).toHaveValue(limit);
+      await press(desk, "Admit");
+      const member = await scan(desk, "Welcome code", phone);
+      await choosePin(member, "2468", "Start");
+      members.push(member);
+    }
+    const [ann, ben] = members;
+    await pays(ann, "Ben O'Neill", "4.50");
+    await tab(ben, "Home");
+    await expect(ben.locator(".figure")).toHaveText("4.50 Fell Pounds");
+  } finally {
+    await air.close();
+  }
+});
+
+test("an imported plan is rehearsed on this machine, with tabs for phones and codes pasted as text", async ({ page, context, exchange }) => {
+  await nameIt(page);
+  await importTable(page, "places", "name,kind,latitude,longitude\nFell Foot,hamlet,54.4,-2.9\n");
+  await expect(problem(page)).toContainText("Line 2: “hamlet” is no kind of place");
+  const degrees = ([name, east, north]) => `${name};relay;${54.4 + north / 111.2};${-2.9 + east / 64.7}`;
+  await importTable(page, "places", ["Name;Kind;Latitude;Longitude", "Fell Foot;Village;54,4;-2,9", ...RELAYS.map(degrees)].join("\r\n"));
+  await expect(page.getByRole("button", { name: "School" })).toContainText("at 2.301, 0.7");
+  await tab(page, "Found");
+  await follow(page, "Next: list yourself");
+  await page.getByLabel("Name").fill("Sam Steward");
+  await press(page, "Add");
+  await follow(page, "Sam Steward");
+  await inspect(page, "founding-member");
+  await tab(page, "Found");
+  await press(page, "Start a rehearsal");
+
+  async function phoneFor(handset) {
+    const [phone] = await Promise.all([context.waitForEvent("page"), follow(page, `Pair a phone: ${handset}`)]);
+    await phone.getByLabel("Name of this phone").fill("My phone");
+    await press(phone, "Pair");
+    return phone;
+  }
+  const [steward, members] = [await phoneFor("Steward’s handset"), []];
+  await tab(steward, "More");
+  await follow(steward, "Open the steward’s pages");
+  for (const name of ["Ann Lee", "Ben Lee"]) {
+    await press(page, "Switch on a blank handset");
+    const phone = await phoneFor(`Handset ${members.length + 1}`);
+    await apply(phone, name);
+    await tab(steward, "Members");
+    await follow(steward, "Admit a member");
+    await steward.getByLabel("Their code, as text").fill(await phone.getByLabel("Your code, as text").inputValue());
+    await press(steward, "Continue");
+    await steward.getByLabel("Credit limit").fill("50");
+    await press(steward, "Admit");
+    await phone.getByText("Paste the steward’s code").click();
+    await phone.getByLabel("The steward’s code, as text").fill(await steward.getByLabel("Welcome code, as text").inputValue());
+    await press(phone, "Continue");
+    await choosePin(phone, "2468", "Start");
+    members.push(phone);
+  }
+  await pays(members[1], "Ann Lee", "3.00");
+  await expect(page.getByRole("link", { name: "Open: Handset 2" })).toBeVisible();
+  await inspect(page, "founding-rehearsal");
+  await press(page, "End the rehearsal");
+  await expect(members[0].getByText("This device is not answering")).toBeVisible();
+  await expect(harrow(["wards", exchange])).resolves.toContain("11 members");
+});
