@@ -126,12 +126,12 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         Ok((driver, Handle { send, last_notice: watcher }))
     }
 
-    /// Returns only if another process has the folder, or if nothing can reach the node any more.
+    /// Returns only if another process has the folder, if its database is of a format that cannot be used, or if nothing can reach the node any more.
     pub fn run(mut self) -> Result<(), StoreError> {
         let mut last_said = None;
         loop {
             let error = match self.start().and_then(|(node, store)| self.turn_over(node, store)) {
-                Err(StoreError::InUse) => return Err(StoreError::InUse),
+                Err(error @ (StoreError::InUse | StoreError::Format(_))) => return Err(error),
                 Err(error) => error,
                 Ok(Ending::Unreachable) => return Ok(()),
                 Ok(Ending::ClockAhead) => {

@@ -11,6 +11,7 @@ mod clock;
 pub mod driver;
 pub mod expected;
 mod folder;
+pub mod format;
 mod journal;
 pub mod money;
 pub mod phones;

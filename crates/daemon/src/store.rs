@@ -9,12 +9,17 @@ use harrow_base::Time;
 use harrow_base::disk::{Disk, Writes};
 use harrow_node::{InboxEntry, Notice, Text};
 use redb::backends::InMemoryBackend;
-use redb::{Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use redb::{
+    Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
+};
 
+use crate::format::{self, FormatError, Step};
 use crate::{Clock, sync_parent};
 
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 const FEED: TableDefinition<u64, &[u8]> = TableDefinition::new("feed");
+/// Every version must keep this table as it is, so that any other can tell a newer database from a damaged one.
+const FORMAT: TableDefinition<(), u32> = TableDefinition::new("format");
 
 /// Several market days at the busiest stall. The inbox and the takings do not rest on the feed.
 const FEED_NOTICES_MAX: u64 = 20_000;
@@ -27,6 +32,8 @@ const SNAPSHOT_TRIES: usize = 200;
 pub enum StoreError {
     #[error("the database is damaged ({0})")]
     Damaged(String),
+    #[error("the database is left as it is, and the node will not start: {0}")]
+    Format(FormatError),
     #[error("another process has the database open: stop that one first")]
     InUse,
     #[error(
@@ -67,27 +74,33 @@ pub struct Store {
 }
 
 impl Store {
-    /// Checks every page, and makes an empty database if there is none.
+    /// Checks every page, upgrades an older format, and makes an empty database if there is none.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
-        let store = Self::open_with(|builder| builder.create(path))?;
+        let store = Self::open_with(|builder| builder.create(path), format::STEPS)?;
         sync_parent(path)?;
         Ok(store)
     }
 
     /// Opens a database that is kept somewhere other than a file.
     pub fn open_on(backend: impl StorageBackend) -> Result<Self, StoreError> {
-        Self::open_with(|builder| builder.create_with_backend(backend))
+        Self::open_with(|builder| builder.create_with_backend(backend), format::STEPS)
+    }
+
+    /// Opens it as the version of Harrow that has these steps would.
+    pub fn open_as(backend: impl StorageBackend, steps: &[Step]) -> Result<Self, StoreError> {
+        Self::open_with(|builder| builder.create_with_backend(backend), steps)
     }
 
     fn open_with(
         open: impl FnOnce(&redb::Builder) -> Result<Database, redb::DatabaseError>,
+        steps: &[Step],
     ) -> Result<Self, StoreError> {
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let database = panic::catch_unwind(panic::AssertUnwindSafe(|| open(&builder)))
             .map_err(|_| StoreError::Damaged("it cannot be opened".into()))??;
         let transaction = database.begin_write()?;
-        transaction.open_table(ROWS)?;
+        upgrade(&transaction, steps)?;
         let last_notice = transaction.open_table(FEED)?.last()?.map_or(0, |(number, _)| number.value());
         transaction.commit()?;
         Ok(Self { database, last_notice })
@@ -181,6 +194,29 @@ impl Store {
 
 fn encode(at: Time, notice: &Notice) -> Vec<u8> {
     postcard::to_allocvec(&(at, notice)).expect("a notice is plain data")
+}
+
+/// All in one transaction, so a power cut leaves the old format or the new. The feed is emptied and not upgraded,
+/// since nothing rests on it.
+fn upgrade(transaction: &WriteTransaction, steps: &[Step]) -> Result<(), StoreError> {
+    let (mut stamp, latest) = (transaction.open_table(FORMAT)?, 1 + steps.len() as u32);
+    let found = stamp.get(())?.map_or(1, |number| number.value());
+    if found > latest {
+        return Err(StoreError::Format(FormatError::Newer(found)));
+    }
+    let mut rows = transaction.open_table(ROWS)?;
+    if found < latest {
+        let old = rows.iter()?.map(|row| row.map(|(key, value)| (key.value().into(), value.value().into())));
+        let new =
+            format::upgrade(old.collect::<Result<_, _>>()?, found, steps).map_err(StoreError::Format)?;
+        rows.retain(|key, _| new.contains_key(key))?;
+        for (key, value) in &new {
+            rows.insert(key.as_slice(), value.as_slice())?;
+        }
+        transaction.delete_table(FEED)?;
+        stamp.insert((), latest)?;
+    }
+    Ok(())
 }
 
 /// A database file as a power cut would have left it. Taking one needs nothing of the node, which may be

@@ -65,5 +65,7 @@ fn a_backup_opens_only_for_the_whole_household_and_only_undamaged() {
     assert_eq!(backup::open(&file, &keys(&[2, 1])), Ok(disk));
     assert_eq!(backup::open(&file, &keys(&[2])), Err(BackupError::NotOurs));
     assert_eq!(backup::open(&file[..file.len() - 1], &keys(&[1, 2])), Err(BackupError::NotOurs));
+    let newer = backup::open(b"harrow backup 999\n", &keys(&[1, 2]));
+    assert_eq!(newer, Err(BackupError::Format(harrow_daemon::format::FormatError::Newer(999))));
     assert_eq!(backup::open(b"a photo", &keys(&[1, 2])), Err(BackupError::NotABackup));
 }

@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use harrow_base::disk::Writes;
+use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::{RequestId, Time};
+use harrow_daemon::format::{FormatError, Step};
 use harrow_daemon::{Snapshot, Store, StoreError};
 use harrow_node::Notice;
 use redb::{BackendError, StorageBackend};
@@ -93,4 +94,46 @@ fn a_disk_that_fills_at_any_write_keeps_every_promise_and_never_half_of_one() {
             assert!([(kept, kept), (kept + 1, kept + 1)].contains(&contents(&store)), "with room for {room}");
         }
     }
+}
+
+/// A change of format such as a later version might make: each row moves to a longer key.
+const MOVE_ROWS: Step = |rows| {
+    *rows = std::mem::take(rows).into_iter().map(|(key, value)| ([&key[..], b"+"].concat(), value)).collect();
+    Ok(())
+};
+
+fn drive_of_format_2() -> Drive {
+    let drive = Drive::default();
+    let mut store = Store::open_as(drive.clone(), &[MOVE_ROWS]).unwrap();
+    (1..=20).for_each(|number| promise(&mut store, number).unwrap());
+    drive
+}
+
+#[test]
+fn an_upgrade_that_is_cut_short_at_any_write_is_still_made_exactly_once() {
+    let upgraded: Disk = (1..=20).map(|number| (vec![number, b'+', b'+'], vec![number; 900])).collect();
+    for room in 0.. {
+        let drive = drive_of_format_2();
+        drive.0.lock().unwrap().room = Some(room);
+        let is_done = Store::open_as(drive.clone(), &[MOVE_ROWS; 3]).is_ok();
+
+        let Platter { cached, synced, .. } = &*drive.0.lock().unwrap();
+        for bytes in [cached, synced] {
+            let left = Platter { cached: bytes.clone(), synced: bytes.clone(), room: None };
+            let store = Store::open_as(Drive(Arc::new(left.into())), &[MOVE_ROWS; 3]).unwrap();
+            assert!(store.disk().unwrap() == upgraded, "with room for {room}");
+        }
+        if is_done {
+            return assert!(room > 0);
+        }
+    }
+}
+
+#[test]
+fn an_upgrade_that_fails_leaves_the_database_to_the_older_version() {
+    let drive = drive_of_format_2();
+    let failing = Store::open_as(drive.clone(), &[MOVE_ROWS, MOVE_ROWS, |_| Err(Damaged { table: 7 })]);
+    assert!(matches!(failing, Err(StoreError::Format(FormatError::Damaged(_)))));
+    let store = Store::open_as(drive, &[MOVE_ROWS]).unwrap();
+    assert_eq!((contents(&store), store.disk().unwrap().contains_key(&[1][..])), ((20, 20), true));
 }

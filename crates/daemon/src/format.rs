@@ -1,0 +1,36 @@
+//! The format of a node's rows, in its database and in its backups, and the way from each older one.
+//!
+//! Rows are in postcard, which has no field names, so almost any change to a saved type is a new format.
+//! Add a step here that rewrites the old rows. `tests/upgrade.rs` fails until you have.
+
+use harrow_base::disk::{Damaged, Disk};
+
+/// Rewrites the rows of one format as the next. It needs its own copy of each old type that it reads.
+pub type Step = fn(&mut Disk) -> Result<(), Damaged>;
+
+/// The first leads from format 1 to format 2.
+pub const STEPS: &[Step] = &[
+    // Format 2 has the same rows. It is the first whose database says what format it is.
+    |_| Ok(()),
+];
+
+/// What this version writes.
+pub const FORMAT: u32 = 1 + STEPS.len() as u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error(
+        "a newer Harrow wrote it in format {0}, and this one reads up to format {FORMAT}: \
+         install the newer Harrow, and nothing will be lost"
+    )]
+    Newer(u32),
+    #[error("it cannot be upgraded, since {0}: use the Harrow that wrote it, or go on without it")]
+    Damaged(Damaged),
+}
+
+/// Takes rows of format `from` through those of these steps that they have not had.
+pub fn upgrade(mut rows: Disk, from: u32, steps: &[Step]) -> Result<Disk, FormatError> {
+    let left = steps.get(from.saturating_sub(1) as usize..).ok_or(FormatError::Newer(from))?;
+    left.iter().try_for_each(|step| step(&mut rows)).map_err(FormatError::Damaged)?;
+    Ok(rows)
+}

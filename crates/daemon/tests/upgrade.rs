@@ -1,0 +1,115 @@
+//! Real nodes, started on the folders that earlier versions left in `formats/`.
+//!
+//! If a change to a saved type has made this fail, add a step to `src/format.rs`. For a format that has never been
+//! released, replace its archive instead: remove it, and run `scripts/keep-format`.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
+
+use harrow_daemon::format::FORMAT;
+use harrow_daemon::{Client, Clock, Folder, Snapshot, run_handset, run_relay};
+use redb::TableDefinition;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
+/// The witness's log of certificates.
+const LOG_TABLE: u8 = 0x10;
+
+fn unpack(archive: &Path) -> TempDir {
+    let scratch = tempfile::tempdir().unwrap();
+    assert!(
+        Command::new("tar")
+            .arg("-xzf")
+            .arg(archive)
+            .arg("-C")
+            .arg(scratch.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    scratch
+}
+
+fn archives() -> Vec<TempDir> {
+    let all: Vec<_> = fs::read_dir(FORMATS).unwrap().map(|entry| unpack(&entry.unwrap().path())).collect();
+    assert!(!all.is_empty());
+    all
+}
+
+/// With its clock set to an hour after the folder was made.
+fn folder(valley: &TempDir, name: &str) -> Folder {
+    let folder = Folder::at(valley.path().join("nodes").join(name));
+    let mut settings = folder.settings().unwrap();
+    (settings.clock.start_unix_s, settings.clock.speed) = (Clock::unix_now().as_secs() - 3600, 1.0);
+    fs::write(folder.path().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
+    folder
+}
+
+async fn start(folder: Folder, run: fn(&Folder) -> anyhow::Result<()>) -> Client {
+    let client = Client(folder.clone());
+    let node = thread::spawn(move || run(&folder));
+    while client.status().await.is_err() {
+        assert!(!node.is_finished(), "the node did not start: {:?}", node.join());
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let mut names = fs::read_dir(client.0.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    let is_set_aside = names.any(|name| name.to_string_lossy().contains("damaged"));
+    assert!(!is_set_aside, "the old rows cannot be read: see the head of this file");
+    client
+}
+
+async fn get(client: &Client, path: &str) -> Value {
+    client.get(path).await.unwrap()
+}
+
+#[tokio::test]
+async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
+    for valley in archives() {
+        let payer = start(folder(&valley, "payer"), run_handset).await;
+        let paid = &get(&payer, "/v1/payments").await[0];
+        assert_eq!([&paid["payee"], &paid["note"], &paid["state"]], ["Bruno", "cheddar", "completed"]);
+        assert_eq!(get(&payer, "/v1/account").await["balance"], -320);
+        assert_eq!(get(&payer, "/v1/texts").await[0]["body"], "Any cheddar left?");
+
+        let payee = start(folder(&valley, "payee"), run_handset).await;
+        let text = &get(&payee, "/v1/inbox").await[0];
+        assert_eq!([&text["sender"], &text["body"]], ["Ada", "Any cheddar left?"]);
+        assert_eq!(get(&payee, "/v1/takings").await[0]["amount"], 320);
+        assert_eq!(get(&payee, "/v1/till").await["waiting"][0]["note"], "a whole cheese");
+
+        let relay = start(folder(&valley, "relay"), run_relay).await;
+        let store = Snapshot::take(&relay.0.database()).unwrap().open().unwrap();
+        assert!(!store.table(LOG_TABLE).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn a_newer_database_is_refused_and_left_as_it_is() {
+    let valley = archives().remove(0);
+    let folder = folder(&valley, "payer");
+    let stamp = |number: u32| {
+        let database = redb::Database::open(folder.database()).unwrap();
+        let transaction = database.begin_write().unwrap();
+        transaction
+            .open_table(TableDefinition::<(), u32>::new("format"))
+            .unwrap()
+            .insert((), number)
+            .unwrap();
+        transaction.commit().unwrap();
+    };
+    let rows = || Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
+    stamp(FORMAT);
+    let before = rows();
+    stamp(FORMAT + 1);
+
+    let refusal = format!("{:#}", run_handset(&folder).unwrap_err());
+    assert!(
+        refusal.contains(&format!("format {}", FORMAT + 1)) && refusal.contains("install the newer"),
+        "{refusal}"
+    );
+    stamp(FORMAT);
+    assert!(!before.is_empty() && rows() == before);
+}
