@@ -86,6 +86,12 @@ impl Handset {
         Ok(())
     }
 
+    /// For fault tests: from now on, sign without first reading the witnesses' locks.
+    #[cfg(feature = "lying")]
+    pub fn start_splitting(&mut self) {
+        self.wallet.start_splitting();
+    }
+
     pub fn balance(&self, member: MemberId) -> Option<i128> {
         self.wallet.balance(member)
     }

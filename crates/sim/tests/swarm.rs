@@ -17,6 +17,12 @@ fn the_promises_hold_through_every_storm() {
 }
 
 #[test]
+fn the_storms_split_the_witnesses_votes() {
+    let splits = (1..=60u64).into_par_iter().map(|seed| Trial::draw(seed).play(()).coverage.split);
+    assert!(splits.sum::<usize>() > 0);
+}
+
+#[test]
 fn the_promises_hold_through_storms_in_which_wards_close_their_books() {
     let verdicts: Vec<_> =
         (1..=4u64).into_par_iter().map(|seed| Trial::draw_over(seed, false, Some(9)).play(())).collect();

@@ -159,8 +159,10 @@ async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Doo
     }
     let keys: Keys = blank.seeds.iter().map(|(&member, &seed)| (blank.name(member), seed)).collect();
     if !file.is_empty() {
-        let disk =
+        let mut disk =
             backup::open(&file, &keys).map_err(|error| Problem::invalid(format!("backup: {error}")))?;
+        harrow_node::mark_as_restored(&mut disk)
+            .map_err(|error| Problem::invalid(format!("backup: {error}")))?;
         let rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());
         let path = blank.folder.database();
         if path.exists() {

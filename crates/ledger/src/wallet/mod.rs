@@ -39,6 +39,7 @@ use self::clerk::Clerk;
 pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
+pub use self::purse::restoring::mark_as_restored;
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::Turn;
@@ -55,6 +56,8 @@ pub struct Wallet {
     bustle: Bustle,
     /// In a room a stallholder is deaf to its customers' certificates, and a clerk to its seal.
     must_listen: bool,
+    #[cfg(feature = "lying")]
+    never_reads_first: bool,
 }
 
 /// A certificate as it was heard. A handset cannot afford to verify all that it overhears, so this one
@@ -91,6 +94,8 @@ impl Wallet {
             clerks: wards.into_iter().map(Clerk::new).collect(),
             bustle: Bustle::new(turn.charter),
             must_listen: false,
+            #[cfg(feature = "lying")]
+            never_reads_first: false,
         };
         wallet.handle_timeout(turn);
         Ok(wallet)
@@ -113,6 +118,12 @@ impl Wallet {
         purse.pay(turn, request, purchase)?;
         self.handle_timeout(turn);
         Ok(())
+    }
+
+    /// For fault tests: from now on, sign for the first round unseen, as a cheat who wants a split would.
+    #[cfg(feature = "lying")]
+    pub fn start_splitting(&mut self) {
+        self.never_reads_first = true;
     }
 
     /// Asks to cancel a payment. It may be too late, and a request that is not known is ignored.
@@ -202,6 +213,10 @@ impl Wallet {
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
+                #[cfg(feature = "lying")]
+                if self.never_reads_first {
+                    purse.account.must_read_first = false;
+                }
                 purse.advance(turn, &self.bustle);
                 if clerk.is_gathering(turn.now, purse.member) {
                     purse.lengthen_order(turn);

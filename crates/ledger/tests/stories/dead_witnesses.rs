@@ -9,6 +9,7 @@ use harrow_ledger::audit::open_votes;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Submission;
 use harrow_ledger::wallet::Outcome::{Completed, Released};
+use harrow_ledger::wallet::mark_as_restored;
 use itertools::Itertools;
 use rayon::prelude::*;
 
@@ -132,6 +133,21 @@ fn a_blank_handset_that_restarts_with_a_payment_keyed_in_still_reads_first() {
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.pay(ANN, DAN, 40);
     exchange.switch_on(handset(ANN));
+    assert_recovers(&mut exchange, "");
+    assert_never_split(&exchange, "");
+}
+
+/// The backup holds a pending payment. That one was completed, and the next was left half done.
+#[test]
+fn a_handset_that_is_told_of_its_backup_makes_no_split() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    let mut backup = exchange.disks[&handset(ANN)].clone();
+    exchange.wait_s(300);
+    half_pay(&mut exchange, &[0, 1, 2]);
+    kill(&mut exchange, &[6]);
+    mark_as_restored(&mut backup).unwrap();
+    exchange.restart_from(handset(ANN), backup);
     assert_recovers(&mut exchange, "");
     assert_never_split(&exchange, "");
 }

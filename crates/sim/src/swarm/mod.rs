@@ -126,6 +126,7 @@ impl Trial {
         send_coin_round(&mut draft);
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
+        mischief.cheats_split = !has_deaths;
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         Self { draft, scenario, mischief, coin_at, plot }
     }

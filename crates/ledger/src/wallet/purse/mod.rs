@@ -13,6 +13,7 @@
 //!   Nothing that it signed before and has forgotten can be certified after that.
 
 mod refunds;
+pub(super) mod restoring;
 mod settling;
 mod signing;
 

@@ -95,7 +95,7 @@ impl Purse {
         let mut ahead = core::mem::take(&mut self.account.ahead);
         ahead.truncate(if self.account.signed == Some(order) { ahead.len() } else { 0 });
         let signed = (!ahead.is_empty()).then(|| ahead.remove(0));
-        let must_read_first = last_was_foreign;
+        let must_read_first = last_was_foreign || self.account.must_read_first && !is_fresh;
         self.account =
             Account { next, spent, last_was_foreign, must_read_first, last, signed, ahead, round: 0 };
         self.attempt = None;
