@@ -71,4 +71,5 @@ easily have signed a second value.
 
 One more change was caught by nothing, and is no bug: a vote that does not raise the promise. Oaths rest on the promise alone.
 
-The rules have not changed since, and the default check was run again after catching up was rewritten.
+The thresholds have not changed since. This check asked only whether seven witnesses can settle a number, and so missed that six often could not:
+see [dead-witnesses.md](dead-witnesses.md), which adds that question and chained orders.
