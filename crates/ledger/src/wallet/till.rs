@@ -210,11 +210,15 @@ impl Till {
                 self.receipts.send(turn.now, order, from)
             }
             Some(order) => self.receipts.answer(turn.now, order, home),
-            None => turn.send(
-                home,
-                urgency_of_answer(turn, payer, self.member, home),
-                &Message::Missed { payer, seq },
-            ),
+            None => {
+                // A guest's certificate may be on no other device.
+                let to = if matches!(from, Address::Guest { .. }) { from } else { home };
+                turn.send(
+                    to,
+                    urgency_of_answer(turn, payer, self.member, to),
+                    &Message::Missed { payer, seq },
+                )
+            }
         }
     }
 
