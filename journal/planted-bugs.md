@@ -52,3 +52,6 @@ After catching up was rewritten, all were planted again at 1bebbc7, with three m
 first page of names, and it does not wait for the records that it lacks. All 38 were caught.
 
 At `3c08cae`, with three more about old takings, all 41 were caught.
+
+Thirteen more were planted at `17bbe0b`, in the code that [settles a number with dead witnesses](dead-witnesses.md). Each was caught:
+seven by the stories, five by the model check and one by the swarm.
