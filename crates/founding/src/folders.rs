@@ -5,7 +5,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use harrow_base::radio::Band;
 use harrow_daemon::expected::{self, Expected};
+use harrow_daemon::settings::Settings;
 use harrow_daemon::{Folder, sync_parent, write_charter, write_durably};
 
 use crate::Proposal;
@@ -74,6 +76,12 @@ impl Founded {
         expected::write(&desk, &to_come.collect::<Vec<_>>())?;
         fs::rename(&draft.0, &self.0).and_then(|()| sync_parent(&self.0)).with_context(cure)
     }
+}
+
+/// The band cannot be amended, so one on which the nodes would refuse to start must not be founded.
+pub(crate) fn check_band(band: &Band) -> Result<()> {
+    let settings: Settings = toml::from_str(RELAY_SETTINGS)?;
+    settings.check(band).context("radio: no relay would start")
 }
 
 /// Changes that one line, and so keeps the comments for whoever sets the node up.

@@ -60,6 +60,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let (steward, layout, terms) = (proposal.check_ready()?, proposal.layout(), &proposal.terms);
     // This checks the radio's settings and `nearby_km` too.
     harrow_scenario::Scenario::found(&proposal.scenario()?)?;
+    crate::folders::check_band(&terms.radio)?;
     let mut keys = BTreeSet::new();
     let mut admit = |enrolment: Option<Enrolment>| {
         let enrolment = enrolment.ok_or(AmendmentError::UnprovenKey)?;

@@ -95,6 +95,16 @@ fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
 }
 
 #[test]
+fn a_duty_cycle_that_is_illegal_is_not_founded() {
+    let exchange = Exchange::with(SEVENTH, "");
+    let radio =
+        "channels = 8\nmax_frame_bytes = 200\nduty_cycle = 0.1\nduty_window_s = 3600\nfading_db = 3.0";
+    fs::write(exchange.at("exchange.toml"), format!("{TERMS}\n[radio]\n{radio}")).unwrap();
+    assert!(fails(&mut exchange.run("found", &["--now"])).contains("allows 0.01"));
+    assert!(!fs::exists(exchange.at("founded")).unwrap());
+}
+
+#[test]
 fn founding_members_and_relays_can_bring_keys_that_the_steward_never_sees() {
     let relay = tempfile::tempdir().unwrap();
     fs::write(relay.path().join("settings.toml"), include_str!("../../../../deploy/relay/settings.toml"))
