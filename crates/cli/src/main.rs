@@ -1,5 +1,6 @@
 //! The one program. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+mod help;
 mod member;
 mod node;
 mod steward;
@@ -8,7 +9,7 @@ mod trial;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::member::verify;
 use crate::steward::{audit, directory, found, plan, wards};
@@ -41,7 +42,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let done = match Command::parse() {
+    let arguments = help::grouped(Command::command()).get_matches();
+    let done = match Command::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit()) {
         Command::Member(command) => member::run(command),
         Command::Found(args) => found::run(args),
         Command::Keys(args) => steward::keys::run(args),

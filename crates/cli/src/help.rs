@@ -1,0 +1,46 @@
+//! `harrow --help`, with the commands in groups. Clap itself lists them under one heading.
+
+use std::fmt::Write;
+
+use clap::Command;
+use clap::builder::StyledStr;
+
+/// A command that is not named here comes last, under "Other". One that this build lacks is left out.
+const GROUPS: [(&str, &str); 8] = [
+    ("Paying", "pay release payments takings balance account statement"),
+    ("Texts", "text inbox sent archive delete-texts directory refresh notices"),
+    ("Keeping a stall", "sell code cancel-sale till refund receipt verify"),
+    ("Your handset", "open pair phones unpair pin backup recover"),
+    ("Running a node", "keys relay handset"),
+    ("For the steward", "found plan wards steward audit public-keys"),
+    ("Trying it out", "demo"),
+    ("Simulating and testing", "draw scale join sim bench swarm cluster air"),
+];
+
+pub fn grouped(program: Command) -> Command {
+    let (heading, literal) = (*program.get_styles().get_header(), *program.get_styles().get_literal());
+    let mut left: Vec<_> = program.get_subcommands().filter(|command| !command.is_hide_set()).collect();
+    let width = left.iter().map(|command| command.get_name().len()).max().unwrap_or_default();
+    let mut groups = Vec::new();
+    for (title, names) in GROUPS {
+        let take = |name| left.iter().position(|it| it.get_name() == name).map(|place| left.remove(place));
+        groups.push((title, names.split(' ').filter_map(take).collect()));
+    }
+    groups.push(("Other", left));
+
+    let mut list = StyledStr::new();
+    for (title, commands) in groups.into_iter().filter(|(_, commands)| !commands.is_empty()) {
+        let _ = writeln!(list, "{heading}{title}:{heading:#}");
+        for command in commands {
+            let about = command.get_about().map(ToString::to_string).unwrap_or_default();
+            let summary = about.split(". ").next().unwrap_or_default();
+            let _ = writeln!(list, "  {literal}{:width$}{literal:#}  {summary}", command.get_name());
+        }
+        let _ = writeln!(list);
+    }
+    let _ = write!(
+        list,
+        "`harrow help COMMAND` says more of each, and `harrow --version` which version this is."
+    );
+    program.help_template("{about}\n\n{usage-heading} {usage}{after-help}").after_help(list)
+}
