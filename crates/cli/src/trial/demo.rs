@@ -1,3 +1,5 @@
+use std::path::Path;
+
 use anyhow::Result;
 use harrow_cluster::process;
 use harrow_demo::{Demo, Options};
@@ -16,6 +18,10 @@ pub struct Args {
     visitor: Vec<String>,
 }
 
+fn for_shell(path: &Path) -> Result<String> {
+    Ok(shlex::try_quote(&path.to_string_lossy())?.into())
+}
+
 pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("harrow").tempdir()?;
     let options = Options { speed: args.speed, is_quiet: args.quiet, visitors: args.visitor };
@@ -24,8 +30,11 @@ pub fn run(args: Args) -> Result<()> {
         let demo = Demo::start(options, scratch.path()).await?;
         println!("A valley is running, each relay and handset as a process of its own, over simulated LoRa.");
         println!("Open this address in a browser. Ctrl-C ends it all.\n\n    {}\n", demo.link());
-        println!("Or in another terminal:\n\n    export HARROW_HANDSET={}", demo.shopper().path().display());
-        println!("    {} pay Bruno 3.20 --wait", std::env::current_exe()?.display());
+        println!(
+            "Or in another terminal:\n\n    export HARROW_HANDSET={}",
+            for_shell(demo.shopper().path())?
+        );
+        println!("    {} pay Bruno 3.20 --wait", for_shell(&std::env::current_exe()?)?);
         tokio::select! {
             biased;
             () = interrupted => Ok(()),
