@@ -14,6 +14,7 @@ pub mod locks;
 mod phone_guard;
 pub mod phones;
 mod problem;
+pub mod recent;
 pub mod relay;
 pub mod steward;
 pub mod texts;

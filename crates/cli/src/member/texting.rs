@@ -1,6 +1,7 @@
 use anyhow::Result;
 use harrow_daemon::Visit;
 use harrow_daemon::api::forms::{Incoming, NewText, Outgoing};
+use harrow_daemon::api::recent::Recent;
 use harrow_daemon::api::steward::forms::Notice;
 use harrow_daemon::api::texts::{Move, Moved};
 use harrow_node::TextFolder;
@@ -36,7 +37,13 @@ pub enum Command {
         listing: Listing,
     },
     /// List every member's name
-    Directory(Handset),
+    Directory {
+        /// Only those lately paid, texted or sold to, the latest first
+        #[arg(long)]
+        recent: bool,
+        #[command(flatten)]
+        handset: Handset,
+    },
     /// Ask a relay for any changes to the directory that this handset has missed
     Refresh(Handset),
     /// List the steward's notices
@@ -90,10 +97,15 @@ pub async fn run(command: Command) -> Result<()> {
             Listing { archived: undo, handset }.move_conversation(&with, to).await
         }
         Command::DeleteTexts { with, listing } => listing.move_conversation(&with, TextFolder::Deleted).await,
-        Command::Directory(handset) => handset.list("/v1/directory", String::clone).await,
+        Command::Directory { recent: true, handset } => handset.get("/v1/recent", recent).await,
+        Command::Directory { recent: false, handset } => handset.list("/v1/directory", String::clone).await,
         Command::Refresh(handset) => handset.post("/v1/directory/refresh", &(), |()| "asked".into()).await,
         Command::Notices(handset) => handset.list("/v1/notices", |it: &Notice| it.body.clone()).await,
     }
+}
+
+fn recent(Recent { paid, texted, customers }: &Recent) -> String {
+    format!("paid: {}\ntexted: {}\ncustomers: {}", paid.join(", "), texted.join(", "), customers.join(", "))
 }
 
 fn outgoing(Outgoing { text, on_its_way, delivered, .. }: &Outgoing) -> String {

@@ -4,7 +4,7 @@
 mod till;
 
 use harrow_charter::{Charter, MemberId};
-use harrow_node::{InboxEntry, OutboxEntry, Outcome, Waiting};
+use harrow_node::{InboxEntry, OutboxEntry, Outcome, PaidFor, Waiting};
 use serde::{Deserialize, Serialize};
 pub use till::{Code, NewRefund, NewSale, Receipt, Sale, SaleState, Till};
 
@@ -158,6 +158,8 @@ pub struct Payment {
     pub amount: u64,
     pub note: String,
     pub sale: Option<u16>,
+    /// The payee's number for the payment that it gives back.
+    pub refund_of: Option<u32>,
     pub keyed_s: f64,
     pub state: State,
     /// Why it is pending.
@@ -173,6 +175,7 @@ impl Payment {
             payee: name(charter, payment.purchase.payee),
             amount: payment.purchase.amount.hundredths(),
             sale: payment.purchase.sale().map(|sale| sale.0),
+            refund_of: if let PaidFor::Refund(seq) = payment.purchase.paid_for { Some(seq) } else { None },
             note: payment.purchase.note,
             keyed_s: payment.keyed_at.as_secs_f64(),
             state,

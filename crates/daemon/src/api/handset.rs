@@ -37,6 +37,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .route("/v1/takings", get(takings))
         .route("/v1/feed", get(feed))
         .merge(account::routes())
+        .merge(super::recent::routes())
         .merge(locks::routes())
         .merge(phones::routes(pairing).route_layer(unlocked))
         .merge(steward::routes())

@@ -9,12 +9,15 @@ const NAMES_SHOWN_MAX = 30;
 
 const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
-/** A view's `body` and `refresh`. `linkTo(name)` is where picking a name leads, and Enter picks the first. */
-export function directory(label, linkTo) {
+/**
+ * A view's `body` and `refresh`. `dealings` names the lists of `/v1/recent` whose members come first.
+ * `linkTo(name)` is where picking a name leads, and Enter picks the first.
+ */
+export function directory(label, dealings, linkTo) {
   const rows = h("ul.rows", { "data-empty": "No member has that name." });
   const tally = h("small", { role: "status" });
   const asked = h("p.note", { role: "status" });
-  let [names, wanted] = [[], ""];
+  let [names, recent, wanted] = [[], new Set(), ""];
 
   const ask = async () => {
     await post("/v1/directory/refresh");
@@ -24,7 +27,7 @@ export function directory(label, linkTo) {
   function search() {
     const found = names.filter((name) => plain(name).includes(wanted));
     found.sort((one, other) => plain(other).startsWith(wanted) - plain(one).startsWith(wanted));
-    showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name));
+    showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name, recent.has(name) && "Recent"));
     show(tally, found.length, (count) => [plural(count, "member"), count > NAMES_SHOWN_MAX && ". Type more of the name to see the rest."]);
     newcomers.hidden = found.length > 0;
   }
@@ -37,7 +40,11 @@ export function directory(label, linkTo) {
   return {
     body: [box, rows, tally, newcomers, asked],
     async refresh() {
-      if (!newcomers.hidden) names = (await get("/v1/directory")).filter((name) => name !== me.name).sort(new Intl.Collator().compare);
+      if (!newcomers.hidden) {
+        const [all, lately] = [await get("/v1/directory"), await get("/v1/recent")];
+        recent = new Set(dealings.flatMap((kind) => lately[kind]));
+        names = [...recent, ...all.filter((name) => name !== me.name && !recent.has(name)).sort(new Intl.Collator().compare)];
+      }
       search();
     },
   };

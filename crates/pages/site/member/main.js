@@ -9,13 +9,14 @@ import { door, lock, lockWhenIdle } from "./door.js";
 import { home, statement } from "./home.js";
 import { me } from "./me.js";
 import { admit, more, pin } from "./more.js";
+import { fetchNews, showNews } from "./news.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
 import { invite, phones, unpair, unpaired } from "./phones.js";
 import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
-import { chat, showUnread, texts, tidy, write } from "./texts.js";
+import { chat, texts, tidy, write } from "./texts.js";
 import { till } from "./till.js";
 
 /** Some things change without a notice, such as why a payment is pending. */
@@ -31,11 +32,13 @@ const TABS = [
   { view: "more", label: "More", icon: "M4 6h16M4 12h16M4 18h16" },
 ];
 
+let fetchedNotice;
+
 async function refresh() {
-  const last = me.account?.last_notice;
   me.account = await get("/v1/account");
-  if (me.account.last_notice !== last) me.inbox = await get("/v1/inbox");
-  showUnread();
+  if (me.account.last_notice !== fetchedNotice) await fetchNews();
+  fetchedNotice = me.account.last_notice;
+  showNews();
 }
 
 async function pause(signal) {

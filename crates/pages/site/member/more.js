@@ -5,9 +5,20 @@ import { action, form, h } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
 import { enter, newPinFields, pinField, withOnePin } from "./door.js";
 import { me } from "./me.js";
+import { chime, isMuted, setMuted } from "./news.js";
 
 const card = (heading, words, control) => h("section.card", {}, h("h2", {}, heading), h("p.soft", {}, words), control);
 const way = (view, label) => h("a.button.plain", { href: link(view) }, label);
+
+function soundSwitch() {
+  const label = () => (isMuted() ? "Turn the sound on" : "Turn the sound off");
+  const onclick = ({ target }) => {
+    setMuted(!isMuted());
+    target.textContent = label();
+    chime("payment");
+  };
+  return h("button.plain", { onclick }, label());
+}
 
 const isSteward = () => get("/v1/steward").then(() => true, () => false);
 
@@ -18,6 +29,7 @@ export const more = async () => ({
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
+    card("Sound", "A chime when a text or a payment comes, while these pages are open and unlocked.", soundSwitch()),
     card("Phones", "Only the phones that are paired with this handset can open it.", way("phones", "Pair or unpair a phone")),
     card("Backup", "Your money needs no backup, but your texts, notes and receipts do. Only the household’s recovery words open the file.",
       action("Save a backup", () => download(`backup-${new Date().toISOString().slice(0, 10)}.harrow`, "/v1/backup"), ".plain")),

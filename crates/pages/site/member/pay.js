@@ -23,7 +23,7 @@ function toConfirm({ payee, amount, note, sale }, options) {
 
 export function pay({ payee, amount = "", note = "", sale, changing }) {
   if (!payee) {
-    return { title: "Pay", ...directory("Who do you want to pay?", (name) => link("pay", { payee: name })) };
+    return { title: "Pay", ...directory("Who do you want to pay?", ["paid", "texted"], (name) => link("pay", { payee: name })) };
   }
   try {
     if (!changing) toConfirm({ payee, amount, note, sale }, { replace: true });
@@ -45,7 +45,7 @@ export async function confirm(values) {
   const sale = values.sale ? Number(values.sale) : null;
   const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "", sale };
   const { id, payee, amount, note } = order;
-  const { room, now_s, checked } = me.account;
+  const { room, now_s, checked, frozen } = me.account;
   const earlier = (await get("/v1/payments")).reverse();
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
   const twin = earlier.find((made) => made.payee === payee && made.amount === amount &&
@@ -65,7 +65,8 @@ export async function confirm(values) {
       twin && h("p.note.waiting", {}, twin.state === "pending"
         ? "The same payment is already pending. If you go on, you pay twice."
         : `You paid them the same amount ${duration(now_s - twin.keyed_s)} ago. If you go on, you pay again.`),
-      checked && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
+      frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will be refused. Ask them to move your account to a new one."),
+      checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
       form(submit, h("button.large", {}, `Pay ${money(amount)}`)),
       h("a.button.plain", { href: back }, "Change"),
       h("small", {}, "Once it is paid, only they can give it back."),

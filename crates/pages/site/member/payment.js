@@ -18,10 +18,13 @@ const WHY = {
 const VERDICTS = {
   pending: ["waiting", "Pending, not paid yet"],
   completed: ["good", "Paid", "They have confirmed it."],
-  refused: ["bad", "Refused, not paid", "You did not have that much left to spend. No money has moved."],
+  refused: ["bad", "Refused, not paid", "You did not have that much left to spend, or your key was frozen. No money has moved."],
   released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
   lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
 };
+
+const FROZEN = "The steward has frozen your key. No money has moved. Ask them to move your account to a new one.";
+const REFUND_RELEASED = "It was cancelled, by you or because the handset found that it may have made this refund before. No money has moved.";
 
 /** Past this, and past a few times the usual wait, something is probably in the way. */
 const OVERDUE_S = 120;
@@ -44,8 +47,9 @@ export function payment({ id }) {
     isReleasing = true;
     wake();
   };
-  const drawSign = ({ payee, amount, note, state, waiting }) => {
-    const [tone, heading, why = WHY[waiting]] = VERDICTS[state];
+  const drawSign = ({ payee, amount, note, state, waiting, refund_of }) => {
+    const [tone, heading, usual = WHY[waiting]] = VERDICTS[state];
+    const why = state === "refused" && me.account.frozen ? FROZEN : state === "released" && refund_of != null ? REFUND_RELEASED : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
   const drawChoices = ([mayRelease]) => [

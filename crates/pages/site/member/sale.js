@@ -25,7 +25,7 @@ export const code = async () => ({
 export function ask({ id, amount, customer }) {
   const price = money(Number(amount));
   if (!customer) {
-    const names = directory("Who is the customer?", (name) => link("ask", { id, amount, customer: name }));
+    const names = directory("Who is the customer?", ["customers", "texted"], (name) => link("ask", { id, amount, customer: name }));
     return { title: `Ask for ${price}`, back: link("till"), tab: "till", ...names };
   }
   const send = async ({ note }) => {

@@ -15,7 +15,7 @@ const SEND = "M4 12l16-8-6 16-3-7z";
 const readKey = () => `read by ${me.name}`;
 const opened = new Map();
 const isUnread = ({ number, sender }) => number >= Math.max(localStorage[readKey()] ?? 0, opened.get(sender) ?? 0);
-const nextNumber = () => (me.inbox.at(-1)?.number ?? -1) + 1;
+export const nextNumber = () => (me.inbox.at(-1)?.number ?? -1) + 1;
 
 export function showUnread() {
   localStorage[readKey()] = me.inbox.find(isUnread)?.number ?? nextNumber();
@@ -58,7 +58,7 @@ export const write = () => ({
   title: "Write a text",
   back: link("texts"),
   tab: "texts",
-  ...directory("Who is it for?", (name) => link("chat", { name })),
+  ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
 });
 
 /** Gives each request the first later payment for its sale and of its amount. The newest request has first call. */

@@ -48,7 +48,6 @@ export async function run({ views, tabs = [], corner, refresh, pause = rest, onR
     header.replaceChildren(...[back, heading, corner].filter(Boolean));
     main.replaceChildren(h(`div.view.${name}`, {}, view.body));
     main.scrollTop = 0;
-    document.title = `${heading.textContent} · Harrow`;
     links.forEach((tab) => (tab.ariaCurrent = tab.dataset.view === (view.tab ?? name) ? "page" : null));
     if (document.hasFocus()) (main.querySelector("[autofocus]") ?? heading).focus({ preventScroll: true });
     return view;
@@ -61,6 +60,8 @@ export async function run({ views, tabs = [], corner, refresh, pause = rest, onR
       await refresh?.();
       if (address === opened) await view.refresh?.();
       else [view, opened] = [await open(address), address];
+      const unread = links.reduce((sum, tab) => sum + Number(tab.dataset.count ?? 0), 0);
+      document.title = `${unread ? `(${unread}) ` : ""}${header.querySelector("h1").textContent} · Harrow`;
       trouble.textContent = "";
       await pause(woken.signal);
     } catch (error) {

@@ -1,0 +1,61 @@
+//! Whom a member has dealt with lately, so that those names can come first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::routing::get;
+use axum::{Json, Router};
+use harrow_base::Time;
+use harrow_charter::MemberId;
+use harrow_node::Handset;
+use serde::{Deserialize, Serialize};
+
+use super::account::payments_of;
+use super::till::Listing;
+use super::{Caller, Household, Reply};
+use crate::driver::Turn;
+
+/// About what a phone shows without scrolling.
+const NAMES_MAX: usize = 8;
+
+/// Each list has the latest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recent {
+    pub paid: Vec<String>,
+    /// Written to, or heard from.
+    pub texted: Vec<String>,
+    pub customers: Vec<String>,
+}
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new().route("/v1/recent", get(recent))
+}
+
+async fn recent(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Recent> {
+    let own = caller.own("member", listing?.member.as_deref())?;
+    let ask = move |turn: Turn<Handset>| {
+        let paid = payments_of(turn.node, own).into_iter().map(|it| (it.purchase.payee, it.keyed_at));
+        let received = turn.node.inbox().into_iter().filter(|it| it.text.recipient == own);
+        let sent = turn.node.outbox().into_iter().filter(|it| it.text.sender == own);
+        let texted = (received.map(|it| (it.text.sender, it.stored_at)))
+            .chain(sent.map(|it| (it.text.recipient, it.written_at)));
+        let takings = turn.node.takings().into_iter().filter(|it| it.payee == own);
+        [latest(paid), latest(texted), latest(takings.map(|it| (it.payer, it.received_at)))]
+    };
+    let [paid, texted, customers] = caller.handle.ask(ask).await?.map(|members| {
+        members.into_iter().filter(|&it| it != own).take(NAMES_MAX).map(|it| caller.name(it)).collect()
+    });
+    Ok(Json(Recent { paid, texted, customers }))
+}
+
+fn latest(dealings: impl Iterator<Item = (MemberId, Time)>) -> Vec<MemberId> {
+    let mut last = BTreeMap::new();
+    for (member, at) in dealings {
+        last.entry(member).and_modify(|known: &mut Time| *known = at.max(*known)).or_insert(at);
+    }
+    let mut members: Vec<_> = last.keys().copied().collect();
+    members.sort_by_key(|member| std::cmp::Reverse(last[member]));
+    members
+}
