@@ -15,7 +15,7 @@ use crate::api::forms::{Balance, Feed, Incoming, NewPayment, NewText, Outgoing, 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     /// The request may or may not have been taken. Sending it again, with the same id, is safe.
-    #[error("no node answers for {0}: start it with `harrow handset {0}`")]
+    #[error("{0}")]
     Unreachable(String),
     #[error("{sentence}")]
     Refused { status: u16, sentence: String },
@@ -110,11 +110,22 @@ impl Visit {
     }
 
     fn read<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, ClientError> {
-        serde_json::from_slice(bytes).map_err(|_| self.unreachable())
+        let cure =
+            "the node's answer cannot be read: restart it, so that it runs the same version as this program";
+        serde_json::from_slice(bytes).map_err(|_| ClientError::Unreachable(cure.into()))
     }
 
     fn unreachable(&self) -> ClientError {
-        ClientError::Unreachable(self.folder.path().display().to_string())
+        let place = self.folder.path().display();
+        ClientError::Unreachable(match self.folder.settings() {
+            Err(error) => format!("{error:#}"),
+            Ok(settings) if settings.handset.is_none() => {
+                format!("{place} is not a handset's folder: name one that is")
+            }
+            Ok(_) => {
+                format!("the handset is not running: start its service, or run `harrow handset {place}`")
+            }
+        })
     }
 
     async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, ClientError> {

@@ -1,13 +1,13 @@
 //! All that a node keeps is in one folder, which only its owner can enter.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use harrow_base::Start;
 use harrow_charter::Charter;
 use harrow_charter::keys::Secret;
@@ -16,6 +16,7 @@ use harrow_charter::stewardship::Amendment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::FileError;
 use crate::settings::Settings;
 
 const SETTINGS: &str = "settings.toml";
@@ -63,8 +64,7 @@ impl Folder {
     /// Sets a node up. `start` is [`Start::Founding`] only if no device has ever used these keys.
     pub fn create(&self, settings: &Settings, keys: &Keys, start: Start) -> Result<()> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
-        made.and_then(|()| sync_parent(&self.0))
-            .with_context(|| format!("cannot make {}", self.0.display()))?;
+        made.and_then(|()| sync_parent(&self.0)).writing(&self.0)?;
         write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())?;
         if start == Start::Founding {
             write_durably(&self.0.join(UNUSED), b"")?;
@@ -74,6 +74,19 @@ impl Folder {
 
     pub fn set_settings(&self, settings: &Settings) -> Result<()> {
         write_durably(&self.0.join(SETTINGS), toml::to_string(settings)?.as_bytes())
+    }
+
+    /// Keeps a second process from running this node, for as long as the answer is held. Without that, the second
+    /// would write its own address over the first's before it found the database in use.
+    pub(crate) fn claim(&self) -> Result<File> {
+        let folder = File::open(&self.0).reading(&self.0, "name the folder of a relay or a handset")?;
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("{} is running already: use it, or stop it first", self.0.display())
+            }
+            // On a file system that has no locks, the database is the only guard.
+            Ok(()) | Err(TryLockError::Error(_)) => Ok(folder),
+        }
     }
 
     pub fn exists(&self) -> bool {
@@ -89,14 +102,14 @@ impl Folder {
     }
 
     pub fn settings(&self) -> Result<Settings> {
-        let settings: Settings = self.read_toml(SETTINGS)?;
+        let settings: Settings = self.read_toml(SETTINGS, "name the folder of a relay or a handset")?;
         let is_sane = (0.01..=10_000.0).contains(&settings.clock.speed);
         ensure!(is_sane, "{}: set clock.speed to 1, or leave it out", self.0.join(SETTINGS).display());
         Ok(settings)
     }
 
     pub fn keys(&self) -> Result<Keys> {
-        self.read_toml(KEYS)
+        self.read_toml(KEYS, "make the node's keys first, as `harrow help keys` says")
     }
 
     /// Whether it has no keys yet.
@@ -145,10 +158,7 @@ impl Folder {
         let path = self.0.join(STEWARD_KEY);
         let read =
             || anyhow::Ok(Secret::from_seed(&hex::FromHex::from_hex(fs::read_to_string(&path)?.trim())?));
-        path.exists()
-            .then(read)
-            .transpose()
-            .with_context(|| format!("cannot read {}: put a copy back", path.display()))
+        path.exists().then(read).transpose().reading(&path, "put a copy back")
     }
 
     pub fn set_steward_key(&self, seed: &[u8; 32]) -> Result<()> {
@@ -171,7 +181,7 @@ impl Folder {
         if !path.exists() {
             write_durably(&path, hex::encode(entropy()).as_bytes())?;
         }
-        let token = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let token = fs::read_to_string(&path).reading(&path, "remove it, and restart the node")?;
         ensure!(token.trim().len() >= 32, "{} is too short to keep anyone out: remove it", path.display());
         Ok(token.trim().into())
     }
@@ -185,10 +195,9 @@ impl Folder {
         write_durably(&self.0.join(ADDRESS), address.to_string().as_bytes())
     }
 
-    fn read_toml<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+    fn read_toml<T: DeserializeOwned>(&self, name: &str, if_missing: &str) -> Result<T> {
         let path = self.0.join(name);
-        let text = fs::read_to_string(&path)
-            .with_context(|| format!("cannot read {}: name a node's folder", path.display()))?;
+        let text = fs::read_to_string(&path).reading(&path, if_missing)?;
         toml::from_str(&text).with_context(|| format!("{} needs mending", path.display()))
     }
 }
@@ -200,8 +209,7 @@ pub fn entropy() -> [u8; 32] {
 }
 
 pub fn read_charter(path: &Path) -> Result<Charter> {
-    let cure = || format!("cannot read the charter {}: get a copy from the steward", path.display());
-    let bytes = fs::read(path).with_context(cure)?;
+    let bytes = fs::read(path).reading(path, "get a copy of the charter from the steward")?;
     Charter::from_file(&bytes).with_context(|| format!("cannot read {}", path.display()))
 }
 
@@ -224,5 +232,5 @@ pub fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
         fs::rename(draft, path)?;
         sync_parent(path)
     };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write().writing(path)
 }

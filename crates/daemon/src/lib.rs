@@ -8,6 +8,7 @@ pub mod backup;
 mod battery;
 mod client;
 mod clock;
+mod cure;
 pub mod driver;
 pub mod expected;
 mod folder;
@@ -31,6 +32,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use client::{Client, ClientError, Visit};
 pub use clock::{Clock, Lag};
+pub use cure::FileError;
 pub use folder::{Folder, Keys, entropy, read_charter, sync_parent, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};
 pub use store::{Dated, Snapshot, Store, StoreError};

@@ -6,9 +6,10 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::FileError;
 use crate::{Folder, entropy, write_durably};
 
 const FILE: &str = "phones.json";
@@ -23,7 +24,7 @@ pub enum PairError {
     BadCode,
     #[error("this handset has {PHONES_MAX} phones already: unpair one first")]
     Full,
-    #[error("{0:#}: free some space on the disk")]
+    #[error("{0:#}")]
     Disk(#[from] anyhow::Error),
 }
 
@@ -71,10 +72,10 @@ pub struct Phones {
 impl Phones {
     pub fn load(folder: &Folder) -> Result<Self> {
         let path = folder.path().join(FILE);
-        let cure = || format!("cannot read {}: remove it, and pair each phone again", path.display());
+        let cure = "remove it, and pair each phone again";
         let saved = match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Saved::default(),
-            bytes => serde_json::from_slice(&bytes.with_context(cure)?).with_context(cure)?,
+            bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure)?,
         };
         Ok(Self { path, saved })
     }

@@ -8,11 +8,11 @@ use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::Context;
 use argon2::{Algorithm, Argon2, Params, Version};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
+use crate::FileError;
 use crate::folder::entropy;
 use crate::{Folder, write_durably};
 
@@ -38,7 +38,7 @@ pub enum PinError {
     Wrong,
     #[error("too many wrong PINs: try again in {} min, or use the recovery words", .0.div_ceil(60))]
     Wait(u64),
-    #[error("{0:#}: free some space on the disk")]
+    #[error("{0:#}")]
     Disk(#[from] anyhow::Error),
 }
 
@@ -67,10 +67,10 @@ pub struct Pins {
 impl Pins {
     pub fn load(folder: &Folder) -> anyhow::Result<Self> {
         let path = folder.path().join(FILE);
-        let cure = || format!("cannot read {}: remove it, and have everyone choose a PIN", path.display());
+        let cure = "remove it, and have everyone choose a PIN";
         let pins = match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
-            bytes => serde_json::from_slice(&bytes.with_context(cure)?).with_context(cure)?,
+            bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure)?,
         };
         Ok(Self { path, pins, sessions: BTreeMap::new() })
     }

@@ -32,7 +32,13 @@ const LAST_ANSWER_WAIT: Duration = Duration::from_millis(100);
 pub fn run_relay(folder: &Folder) -> Result<()> {
     let (settings, charter) = read(folder)?;
     let place = folder.path().display();
-    let own = settings.relay.as_ref().with_context(|| format!("{place}: add [relay] to settings.toml"))?;
+    let cure = if settings.handset.is_some() {
+        "this is a handset's folder: run `harrow handset`"
+    } else {
+        "add [relay] to settings.toml"
+    };
+    let own = settings.relay.as_ref().with_context(|| format!("{place}: {cure}"))?;
+    let _claim = folder.claim()?;
     let (id, secret) = relay_of(folder, &charter)?;
     let socket = UdpSocket::bind(own.listen)
         .with_context(|| format!("{place}: cannot listen on {}: change relay.listen", own.listen))?;
@@ -54,8 +60,13 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
 pub fn run_handset(folder: &Folder) -> Result<()> {
     let (settings, mut charter) = read(folder)?;
     let place = folder.path().display();
-    let own =
-        settings.handset.as_ref().with_context(|| format!("{place}: add [handset] to settings.toml"))?;
+    let cure = if settings.relay.is_some() {
+        "this is a relay's folder: run `harrow relay`"
+    } else {
+        "add [handset] to settings.toml"
+    };
+    let own = settings.handset.as_ref().with_context(|| format!("{place}: {cure}"))?;
+    let _claim = folder.claim()?;
     let server = Server::listen(folder, &settings)?;
     if folder.is_blank()? {
         await_keys(folder, &settings, &charter, &server)?;

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
+use crate::FileError;
 use crate::settings::WifiSettings;
 use crate::{Folder, entropy, write_durably};
 
@@ -41,7 +42,7 @@ impl Network {
             write_durably(&path, toml::to_string(&made)?.as_bytes())?;
         }
         let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(&path)?)?);
-        read().with_context(|| format!("cannot read {}: remove it, and restart the handset", path.display()))
+        read().reading(&path, "remove it, and restart the handset")
     }
 
     /// The form that phones' cameras take as an invitation to join.

@@ -2,11 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use harrow_daemon::api::locks::{Door, Knock, Session};
-use harrow_daemon::{Client, Folder, Visit};
+use harrow_daemon::{Client, ClientError, Folder, Visit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// The status of a refusal for want of a PIN.
+const LOCKED: u16 = 423;
 
 #[derive(clap::Args)]
 pub struct Handset {
@@ -54,13 +57,23 @@ impl Handset {
         work: impl AsyncFnOnce(&Visit) -> Result<T, E>,
     ) -> Result<T> {
         let mut visit = self.door();
-        if let Some(knock) = self.knock().await? {
+        let knock = self.knock().await?;
+        let is_nameless = knock.is_none();
+        if let Some(knock) = knock {
             visit.session = Some(visit.post::<Session>("/v1/unlock", &knock).await?.session);
         }
         let done = work(&visit).await;
         // If it fails, the handset has stopped and taken its sessions with it.
         let _ = visit.post::<()>("/v1/lock", &()).await;
-        done.map_err(Into::into)
+        done.map_err(Into::into).map_err(|error| match error.downcast_ref() {
+            Some(ClientError::Refused { status, sentence })
+                if is_nameless
+                    && (*status == LOCKED || sentence.contains("name a member of this handset")) =>
+            {
+                anyhow!("{sentence} (say who with --member)")
+            }
+            _ => error,
+        })
     }
 
     pub async fn get<T: Serialize + DeserializeOwned>(
@@ -110,7 +123,9 @@ fn tame(words: &str) -> String {
 /// Secrets are never arguments, which every user of the machine can see.
 pub fn secret(variable: &str, prompt: &str) -> Result<String> {
     let typed = || rpassword::prompt_password(format!("{prompt}: "));
-    std::env::var(variable).or_else(|_| typed()).with_context(|| format!("cannot ask here: set {variable}"))
+    std::env::var(variable)
+        .or_else(|_| typed())
+        .map_err(|_| anyhow!("there is no terminal to ask at: set {variable}"))
 }
 
 /// Leaves out the values that are not given.

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
-use harrow_daemon::write_durably;
+use harrow_daemon::{FileError, write_durably};
 use serde_json::json;
 
 use super::handset::{Handset, secret};
@@ -67,7 +67,7 @@ pub async fn run(command: Command) -> Result<()> {
             handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
         Command::Recover { backup, charter, handset } => {
-            let read = |file| std::fs::read(&file).with_context(|| format!("cannot read {file:?}"));
+            let read = |file: PathBuf| std::fs::read(&file).reading(&file, "check its name");
             let (backup, visit) = (backup.map(read).transpose()?, handset.door());
             let mut door: Door = visit.get("/v1/household").await?;
             anyhow::ensure!(door.blank, "this handset is in use: recover onto one that has no keys.toml");

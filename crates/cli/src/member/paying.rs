@@ -1,8 +1,8 @@
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use harrow_daemon::api::account::Account;
 use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Taking};
 use harrow_daemon::statement::{Line, Statement};
-use harrow_daemon::{Visit, money};
+use harrow_daemon::{ClientError, Visit, money};
 use harrow_node::Waiting;
 
 use super::handset::{Handset, Request, lines, with_query};
@@ -62,12 +62,16 @@ pub async fn run(command: Command) -> Result<()> {
                 let made = visit
                     .post("/v1/payments", &NewPayment { id, payer: None, payee, amount, note, sale })
                     .await;
-                let made = made.with_context(|| {
-                    format!("payment {id} (with --id {id}, a second try cannot pay twice)")
-                })?;
-                if wait { outcome(visit, id).await } else { Ok(made) }
+                if wait && made.is_ok() { outcome(visit, id).await } else { Ok(made?) }
             };
-            handset.print(&handset.visit(pay).await?, payment)
+            let made = handset.visit(pay).await.map_err(|error| match error.downcast_ref() {
+                // It may have been taken all the same.
+                Some(ClientError::Unreachable(_)) => {
+                    anyhow!("{error}. Then try again with --id {id}, which cannot pay twice")
+                }
+                _ => error,
+            });
+            handset.print(&made?, payment)
         }
         Command::Release { id, handset } => {
             handset.post(&format!("/v1/payments/{id}/release"), &(), payment).await
@@ -109,7 +113,7 @@ fn state(state: State) -> &'static str {
     match state {
         State::Pending => "pending, not yet paid",
         State::Completed => "completed",
-        State::Refused => "refused, since there was not that much left to spend",
+        State::Refused => "refused, since there was not that much left to spend or the key was frozen",
         State::Released => "released",
         State::Lapsed => {
             "lapsed: it is from an old backup and will not be paid now, so ask the payee whether it was"

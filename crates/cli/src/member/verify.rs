@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use harrow_charter::Charter;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::api::forms::{Receipt, Taking};
-use harrow_daemon::{Folder, money, read_charter};
+use harrow_daemon::{FileError, Folder, money, read_charter};
 use harrow_ledger::papers::{Certificate, Wire};
 use serde_json::json;
 
@@ -30,7 +30,8 @@ pub fn run(args: Args) -> Result<()> {
         None => Folder::at(args.handset.unwrap_or_default()).charter()?,
     };
     let place = args.receipt.display();
-    let file = std::fs::read(&args.receipt).with_context(|| format!("cannot read {place}"))?;
+    let file = std::fs::read(&args.receipt)
+        .reading(&args.receipt, "name a file that `harrow receipt` or the till saved")?;
     let Receipt { taking, .. } = serde_json::from_slice(&file)
         .with_context(|| format!("{place} is not a receipt: save it from the till again"))?;
     check(&taking, &charter).with_context(|| format!("{place} is NOT genuine"))?;

@@ -2,6 +2,7 @@
 //! waits for what should happen, however long in the valley's time that takes.
 
 mod commands;
+mod daily_use;
 mod founding;
 mod rehearsals;
 

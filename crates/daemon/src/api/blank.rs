@@ -71,6 +71,9 @@ pub fn routes(
         .route("/v1/recovery/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
         .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
         .merge(joining::routes())
+        .merge(Problem::for_the_rest(
+            "this handset has no account yet: join or recover one, on its pages or with `harrow recover`",
+        ))
         .with_state(Arc::new(Mutex::new(Blank {
             folder,
             charter,

@@ -43,10 +43,16 @@ impl Household {
 
     /// The member whom the request's `field` names.
     pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
-        self.charter().named(name).ok_or_else(|| {
-            Problem::invalid(format!(
-                "{field}: no member is called {name:?}: check the spelling in the directory"
-            ))
+        let charter = self.charter();
+        charter.named(name).ok_or_else(|| {
+            let alike = charter
+                .directory()
+                .find(|(_, member)| member.name.to_lowercase() == name.trim().to_lowercase());
+            let cure = alike.map_or(
+                "check the spelling, or refresh the directory if they have just joined".into(),
+                |(_, member)| format!("write it as {:?}", member.name),
+            );
+            Problem::invalid(format!("{field}: no member is called {name:?}: {cure}"))
         })
     }
 

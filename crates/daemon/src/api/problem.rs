@@ -1,7 +1,8 @@
-use axum::Json;
 use axum::extract::rejection::{BytesRejection, JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::routing::any;
+use axum::{Json, Router};
 
 use super::forms::Refusal;
 use crate::StoreError;
@@ -12,6 +13,11 @@ use crate::driver::Halted;
 pub struct Problem(pub StatusCode, pub String);
 
 impl Problem {
+    /// Answers every request for data that a node in this state has no route for.
+    pub(super) fn for_the_rest<S: Clone + Send + Sync + 'static>(sentence: &'static str) -> Router<S> {
+        Router::new().route("/v1/{*rest}", any(async || Self(StatusCode::NOT_FOUND, sentence.into())))
+    }
+
     pub fn invalid(sentence: impl Into<String>) -> Self {
         Self(StatusCode::UNPROCESSABLE_ENTITY, sentence.into())
     }

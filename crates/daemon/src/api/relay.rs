@@ -5,12 +5,13 @@ use axum::extract::State;
 use axum::routing::get;
 use harrow_node::Relay;
 
-use super::{Reply, forms};
+use super::{Problem, Reply, forms};
 use crate::driver::Handle;
 use crate::settings::RelaySettings;
 
 pub fn routes(handle: Handle<Relay>, settings: &RelaySettings) -> Router {
-    Router::new().route("/v1/status", get(status)).merge(faults(settings)).with_state(handle)
+    let rest = Problem::for_the_rest("this is a relay, which has no members: ask a handset");
+    Router::new().route("/v1/status", get(status)).merge(faults(settings)).merge(rest).with_state(handle)
 }
 
 async fn status(State(handle): State<Handle<Relay>>) -> Reply<forms::Status> {

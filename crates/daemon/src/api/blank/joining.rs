@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 
-use anyhow::Context;
 use axum::extract::rejection::JsonRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -13,6 +12,7 @@ use harrow_charter::stewardship::{AmendmentError, Slip, is_fit_name};
 use serde::{Deserialize, Serialize};
 
 use super::{Blank, Shared};
+use crate::FileError;
 use crate::api::code::code;
 use crate::api::forms::Code;
 use crate::api::locks::{Door, pin_problem, read_words};
@@ -67,10 +67,10 @@ pub(super) fn routes() -> Router<Arc<Mutex<Blank>>> {
 
 fn applicant(folder: &Folder) -> anyhow::Result<Option<Applicant>> {
     let path = folder.path().join(FILE);
-    let cure = || format!("cannot read {}: remove it, and apply again", path.display());
+    let cure = "remove it, and apply again";
     match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => serde_json::from_slice(&bytes.with_context(cure)?).with_context(cure),
+        bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure),
     }
 }
 

@@ -1,0 +1,61 @@
+//! What someone meets who tries the program without reading anything first.
+
+use std::process::Command;
+
+use crate::{Running, eventually, fails, harrow, succeeds};
+
+#[test]
+fn the_help_has_every_command_once_under_a_heading() {
+    let help = succeeds(&mut harrow(&["--help"]));
+    let names_under = |heading: &str| -> Vec<_> {
+        let group =
+            help.lines().skip_while(|line| *line != heading).skip(1).take_while(|line| !line.is_empty());
+        group.filter_map(|line| line.split_whitespace().next()).collect()
+    };
+    assert!(names_under("Paying:").contains(&"pay") && names_under("Running a node:").contains(&"relay"));
+    let mut names: Vec<_> = help.lines().filter(|line| line.ends_with(':')).flat_map(names_under).collect();
+    names.iter().for_each(|name| drop(succeeds(&mut harrow(&["help", name]))));
+    let listed = names.len();
+    names.sort_unstable();
+    names.dedup();
+    assert_eq!(names.len(), listed);
+}
+
+#[test]
+fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure() {
+    let scratch = tempfile::Builder::new().prefix("Ada's files").tempdir().unwrap();
+    let mut demo =
+        Running::start(harrow(&["demo", "--quiet", "--speed", "10"]).env("TMPDIR", scratch.path()));
+    let said = demo.says(" pay ");
+    let suggested = said.split_once("another terminal:").unwrap().1;
+    assert!(succeeds(Command::new("sh").args(["-ec", suggested])).ends_with("completed\n"));
+
+    let nodes = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path().join("nodes");
+    let on = |node: &str, arguments: &[&str]| {
+        let mut command = harrow(arguments);
+        command.current_dir(&nodes).env("HARROW_HANDSET", node);
+        command
+    };
+    let (ada, farm) = ("handset-1", "handset-4");
+    for (node, arguments, cure) in [
+        ("nowhere", &["balance"][..], "name the folder of a relay or a handset\n"),
+        ("mill", &["balance"], "this is a relay, which has no members: ask a handset\n"),
+        ("spare", &["balance"], "with `harrow recover`\n"),
+        (ada, &["handset", ada], "is running already: use it, or stop it first\n"),
+        (ada, &["relay", "mill"], "is running already: use it, or stop it first\n"),
+        (ada, &["handset", "mill"], "run `harrow relay`\n"),
+        (ada, &["relay", ada], "run `harrow handset`\n"),
+        (ada, &["pay", "bruno", "1"], "write it as \"Bruno\"\n"),
+        (ada, &["backup", "nowhere/file"], "check that its folder exists\n"),
+        (ada, &["verify", "mill"], "name a file, and not a folder\n"),
+        (farm, &["pay", "Bruno", "1"], "Cleo or Dan (say who with --member)\n"),
+    ] {
+        let said = fails(&mut on(node, arguments));
+        assert!(said.ends_with(cure), "{arguments:?}: {said}");
+    }
+    // Starting it twice has not cut the running handset off.
+    assert!(succeeds(&mut on(ada, &["directory", "--recent"])).starts_with("paid: Bruno\n"));
+
+    succeeds(Command::new("kill").arg(demo.0.id().to_string()));
+    eventually("the demo has ended", || demo.0.try_wait().unwrap().is_some());
+}
