@@ -116,7 +116,7 @@ impl Visit {
     }
 
     fn unreachable(&self) -> ClientError {
-        let place = self.folder.path().display();
+        let place = self.folder.quoted();
         ClientError::Unreachable(match self.folder.settings() {
             Err(error) => format!("{error:#}"),
             Ok(settings) if settings.handset.is_none() => {

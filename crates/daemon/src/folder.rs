@@ -97,6 +97,12 @@ impl Folder {
         &self.0
     }
 
+    /// For a command that is printed to be typed.
+    pub(crate) fn quoted(&self) -> String {
+        let path = self.0.to_string_lossy();
+        shlex::try_quote(&path).as_deref().unwrap_or(&path).into()
+    }
+
     pub fn database(&self) -> PathBuf {
         self.0.join(DATABASE)
     }

@@ -105,7 +105,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
 
 /// Serves a blank handset's pages until its household has entered their recovery words.
 fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, server: &Server) -> Result<()> {
-    say(&format!("this handset has no keys: run `harrow open --handset {}`", folder.path().display()));
+    say(&format!("this handset has no keys: run `harrow open --handset {}`", folder.quoted()));
     let (finished, pins) = (Arc::new(Notify::new()), Pins::load(folder)?);
     let routes = api::blank::routes(folder.clone(), charter.clone(), settings.clock, pins, finished.clone());
     server.serve(routes.merge(api::phones::routes(server.pairing.clone())), async {
