@@ -19,7 +19,7 @@ const ward = ({ villages, members, witnesses }) =>
 
 const loss = ({ relay, villages, members_cut_off, members_without_quorum }) =>
   h("p.note.waiting", {}, "If ", theirs(relay), " fails, ",
-    members_cut_off ? [names(villages), " is cut off"] : `${plural(members_without_quorum, "member")} cannot pay`, ". Put another relay near it.");
+    members_cut_off ? ["it cuts off ", names(villages)] : `${plural(members_without_quorum, "member")} cannot pay`, ". Put another relay near it.");
 
 function weakPlaces({ faint, losses, bottlenecks, sitings: [siting] }) {
   const busy = bottlenecks.filter(({ load }) => load > LOAD_MAX);
@@ -37,7 +37,7 @@ const review = ({ members, wards, plan: advice }) => [
   h("h2", {}, "Weak places"),
   weakPlaces(advice),
   advice.bottlenecks.slice(0, 1).map(({ relay, load }) => h("small", {},
-    `With all ${members} places filled, a busy hour has about ${plural(advice.payments, "payment")}. The busiest relay, `, theirs(relay), `, then needs ${percent(load)} of its airtime.`)),
+    `With every vacancy filled there are ${plural(members, "member")}, and a busy hour has about ${plural(advice.payments, "payment")}. The busiest relay, `, theirs(relay), `, then needs ${percent(load)} of its airtime.`)),
   h("h2", {}, "Wards"),
   h("small", {}, "A ward is a group of neighbours whose payments are signed by the same seven relays. Any five of those are enough."),
   h("ul.rows", {}, wards.map(ward)),

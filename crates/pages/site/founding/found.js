@@ -33,7 +33,7 @@ function founding() {
   const hasApplied = members.some(({ name, application }) => name === terms.steward && application);
   return h("section.card", {}, h("h2", {}, "Found it for real"),
     h("p", {}, "Makes the keys, and a folder for each relay and handset. The villages, the wards and the currency cannot be changed afterwards."),
-    action("Found the exchange", () => (hasApplied ? foundWith().then(() => location.reload()) : go("words")), ".plain"));
+    action("Found the exchange", () => (hasApplied ? foundWith().then(() => location.reload()) : go("account")), ".plain"));
 }
 
 function lacking({ terms, members }) {
@@ -47,7 +47,7 @@ export async function found() {
   return { title: "Found", body: [plan.founded && founded(), unready || [plan.can_rehearse && (await rehearsing()), !plan.founded && founding()]] };
 }
 
-export async function words() {
+export async function account() {
   const [made, step] = [await post("/v1/words"), h("div.stack")];
   const turnTo = (heading, ...parts) => step.replaceChildren(h("h2", {}, heading), ...parts);
   teachWords(made, turnTo, () => foundWith(made).then(() => go("found", {}, { replace: true })), "Found the exchange");

@@ -2,7 +2,7 @@
 
 import { run } from "../shared/shell.js";
 import { check } from "./check.js";
-import { found, words } from "./found.js";
+import { account, found } from "./found.js";
 import { member, members } from "./members.js";
 import { places } from "./places.js";
 import { refreshPlan } from "./plan.js";
@@ -17,4 +17,4 @@ const TABS = [
   { view: "found", label: "Found", icon: "M6 21V4h12l-3 4 3 4H6" },
 ];
 
-run({ views: { terms, map: places, members, member, check, found, words, rehearsal }, tabs: TABS, refresh: refreshPlan });
+run({ views: { terms, map: places, members, member, check, found, account, rehearsal }, tabs: TABS, refresh: refreshPlan });
