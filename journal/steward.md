@@ -7,6 +7,7 @@ The charter has to change while the valley runs, with nodes that lag and payment
 Field widths come from the lengths of the charter's lists, and a batch names its payers by their place in the ward. With a list that
 grows, one newcomer in a batch would make it unreadable to every payee who lagged. So vacancies are set aside at the founding, each with
 its ward and home, and no amendment changes a length. The price: a newcomer cannot join a household, whose size is a width in texts.
+[Later](growing-the-exchange.md) the widths were tied to a fixed capacity, and lists may now grow.
 
 ## What needs a sequence number
 

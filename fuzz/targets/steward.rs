@@ -4,7 +4,7 @@
 use harrow_base::Start;
 use harrow_base::disk::Disk;
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, RelayId};
+use harrow_charter::{Address, HandsetId, MemberId, RelayId};
 use harrow_fuzz::{Cast, Stage, VALLEY, fuzz_cast, relay_secret};
 use harrow_ledger::Witness;
 use harrow_steward::desk::Task;
@@ -30,7 +30,7 @@ impl Cast for Stewardship {
                 crier: Crier::new(turn, relay, relay_secret(relay), start).unwrap(),
                 witnesses: [Witness::new(turn, ward, 0, relay_secret(relay), disk, start).unwrap()],
                 reader: Reader::new(turn, READER, disk, start).unwrap().unwrap(),
-                desk: Desk::new(turn, Secret::from_seed(&VALLEY.steward_seed()), disk, start).unwrap(),
+                desk: Desk::new(turn, HandsetId(0), Secret::from_seed(&VALLEY.steward_seed()), disk, start).unwrap(),
             }
         })
     }

@@ -76,6 +76,11 @@ impl Charter {
         (0..self.numbering.founded.relays + added.count()).map(RelayId::at)
     }
 
+    /// How many numbers a real exchange sets aside: half as many again, and at least eight.
+    pub fn spare_relays_for(founding_relays: usize) -> usize {
+        (founding_relays / 2).max(8)
+    }
+
     /// A step of the founding: sets numbers aside for relays that are added later. Relays come first among the
     /// sites, so this renumbers the spots.
     pub fn reserve_relays(&mut self, spare: usize) {

@@ -5,7 +5,7 @@ use harrow_base::radio::Band;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Enrolment, PublicKey};
-use crate::stewardship::Stewardship;
+use crate::stewardship::{Stewardship, Turnover};
 use crate::{Amount, Counts, HandsetId, MemberId, Numbering, RelayId, SiteId, Survey, WardId, wards};
 
 /// How many witnesses an account has.
@@ -29,6 +29,8 @@ pub struct Charter {
     /// Who may amend all this, and what they have amended.
     pub stewardship: Stewardship,
     pub numbering: Numbering,
+    /// Since format 2. New fields go at the end, where an older file can be given their defaults.
+    pub turnover: Turnover,
 }
 
 /// Its name and place are those of the site with the same number.
@@ -41,7 +43,7 @@ pub struct Relay {
 pub struct Handset {
     pub name: String,
     pub home: SiteId,
-    /// The household, in the order of their numbers.
+    /// The household, in the order in which they joined it.
     pub members: Vec<MemberId>,
 }
 
@@ -141,6 +143,7 @@ impl Charter {
             wards,
             stewardship,
             numbering,
+            turnover: Turnover::default(),
         })
     }
 

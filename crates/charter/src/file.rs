@@ -4,16 +4,17 @@
 use alloc::vec::Vec;
 
 use crate::Charter;
+use crate::stewardship::Turnover;
 
 /// Raise it with any change to the charter's fields, or to the kinds of amendment.
-pub const FORMAT: u16 = 1;
+pub const FORMAT: u16 = 2;
 const MAGIC: &[u8] = b"harrow charter\0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FileError {
     #[error("it is not a charter, or is damaged: get a copy from the steward")]
     Damaged,
-    #[error("the charter has format {0}, and this version of Harrow reads format {FORMAT}: upgrade Harrow")]
+    #[error("the charter has format {0}, and this version of Harrow reads up to {FORMAT}: upgrade Harrow")]
     Newer(u16),
     #[error("the charter is from a trial version of Harrow, before format 1: found the exchange again")]
     Unversioned,
@@ -34,6 +35,11 @@ impl Charter {
         let (format, body) = body.split_first_chunk().ok_or(FileError::Damaged)?;
         match u16::from_be_bytes(*format) {
             FORMAT => postcard::from_bytes(body).map_err(|_| FileError::Damaged),
+            1 => {
+                let body =
+                    postcard::to_extend(&Turnover::default(), body.to_vec()).expect("it is plain data");
+                postcard::from_bytes(&body).map_err(|_| FileError::Damaged)
+            }
             format if format > FORMAT => Err(FileError::Newer(format)),
             _ => Err(FileError::Damaged),
         }

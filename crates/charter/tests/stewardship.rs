@@ -4,10 +4,12 @@ use harrow_base::radio::Band;
 use harrow_charter::keys::{Application, Card, Secret, Words};
 use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::stewardship::AmendmentError::*;
-use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip, Steward};
+use harrow_charter::stewardship::{
+    Amendment, AmendmentError, Change, Membership, Move, NewRelay, Slip, Steward, Successor,
+};
 use harrow_charter::{
     Amount, Charter, FORMAT, FileError, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site,
-    SiteId, Survey,
+    SiteId, Survey, WardId,
 };
 
 const ANN: MemberId = MemberId(0);
@@ -154,4 +156,71 @@ fn a_steward_cannot_put_their_own_agreeing_key_in_an_application() {
     let mut application = BENS.apply();
     application.card.0[96..128].copy_from_slice(&Card::of(&key(50)).0[96..128]);
     assert_eq!(amend(&charter(), admit(VACANCY, "Ben", application)), Err(UnprovenKey));
+}
+
+fn new_relay(name: &str, x_km: f64, charter: &Charter) -> Change {
+    Change::AddRelay(NewRelay::estimate(name.into(), (x_km, 0.0), Card::of(&key(60)), charter).unwrap())
+}
+
+fn join(member: MemberId, household: u32) -> Change {
+    let (household, name, application) = (HandsetId(household), "Ben".into(), BENS.apply());
+    Change::Join { member, household, name, limit: Amount::ZERO, application }
+}
+
+#[test]
+fn an_exchange_grows_within_its_capacity_and_no_number_changes_its_meaning() {
+    let mut founded = charter();
+    founded.reserve_relays(1);
+    let (home, ward) = (founded.handset(HandsetId(0)).home, WardId(0));
+    let room = |count| Change::MakeRoom { home, ward, count };
+    let changes = [room(253), join(MemberId(200), 0), new_relay("mill", 1.0, &founded)];
+    let grown = changes.into_iter().fold(founded.clone(), |charter, change| amend(&charter, change).unwrap());
+    assert_eq!((grown.capacity(), grown.founded()), (founded.capacity(), founded.founded()));
+    assert!(grown.ward(ward).members.starts_with(&founded.ward(ward).members));
+    assert_eq!(grown.handset(HandsetId(0)).members, [ANN, MemberId(200)]);
+    assert_eq!((grown.relay_name(RelayId(7)), grown.relays_in_service().count()), ("mill", 8));
+    assert!(
+        grown.survey.link(home, SiteId(7)).is_some() && grown.survey.link(SiteId(7), SiteId(0)).is_some()
+    );
+
+    assert_eq!(amend(&grown, room(1)).err(), Some(NoRoom(0)));
+    assert_eq!(amend(&grown, new_relay("tower", 1.0, &founded)).err(), Some(NoSpareRelay));
+    for (change, error) in [
+        (Change::MakeRoom { home: SiteId(0), ward, count: 1 }, Unknown),
+        (Change::Replace { relay: RelayId(7), card: Card::of(&key(60)) }, Unknown),
+        (new_relay("site", 1.0, &founded), SiteNameTaken),
+        (new_relay("mill", 50.0, &founded), OutOfReach),
+        (join(ANN, 0), NotVacant),
+        (join(VACANCY, 2), Unknown),
+    ] {
+        assert_eq!(amend(&founded, change.clone()).err(), Some(error), "{change:?}");
+    }
+}
+
+#[test]
+fn a_member_who_has_left_keeps_their_name_and_the_steward_cannot_leave() {
+    let set = |member, membership| Change::Membership { member, membership };
+    let charter = amend(&charter(), admit(VACANCY, "Ben", BENS.apply())).unwrap();
+    assert_eq!(amend(&charter, set(ANN, Membership::Leaving)).err(), Some(StewardLeaving));
+    assert_eq!(amend(&charter, set(VACANCY, Membership::Left)).err(), Some(NotLeaving));
+    let leaving = amend(&charter, set(VACANCY, Membership::Leaving)).unwrap();
+    let left = amend(&leaving, set(VACANCY, Membership::Left)).unwrap();
+    assert_eq!((left.directory().count(), left.bars(ANN, VACANCY), left.bars(VACANCY, ANN)), (1, true, true));
+    assert_eq!(amend(&left, admit(MemberId(2), "Ben", Words([3; 32]).apply())).err(), Some(NameTaken));
+    assert!(!amend(&left, set(VACANCY, Membership::Staying)).unwrap().bars(ANN, VACANCY));
+}
+
+#[test]
+fn after_a_handover_only_the_new_key_signs_and_the_old_one_never_comes_back() {
+    let charter = amend(&charter(), admit(VACANCY, "Ben", BENS.apply())).unwrap();
+    let offer = |handset, key| Successor::sign(HandsetId(handset), &key, &charter);
+    let misdirected = Successor { handset: HandsetId(0), ..offer(1, key(101)) };
+    assert_eq!(amend(&charter, Change::HandOver(misdirected)).err(), Some(UnprovenKey));
+    assert_eq!(amend(&charter, Change::HandOver(offer(2, key(101)))).err(), Some(Unknown));
+
+    let handed = amend(&charter, Change::HandOver(offer(1, key(101)))).unwrap();
+    let by_heir = |change| handed.amended(&Amendment::sign(change, &key(101), &handed), &Pairings).err();
+    let freeze = Change::Freeze { member: ANN, is_frozen: true };
+    assert_eq!((amend(&handed, freeze.clone()).err(), by_heir(freeze)), (Some(NotNext), None));
+    assert_eq!(by_heir(Change::HandOver(offer(0, key(100)))), Some(KeyTaken));
 }

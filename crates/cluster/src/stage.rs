@@ -53,7 +53,12 @@ impl Stage {
             write_durably(&root.join(LABEL), label.as_bytes())?;
         }
         folders.iter().try_for_each(fs::create_dir_all)?;
-        write_charter(&root.join(CHARTER), &scenario.charter)?;
+        let mut charter = (*scenario.charter).clone();
+        if charter.steward().is_some() {
+            // As at a real founding. Only the nodes use the sites' new numbers.
+            charter.reserve_relays(harrow_charter::Charter::spare_relays_for(charter.relays.len()));
+        }
+        write_charter(&root.join(CHARTER), &charter)?;
         Ok(Self { scenario, layout, root: root.into() })
     }
 

@@ -11,6 +11,7 @@ mod guard;
 pub mod handset;
 mod household;
 pub mod locks;
+pub mod lodger;
 mod phone_guard;
 pub mod phones;
 mod problem;

@@ -38,9 +38,12 @@ pub struct Turn<'a, N> {
 
 type Ask<N> = Box<dyn FnOnce(Turn<N>) + Send>;
 
+type Asker = oneshot::Sender<Result<(), Halted>>;
+
 struct Question<N> {
     ask: Ask<N>,
-    saved: oneshot::Sender<Result<(), Halted>>,
+    is_restart: bool,
+    saved: Asker,
 }
 
 enum Input<N, S> {
@@ -69,8 +72,22 @@ impl<N> Handle<N> {
         &self,
         question: impl FnOnce(Turn<N>) -> T + Send + 'static,
     ) -> Result<T, Halted> {
+        self.put(question, false).await
+    }
+
+    /// Has the machine built afresh, as after a power cut, and answers once it is up.
+    pub async fn restart(&self) -> Result<(), Halted> {
+        self.put(|_| (), true).await?;
+        self.ask(|_| ()).await
+    }
+
+    async fn put<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(Turn<N>) -> T + Send + 'static,
+        is_restart: bool,
+    ) -> Result<T, Halted> {
         let ((answer, answered), (saved, is_saved)) = (oneshot::channel(), oneshot::channel());
-        (self.send)(Question { ask: Box::new(|turn| drop(answer.send(question(turn)))), saved });
+        (self.send)(Question { ask: Box::new(|turn| drop(answer.send(question(turn)))), is_restart, saved });
         let stopped = |_| Halted("the node has stopped: start it again".into());
         is_saved.await.map_err(stopped)??;
         answered.await.map_err(stopped)
@@ -84,6 +101,8 @@ impl<N> Handle<N> {
 
 /// Why a state machine with a sound disk was stopped.
 enum Ending {
+    /// A client has asked for it, and waits to be told.
+    Restart(Asker),
     Unreachable,
     ClockAhead,
 }
@@ -133,6 +152,14 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             let error = match self.start().and_then(|(node, store)| self.turn_over(node, store)) {
                 Err(error @ (StoreError::InUse | StoreError::Format(_))) => return Err(error),
                 Err(error) => error,
+                Ok(Ending::Restart(asker)) => {
+                    self.sit_out(
+                        &Halted("the node is restarting: try again in a moment".into()),
+                        Duration::ZERO,
+                    );
+                    let _ = asker.send(Ok(()));
+                    continue;
+                }
                 Ok(Ending::Unreachable) => return Ok(()),
                 Ok(Ending::ClockAhead) => {
                     self.set_clock_back();
@@ -143,7 +170,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             if last_said.replace(halted.clone()).as_ref() != Some(&halted) {
                 say(&halted.0);
             }
-            self.sit_out(&halted);
+            self.sit_out(&halted, HALT_WAIT);
         }
     }
 
@@ -182,9 +209,12 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             let mut asker = None;
             match input {
                 Some(Input::Signal(signal)) => self.radio.handle_signal(now + self.set_back, signal),
-                Some(Input::Question(Question { ask, saved })) => {
+                Some(Input::Question(Question { ask, is_restart, saved })) => {
                     let (is_radio_answering, lag) = (self.radio.is_answering(), self.lag);
                     ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag });
+                    if is_restart {
+                        return Ok(Ending::Restart(saved));
+                    }
                     asker = Some(saved);
                 }
                 // Only when no input waits, since one of them may be the answer that seems overdue.
@@ -247,8 +277,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     }
 
     /// Turns every client away and lets the radio finish, so that the next machine finds it idle.
-    fn sit_out(&mut self, halted: &Halted) {
-        let until = self.tick() + HALT_WAIT.mul_f64(self.clock.speed);
+    fn sit_out(&mut self, halted: &Halted, wait: Duration) {
+        let until = self.tick() + wait.mul_f64(self.clock.speed);
         while self.now < until || self.radio.owes_answer() {
             let wake_at = self.radio_timeout().filter(|_| self.radio.owes_answer()).unwrap_or(until);
             let input = self.next_input(wake_at);
@@ -267,7 +297,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         let halted =
             Halted("the system clock has been set back, so the node is restarting: ask again".into());
         say(&halted.0);
-        self.sit_out(&halted);
+        self.sit_out(&halted, HALT_WAIT);
         let before = self.now;
         self.timekeeper.step_back();
         let now = self.tick();

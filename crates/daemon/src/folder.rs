@@ -48,6 +48,11 @@ impl Keys {
         self.0.values().map(|seed| seed.0)
     }
 
+    pub fn only(mut self, is_kept: impl Fn(&str) -> bool) -> Self {
+        self.0.retain(|name, _| is_kept(name));
+        self
+    }
+
     pub fn secrets(&self) -> impl Iterator<Item = (&str, Secret)> {
         self.0.iter().map(|(name, seed)| (name.as_str(), Secret::from_seed(&seed.0)))
     }
@@ -129,6 +134,13 @@ impl Folder {
         write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())
     }
 
+    /// For a member who has joined the household.
+    pub(crate) fn add_key(&self, name: &str, seed: [u8; 32]) -> Result<()> {
+        let mut keys = self.keys()?;
+        keys.0.insert(name.into(), Seed(seed));
+        self.recover(&keys)
+    }
+
     /// The address of the node's pages, with the token that lets a browser use them.
     pub fn link(&self) -> Result<String> {
         let address = self.address().with_context(|| format!("start {} first", self.0.display()))?;
@@ -159,12 +171,27 @@ impl Folder {
         write_charter(&self.0.join(LATER_CHARTER), &charter).map(|()| charter)
     }
 
-    /// Only the steward's handset has one.
+    /// Each key that has been the steward's on this handset, or has been offered as that. The newest is last.
+    pub fn steward_keys(&self) -> Result<Vec<Secret>> {
+        Ok(self.steward_seeds()?.iter().map(Secret::from_seed).collect())
+    }
+
     pub fn steward_key(&self) -> Result<Option<Secret>> {
+        Ok(self.steward_keys()?.pop())
+    }
+
+    fn steward_seeds(&self) -> Result<Vec<[u8; 32]>> {
         let path = self.0.join(STEWARD_KEY);
-        let read =
-            || anyhow::Ok(Secret::from_seed(&hex::FromHex::from_hex(fs::read_to_string(&path)?.trim())?));
-        path.exists().then(read).transpose().reading(&path, "put a copy back")
+        let read = || {
+            let text = if path.exists() { fs::read_to_string(&path)? } else { String::new() };
+            anyhow::Ok(text.split_whitespace().map(hex::FromHex::from_hex).collect::<Result<_, _>>()?)
+        };
+        read().reading(&path, "put a copy back")
+    }
+
+    pub(crate) fn add_steward_key(&self, seed: &[u8; 32]) -> Result<()> {
+        let lines: Vec<_> = self.steward_seeds()?.iter().chain([seed]).map(hex::encode).collect();
+        write_durably(&self.0.join(STEWARD_KEY), lines.join("\n").as_bytes())
     }
 
     pub fn set_steward_key(&self, seed: &[u8; 32]) -> Result<()> {

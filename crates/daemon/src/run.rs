@@ -9,7 +9,7 @@ use harrow_base::disk::Disk;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::Steward;
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
 use harrow_radio::kiss::Modem;
@@ -72,19 +72,22 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         await_keys(folder, &settings, &charter, &server)?;
         charter = Arc::new(folder.charter()?);
     }
-    let members = members_of(folder, &charter)?;
-    let household = members.iter().map(|&(member, _)| member).collect();
-    let owner = owner_of(members, own, &charter).with_context(|| format!("{place}: keys.toml"))?;
-    let steward = steward_of(folder, &owner, &charter)?;
+    let (first, band) = (Holdings::read(folder, own)?, charter.band);
+    let household: Vec<_> = members_of(folder, &charter)?.into_iter().map(|(member, _)| member).collect();
 
-    let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
+    let (source, settings_then) = (folder.clone(), own.clone());
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
         Timekeeper::new(Reading::now),
         move |disk, start, now| {
-            let mut handset = Handset::new(boot(&shared, disk, start, now), owner.clone())?;
-            steward.clone().map(|secret| handset.open_desk(now, secret, disk, start)).transpose()?;
+            let Holdings { charter, owner, steward } = Holdings::read(&source, &settings_then)
+                .unwrap_or_else(|error| {
+                    say(&format!("{error:#}; the node goes on with the keys that it began with"));
+                    first.clone()
+                });
+            let mut handset = Handset::new(boot(&Arc::new(Atlas::new(charter)), disk, start, now), owner)?;
+            steward.into_iter().try_for_each(|secret| handset.open_desk(now, secret, disk, start))?;
             Ok(handset)
         },
         |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), band, patience(&settings), signal)),
@@ -93,7 +96,8 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let household = api::Household {
         handle,
         charter: charter.into(),
-        members: household,
+        members: household.into(),
+        is_guest: own.guest,
         folder: folder.clone(),
         clock,
         pins,
@@ -101,6 +105,23 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let routes = api::handset::routes(household, server.pairing.clone());
     server.spawn(routes);
     driver.run().with_context(|| place.to_string())
+}
+
+/// What a handset's machine is built from. A member who joins the household, or a new steward, adds to it.
+#[derive(Clone)]
+struct Holdings {
+    charter: Arc<Charter>,
+    owner: Owner,
+    steward: Vec<Secret>,
+}
+
+impl Holdings {
+    fn read(folder: &Folder, own: &HandsetSettings) -> Result<Self> {
+        let charter = Arc::new(folder.charter()?);
+        let owner = owner_of(members_of(folder, &charter)?, own, &charter);
+        let owner = owner.with_context(|| format!("{}: keys.toml", folder.path().display()))?;
+        Ok(Self { charter, owner, steward: folder.steward_keys()? })
+    }
 }
 
 /// Serves a blank handset's pages until its household has entered their recovery words.
@@ -147,7 +168,8 @@ fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secre
         let cure = || format!("{place}: no member in the charter has the key of {name}: ask the steward");
         members.push((MemberId::at(found.with_context(cure)?), secret));
     }
-    members.sort_by_key(|&(member, _)| member);
+    let household = |member| &charter.handset(charter.member(member).handset).members;
+    members.sort_by_key(|&(member, _)| household(member).iter().position(|&other| other == member));
     Ok(members)
 }
 
@@ -157,22 +179,20 @@ fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &C
         ensure!(members.len() == 1, "a guest handset holds one key: remove the others");
         return Ok(Owner::Guest(first, secret));
     }
-    let household = &charter.handset(charter.member(first).handset).members;
-    if !members.iter().map(|(member, _)| member).eq(household) {
-        let names: Vec<_> = household.iter().map(|&member| charter.member(member).name.as_str()).collect();
+    // Someone who has joined the household may have yet to enter their words.
+    let (handset, is_held) = (charter.member(first).handset, |own| members.iter().any(|it| it.0 == own));
+    let has_joined = |own| {
+        charter
+            .amendments()
+            .iter()
+            .any(|it| matches!(it.change, Change::Join { member, .. } if member == own))
+    };
+    if members.iter().any(|&(member, _)| charter.member(member).handset != handset)
+        || charter.residents(handset).any(|own| !is_held(own) && !has_joined(own))
+    {
+        let names: Vec<_> =
+            charter.residents(handset).map(|member| charter.member(member).name.as_str()).collect();
         bail!("this handset needs the keys of {} and no others", names.join(", "));
     }
     Ok(Owner::Household { members, forwards: own.forwards })
-}
-
-fn steward_of(folder: &Folder, owner: &Owner, charter: &Charter) -> Result<Option<Secret>> {
-    let Some(secret) = folder.steward_key()? else { return Ok(None) };
-    let is_appointed = |steward: &Steward| {
-        let is_theirs = |member| charter.member(member).handset == steward.handset;
-        steward.key == secret.enrol().key
-            && matches!(owner, Owner::Household { members, .. } if is_theirs(members[0].0))
-    };
-    let cure = "the charter names another key or handset as the steward's: remove steward.key";
-    ensure!(charter.steward().is_some_and(is_appointed), "{}: {cure}", folder.path().display());
-    Ok(Some(secret))
 }

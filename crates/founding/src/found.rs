@@ -114,6 +114,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     );
     let steward_account =
         own_words.filter(|_| household.len() == 1).map(|it| (steward.name.clone(), it.seed(0)));
+    charter.reserve_relays(Charter::spare_relays_for(charter.relays.len()));
     charter.appoint(Steward { key: Secret::from_seed(&steward_key).enrol().key, handset }, 0);
     (charter.stewardship.recovery, charter.stewardship.currency) = (recovery, terms.currency.clone());
     Ok(Made { charter, relays: seeds, steward_key, steward_account })

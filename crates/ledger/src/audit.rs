@@ -95,6 +95,9 @@ pub fn audit<'a>(
         if *balance < -i128::from(charter.binding_limit(member, heeded)) {
             findings.push(format!("{} stands at {balance}, below their limit", charter.member(member).name));
         }
+        if *balance != 0 && charter.has_left(member) {
+            findings.push(format!("{} has left, and stands at {balance}", charter.member(member).name));
+        }
     }
     Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings }
 }

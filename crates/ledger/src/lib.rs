@@ -26,3 +26,4 @@ pub use turn::{Backoff, Carrier, Effects, Turn};
 pub use witness::Witness;
 pub use witness::allowance::Allowances;
 pub use witness::books::position;
+pub use witness::position::NetPosition;

@@ -56,6 +56,11 @@ impl Watchful {
         Self { verifier, has_failed: AtomicBool::new(false) }
     }
 
+    /// A message could not be read, as when it names a member for whom room was made since.
+    pub fn note_unreadable(&mut self) {
+        *self.has_failed.get_mut() = true;
+    }
+
     pub fn take_failure(&mut self) -> bool {
         core::mem::take(self.has_failed.get_mut())
     }

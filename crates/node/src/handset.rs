@@ -24,7 +24,7 @@ use crate::{Boot, Node, Output, Request, RequestError, TextFolder};
 /// Whose handset it is.
 #[derive(Clone)]
 pub enum Owner {
-    /// The directory's handset of these members, in the order of their numbers.
+    /// The directory's handset of these members, in the order in which they joined it.
     Household { members: Vec<(MemberId, Secret)>, forwards: bool },
     /// Another device with a member's key, used only to pay.
     Guest(MemberId, Secret),
@@ -63,7 +63,7 @@ impl Handset {
             (!is_guest).then(|| Post::new(charter.clone(), &members, boot.disk, boot.start, dice, boot.now));
         let reader =
             chassis.with_turn(boot.now, |turn| Reader::new(turn, members[0].0, boot.disk, boot.start))?;
-        chassis.met = reader.as_ref().is_some_and(Reader::is_newcomer).then(Vec::new);
+        chassis.met = reader.as_ref().is_some_and(Reader::minds_peers).then(Vec::new);
         let mut handset = Self { chassis, wallet, post: post.transpose()?, reader, desk: None };
         handset.with_post(boot.now, |_| ());
         Ok(handset)
@@ -77,6 +77,11 @@ impl Handset {
                     .unwrap_or(Err(TextError::NotOurMember))?;
             }
             Request::Pay(request, purchase) => {
+                let (payer, payee) = (purchase.payer, purchase.payee);
+                // It will be refused. If that is for old news, the next try should not be.
+                if self.charter().bars(payer, payee) {
+                    self.refresh_charter(now);
+                }
                 self.chassis.with_turn(now, |turn| self.wallet.pay(turn, request, purchase))?
             }
             Request::Release(request) => {
@@ -169,6 +174,8 @@ impl Handset {
                     }
                 } else if let Some(message) = harrow_steward::message::Message::from_bytes(bytes) {
                     self.hear_of_steward(now, from, &message);
+                } else {
+                    self.chassis.verifier.note_unreadable();
                 }
             }
         }

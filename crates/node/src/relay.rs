@@ -59,13 +59,15 @@ impl Relay {
     }
 
     fn tell_witnesses(&mut self, now: Time, bytes: &[u8], tell: impl Fn(&mut Witness, &mut Turn, &Message)) {
-        if !self.witnesses.is_empty()
-            && let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter())
-        {
-            self.chassis.with_turn(now, |turn| {
-                self.witnesses.iter_mut().for_each(|witness| tell(witness, turn, &message))
-            });
+        if self.witnesses.is_empty() {
+            return;
         }
+        let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) else {
+            return self.chassis.verifier.note_unreadable();
+        };
+        self.chassis.with_turn(now, |turn| {
+            self.witnesses.iter_mut().for_each(|witness| tell(witness, turn, &message))
+        });
     }
 
     fn drain_events(&mut self, now: Time) {

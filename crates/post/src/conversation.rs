@@ -52,14 +52,19 @@ impl Envelope {
     }
 }
 
+fn names(charter: &Charter, pair: Pair) -> Writer {
+    let mut names = Writer::new();
+    for member in [pair.own, pair.peer] {
+        let household = &charter.handset(charter.member(member).handset).members;
+        names.index(household.iter().take_while(|&&other| other != member).count(), household.len());
+    }
+    names
+}
+
 impl Conversation {
     pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, scarcity: f32) -> Self {
         let handset = |member: MemberId| charter.member(member).handset;
-        let mut names = Writer::new();
-        for member in [pair.own, pair.peer] {
-            let household = &charter.handset(handset(member)).members;
-            names.index(household.partition_point(|&other| other < member), household.len());
-        }
+        let names = names(charter, pair);
         let (saying, hearing) = Seal::both_ways(charter, secret, pair);
         let village = |member| &charter.survey.site(charter.handset(handset(member)).home).village;
         let apart = if handset(pair.own) == handset(pair.peer) {
@@ -85,6 +90,12 @@ impl Conversation {
     pub fn handle_scarcity(&mut self, scarcity: f32) {
         let pace = Pace::new(self.apart, scarcity);
         (self.outgoing.pace, self.incoming.pace) = (pace, pace);
+    }
+
+    /// A household has grown, so a place in it may take another bit.
+    pub fn readdress(&mut self, charter: &Charter, pair: Pair) {
+        self.envelope.to = Address::Handset(charter.member(pair.peer).handset);
+        self.envelope.names = names(charter, pair);
     }
 
     pub fn reseal(&mut self, charter: &Charter, secret: &Secret, pair: Pair) {

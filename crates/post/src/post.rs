@@ -63,21 +63,25 @@ impl Post {
     }
 
     fn load(&mut self, disk: &Disk) -> Result<(), Damaged> {
-        for ((pair, position), written) in OUTBOX.load::<BTreeMap<_, _>>(disk)? {
+        // A backup may hold the texts of a member who has left, and whose key is no longer here.
+        let (charter, held) = (self.charter.clone(), Vec::from_iter(self.household.keys().copied()));
+        let is_kept = |pair: &Pair| held.contains(&pair.own) || !charter.has_left(pair.own);
+        let outbox = OUTBOX.load::<BTreeMap<_, _>>(disk)?.into_iter();
+        for ((pair, position), written) in outbox.filter(|((pair, _), _)| is_kept(pair)) {
             self.requests.insert(written.request);
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
             outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);
         }
-        for (pair, acked) in ACKED.load::<Vec<_>>(disk)? {
+        for (pair, acked) in ACKED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
                 acked;
         }
-        for pair in BTreeSet::from_iter(self.inbox.pairs()) {
+        for pair in BTreeSet::from_iter(self.inbox.pairs().filter(is_kept)) {
             self.real_conversation(pair).ok_or(INBOX.damaged())?;
         }
-        for (pair, reached) in REACHED.load::<Vec<_>>(disk)? {
+        for (pair, reached) in REACHED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
             self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
         }
         Ok(())
@@ -86,6 +90,7 @@ impl Post {
     /// Takes up an amended charter. Texts to a member who has a new key are sealed for that key from now on.
     pub fn adopt(&mut self, charter: Arc<Charter>) {
         for (&pair, conversation) in &mut self.conversations {
+            conversation.readdress(&charter, pair);
             if charter.member(pair.peer).key != self.charter.member(pair.peer).key {
                 conversation.reseal(&charter, &self.household[&pair.own], pair);
             }
@@ -100,7 +105,7 @@ impl Post {
         if !self.household.contains_key(&text.sender) {
             return Err(TextError::NotOurMember);
         }
-        if !self.charter.is_member(text.recipient) {
+        if !self.charter.is_member(text.recipient) || self.charter.has_left(text.recipient) {
             return Err(TextError::UnknownRecipient);
         }
         let pair = Pair { own: text.sender, peer: text.recipient };

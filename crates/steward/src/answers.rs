@@ -70,6 +70,10 @@ fn look_up(turn: &Turn, question: &Question, witnesses: &[Witness], load: Load) 
             let closed = witness_of(ward)?.closed_books()?;
             Answer::Totals { ward, until: closed.closing.until, page, bytes: closed.page(page) }
         }
+        Question::Position { member, since, ward } => {
+            let witness = witness_of(ward).filter(|_| charter.leavers().any(|it| it == (member, since)))?;
+            Answer::Position { member, since, ward, position: witness.net_position(member, charter)? }
+        }
     })
 }
 

@@ -96,6 +96,9 @@ impl Crier {
             Message::Want { number } => self.gossip.hear_want(turn, from, number),
             Message::Amendment(amendment) => {
                 let charter = self.gossip.hear_amendment(turn, &amendment)?;
+                if let Change::AddRelay(_) = amendment.change {
+                    self.tree = Tree::new(&charter);
+                }
                 let others = self.tree.neighbours(self.id).iter().map(|&relay| Address::Relay(relay));
                 others
                     .filter(|&peer| peer != from)
@@ -107,6 +110,7 @@ impl Crier {
                 self.doubts.clear();
                 return Some(charter);
             }
+            Message::Introduce { to } => self.gossip.hear_introduction(turn, from, to),
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
             Message::Question { serial, question, tag } => {
                 if self.answerer.admits(turn.charter, serial, &question, tag) {

@@ -8,7 +8,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
-use harrow_charter::{Address, Charter, Urgency};
+use harrow_charter::{Address, Charter, HandsetId, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
 use rand::Rng;
@@ -147,6 +147,12 @@ impl Gossip {
         }
         if let Some(call) = self.calls.get_mut(&from) {
             call.due = call.due.max(after_patience(turn, AGAIN.after(1)));
+        }
+    }
+
+    pub fn hear_introduction(&mut self, turn: &mut Turn, from: Address, to: HandsetId) {
+        if to.index() < turn.charter.handsets.len() && self.may_answer(turn.now, from) {
+            self.call(Address::Handset(to), turn.now);
         }
     }
 

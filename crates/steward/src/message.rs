@@ -6,10 +6,10 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Address, Charter, Parcel, Urgency, WardId};
-use harrow_ledger::Turn;
+use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, Urgency, WardId};
 use harrow_ledger::message::{Nonce, Position};
 use harrow_ledger::papers::{Certificate, Closing, RecordKey, Stamp};
+use harrow_ledger::{NetPosition, Turn};
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;
@@ -48,6 +48,10 @@ pub enum Message {
         answer: Answer,
         tag: u32,
     },
+    /// A newcomer to a relay: call this handset, which may be too far behind to read my number.
+    Introduce {
+        to: HandsetId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +69,12 @@ pub enum Question {
         ward: WardId,
         page: u32,
     },
+    /// For what the ward's payments come to for a member who is leaving, since that amendment.
+    Position {
+        member: MemberId,
+        since: u32,
+        ward: WardId,
+    },
 }
 
 impl Question {
@@ -78,6 +88,7 @@ pub enum Answer {
     Report(Report, Vitals),
     Books(Page),
     Totals { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> },
+    Position { member: MemberId, since: u32, ward: WardId, position: NetPosition },
 }
 
 impl Answer {

@@ -5,8 +5,8 @@ use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::stewardship::{Amendment, Change};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS};
+use harrow_charter::stewardship::{Amendment, Change, Move};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, Urgency};
 use harrow_ledger::Turn;
 use rand::Rng;
 
@@ -37,10 +37,14 @@ pub struct Reader {
     source: Option<(Address, u32)>,
     /// It is in no hurry to ask.
     is_leisurely: bool,
-    /// When to wonder why the wallet is still busy.
+    /// When to wonder why the handset is still waiting.
     impatient_at: Option<Time>,
-    /// Set where the household has a key that the founding charter lacks. These handsets know of it.
-    acquainted: Option<BTreeSet<HandsetId>>,
+    /// Whether the household has a key that the founding charter lacks.
+    is_newcomer: bool,
+    /// The households that have been joined. Texts to and from one are read only where both ends know of that.
+    joined: BTreeSet<HandsetId>,
+    /// The handsets that are known to hold those amendments.
+    acquainted: BTreeSet<HandsetId>,
     notices: BTreeMap<u32, Notice>,
 }
 
@@ -55,12 +59,6 @@ impl Reader {
         if turn.charter.steward().is_none() {
             return Ok(None);
         }
-        let household = &turn.charter.handset(turn.charter.member(member).handset).members;
-        let brings_key = |amendment: &Amendment| match &amendment.change {
-            Change::Admit { member, .. } => household.contains(member),
-            Change::Move(it) => household.contains(&it.member),
-            _ => false,
-        };
         let mut reader = Self {
             member,
             gossip: Gossip::default(),
@@ -68,13 +66,32 @@ impl Reader {
             source: None,
             is_leisurely: false,
             impatient_at: None,
-            acquainted: turn.charter.amendments().iter().any(brings_key).then(BTreeSet::new),
+            is_newcomer: false,
+            joined: BTreeSet::new(),
+            acquainted: BTreeSet::new(),
             notices: NOTICES.load(disk)?,
         };
+        turn.charter.amendments().iter().for_each(|amendment| reader.note(amendment, turn.charter));
         if start == Start::Restart {
             reader.ask(turn, Duration::ZERO);
         }
         Ok(Some(reader))
+    }
+
+    /// Told of each amendment, with a charter that holds it.
+    pub fn note(&mut self, amendment: &Amendment, charter: &Charter) {
+        let own = charter.member(self.member).handset;
+        match amendment.change {
+            Change::Admit { member, .. } | Change::Move(Move { member, .. }) => {
+                self.is_newcomer |= charter.member(member).handset == own;
+            }
+            Change::Join { household, .. } => {
+                self.is_newcomer |= household == own;
+                self.joined.insert(household);
+                self.acquainted.retain(|&peer| household != own && peer != household);
+            }
+            _ => {}
+        }
     }
 
     /// Returns the charter if the message amended it.
@@ -82,11 +99,11 @@ impl Reader {
         let charter = match *message {
             Message::Edition { edition, is_question } => {
                 self.gossip.hear_edition(turn, from, edition, is_question);
-                if let (Address::Handset(peer), Some(acquainted)) = (from, &mut self.acquainted)
+                if let Address::Handset(peer) = from
                     && edition >= turn.charter.edition()
-                    && acquainted.len() < ACQUAINTED_MAX
+                    && self.acquainted.len() < ACQUAINTED_MAX
                 {
-                    acquainted.insert(peer);
+                    self.acquainted.insert(peer);
                 }
                 None
             }
@@ -107,6 +124,7 @@ impl Reader {
                 None
             }
             Message::Notice(_)
+            | Message::Introduce { .. }
             | Message::Noted { .. }
             | Message::Question { .. }
             | Message::Answer { .. } => None,
@@ -138,14 +156,13 @@ impl Reader {
     }
 
     /// Whether [`meet`](Self::meet) is worth calling.
-    pub fn is_newcomer(&self) -> bool {
-        self.acquainted.is_some()
+    pub fn minds_peers(&self) -> bool {
+        self.is_newcomer || !self.joined.is_empty()
     }
 
-    /// A text or a payment has passed between this handset and `peer`, which may not know its key.
+    /// A text or a payment has passed between this handset and `peer`, which may not know its key or its household.
     pub fn meet(&mut self, now: Time, peer: HandsetId) {
-        let is_stranger = self.acquainted.as_ref().is_some_and(|acquainted| !acquainted.contains(&peer));
-        if is_stranger {
+        if (self.is_newcomer || self.joined.contains(&peer)) && !self.acquainted.contains(&peer) {
             self.gossip.call(Address::Handset(peer), now);
         }
     }
@@ -165,8 +182,9 @@ impl Reader {
         }
     }
 
-    pub fn watch_wallet(&mut self, now: Time, is_settled: bool) {
-        self.impatient_at = (!is_settled).then(|| self.impatient_at.unwrap_or(now + PATIENCE));
+    /// `is_waiting` while the handset waits for something that an amendment may bring: a payment, or the stewardship.
+    pub fn watch(&mut self, now: Time, is_waiting: bool) {
+        self.impatient_at = is_waiting.then(|| self.impatient_at.unwrap_or(now + PATIENCE));
     }
 
     fn is_asking(&self) -> bool {
@@ -194,6 +212,14 @@ impl Reader {
             self.wonder(turn);
         }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
+            let own = turn.charter.member(self.member).handset;
+            // A peer that lacks the amendment which made room for this handset drops its frames unread.
+            if let (Address::Handset(to), 2..) = (peer, tries)
+                && own.index() >= turn.charter.founded().handsets
+            {
+                let relay = turn.charter.witnesses(self.member)[tries as usize % SEATS];
+                Message::Introduce { to }.send(turn, Address::Relay(relay), Urgency::Text);
+            }
             if let Some((_, count)) =
                 self.source.filter(|&(source, _)| source == peer && tries > TRIES_PER_RELAY)
             {

@@ -1,5 +1,6 @@
 //! The tree along which relays pass things on, so that each sends a thing about once. Every relay works
-//! out the same one from the survey: the spanning tree of the strongest links.
+//! out the same one from the survey: the spanning tree of the strongest links. A relay that is added hangs from
+//! an earlier one, so no relay has to hear of it from that very relay, and all editions agree on the rest.
 
 use alloc::vec::Vec;
 
@@ -14,11 +15,11 @@ pub struct Tree(Vec<Vec<RelayId>>);
 
 impl Tree {
     pub fn new(charter: &Charter) -> Self {
-        let count = charter.relays.len();
+        let count = charter.founded().relays;
         let strength = |a: RelayId, b: RelayId| {
             level(charter, a.into(), b.into()).min(level(charter, b.into(), a.into()))
         };
-        let mut neighbours = alloc::vec![Vec::new(); count];
+        let mut neighbours = alloc::vec![Vec::new(); charter.relays.len()];
         let root = RelayId(0);
         let mut outside: Vec<_> =
             (1..count).map(RelayId::at).map(|relay| (relay, root, strength(relay, root))).collect();
@@ -29,6 +30,13 @@ impl Tree {
             for entry in outside.iter_mut().filter(|entry| strength(entry.0, joined) > entry.2) {
                 *entry = (entry.0, joined, strength(entry.0, joined));
             }
+        }
+        for added in charter.relays_in_service().skip(count) {
+            let earlier = (0..added.index()).map(RelayId::at);
+            let parent =
+                earlier.max_by(|&a, &b| strength(added, a).total_cmp(&strength(added, b))).unwrap_or(root);
+            neighbours[added.index()].push(parent);
+            neighbours[parent.index()].push(added);
         }
         Self(neighbours)
     }
@@ -57,6 +65,5 @@ fn level(charter: &Charter, from: SiteId, to: SiteId) -> f32 {
 /// The relay that a spot hears best.
 pub fn keeper(charter: &Charter, spot: SiteId) -> RelayId {
     let level = |relay: &RelayId| level(charter, (*relay).into(), spot);
-    let relays = (0..charter.relays.len()).map(RelayId::at);
-    relays.max_by(|a, b| level(a).total_cmp(&level(b))).expect("an exchange has relays")
+    charter.relays_in_service().max_by(|a, b| level(a).total_cmp(&level(b))).expect("an exchange has relays")
 }

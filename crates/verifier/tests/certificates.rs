@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use harrow_base::Time;
 use harrow_charter::keys::{Card, Secret};
-use harrow_charter::stewardship::Change;
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Charter, HandsetId, MemberId};
 use harrow_ledger::papers::{self, Wire};
 use harrow_node::{Notice, Taking};
@@ -169,4 +170,33 @@ fn payees_that_are_counted_from_a_base_are_read_as_the_ledger_wrote_them() {
         bytes.len()
     };
     assert!(length_if_paid_to([last, 0]) <= length_if_paid_to([0, 1]) + 3);
+}
+
+#[test]
+fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misreads_no_later_one() {
+    let mut scenario = Scenario::found(&Recipe::HAMLET.draw(1)).unwrap();
+    scenario.appoint_steward(HandsetId(0), 40);
+    let (founded, steward) = (&*scenario.charter, Secret::from_seed(&scenario.steward_seed()));
+    let (home, ward) = (founded.handset(HandsetId(0)).home, founded.member(MemberId(0)).ward);
+    let room = Change::MakeRoom { home, ward, count: founded.room_left() as u16 };
+    let grown = founded.amended(&Amendment::sign(room, &steward, founded), &Pairings).unwrap();
+    let written = |charter: &Charter, last_payee: usize| {
+        // Nineteen payees at the end of the list and one at its start, so that they are counted round from a base.
+        let order = |(place, &payer)| {
+            let payee = MemberId::at(if place == 0 { 0 } else { last_payee });
+            let deed = papers::Deed::Pay { payee, amount: 100.try_into().unwrap() };
+            papers::Order { payer, seq: 0, deed, mark: None, all_receipted: true }
+        };
+        let orders = charter.ward(ward).members.iter().take(20).enumerate().map(order).collect();
+        let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
+        papers::Certificate { batch, tally: papers::Tally::default() }.to_bytes(charter)
+    };
+    let old = written(founded, founded.members.len() - 1);
+    assert_eq!(old, written(&grown, founded.members.len() - 1));
+    let read = |bytes: &[u8], charter| Certificate::parse(bytes, &exported(charter)).ok();
+    assert_eq!(read(&old, &grown).unwrap(), read(&old, founded).unwrap());
+    assert_eq!(read(&old, &grown).unwrap().orders[0].target, 0);
+    let new = written(&grown, founded.members.len());
+    assert!(read(&new, &grown).is_some() && read(&new, founded).is_none());
+    assert!(papers::Certificate::from_bytes(&new, founded).is_err());
 }

@@ -5,11 +5,11 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Holder;
 use super::cards::{Application, Card, Fingerprint, Words};
+use super::{HOUSEHOLD_MAX, Holder, Membership, NewRelay, Successor};
 use crate::keys::{Enrolment, PublicKey, Secret, SigningKey};
 use crate::signature::{Signature, Verifier};
-use crate::{Amount, Charter, MemberId, RelayId};
+use crate::{Amount, Charter, HandsetId, MemberId, RelayId, SiteId, WardId};
 
 pub const NAME_BYTES_MAX: usize = 40;
 
@@ -37,6 +37,26 @@ pub enum Change {
         relay: RelayId,
         card: Card,
     },
+    /// Fills a vacancy with someone who shares a handset at the same spot.
+    Join {
+        member: MemberId,
+        household: HandsetId,
+        name: String,
+        limit: Amount,
+        application: Application,
+    },
+    /// Makes more vacancies.
+    MakeRoom {
+        home: SiteId,
+        ward: WardId,
+        count: u16,
+    },
+    AddRelay(NewRelay),
+    Membership {
+        member: MemberId,
+        membership: Membership,
+    },
+    HandOver(Successor),
 }
 
 /// A member's word, under their recovery key, that their account is to have a new everyday key.
@@ -114,9 +134,23 @@ pub enum AmendmentError {
     StaleMove,
     #[error("that is how it stands already: there is nothing to do")]
     NoChange,
+    #[error("the exchange has numbers left for {0} more members: ask for no more than that")]
+    NoRoom(usize),
+    #[error("a handset holds up to {HOUSEHOLD_MAX} members: admit them with one of their own")]
+    HouseholdFull,
+    #[error("a relay or a spot has that name already: pick another")]
+    SiteNameTaken,
+    #[error("every relay number that was set aside at the founding is in use: no more can be added")]
+    NoSpareRelay,
+    #[error("no other relay would hear one there: check its position, or add one on the way to it first")]
+    OutOfReach,
+    #[error("that member is not leaving: begin with that")]
+    NotLeaving,
+    #[error("the steward's handset would be left with no member: hand the stewardship over first")]
+    StewardLeaving,
 }
 
-fn demand(holds: bool, otherwise: AmendmentError) -> Result<(), AmendmentError> {
+pub(super) fn demand(holds: bool, otherwise: AmendmentError) -> Result<(), AmendmentError> {
     if holds { Ok(()) } else { Err(otherwise) }
 }
 
@@ -150,15 +184,17 @@ impl Charter {
         use AmendmentError::*;
         match *change {
             Change::Admit { member, ref name, limit, ref application } => {
-                demand(self.members.get(member.index()).ok_or(Unknown)?.is_vacant(), NotVacant)?;
-                demand(is_fit_name(name), BadName)?;
-                demand(self.named(name).is_none(), NameTaken)?;
-                let key = self.unused(application.enrolment(verifier))?;
-                self.stewardship.recovery.insert(member, application.recovery);
-                let entry = &mut self.members[member.index()];
-                (entry.name, entry.credit_limit, entry.key) = (name.clone(), limit, key);
-                self.handsets[entry.handset.index()].name = name.clone();
+                self.admit(member, name, limit, application, verifier)?;
+                self.handsets[self.members[member.index()].handset.index()].name = name.clone();
             }
+            Change::Join { member, household, ref name, limit, ref application } => {
+                self.lodge(member, household)?;
+                self.admit(member, name, limit, application, verifier)?;
+            }
+            Change::MakeRoom { home, ward, count } => self.make_room(home, ward, count.into())?,
+            Change::AddRelay(ref relay) => self.add_relay(relay)?,
+            Change::Membership { member, membership } => self.set_membership(number, member, membership)?,
+            Change::HandOver(ref successor) => self.hand_over(successor, verifier)?,
             Change::Limit { member, limit } => {
                 demand(self.is_member(member), Unknown)?;
                 let before = core::mem::replace(&mut self.members[member.index()].credit_limit, limit);
@@ -178,7 +214,7 @@ impl Charter {
                 self.retire(number, Holder::Member(member), key);
             }
             Change::Replace { relay, ref card } => {
-                demand(relay.index() < self.relays.len(), Unknown)?;
+                demand(self.relays_in_service().any(|it| it == relay), Unknown)?;
                 let key = self.unused(card.enrolment())?;
                 self.retire(number, Holder::Relay(relay), key);
             }
@@ -186,10 +222,30 @@ impl Charter {
         Ok(())
     }
 
-    fn unused(&self, enrolment: Option<Enrolment>) -> Result<PublicKey, AmendmentError> {
+    fn admit(
+        &mut self,
+        member: MemberId,
+        name: &str,
+        limit: Amount,
+        application: &Application,
+        verifier: &dyn Verifier,
+    ) -> Result<(), AmendmentError> {
+        use AmendmentError::*;
+        demand(self.members.get(member.index()).ok_or(Unknown)?.is_vacant(), NotVacant)?;
+        demand(is_fit_name(name), BadName)?;
+        demand(self.named(name).is_none(), NameTaken)?;
+        let key = self.unused(application.enrolment(verifier))?;
+        self.stewardship.recovery.insert(member, application.recovery);
+        let entry = &mut self.members[member.index()];
+        (entry.name, entry.credit_limit, entry.key) = (name.into(), limit, key);
+        Ok(())
+    }
+
+    pub(super) fn unused(&self, enrolment: Option<Enrolment>) -> Result<PublicKey, AmendmentError> {
         let key = enrolment.ok_or(AmendmentError::UnprovenKey)?.key;
         let in_use = self.members.iter().map(|it| &it.key).chain(self.relays.iter().map(|it| &it.key));
-        let mut known = in_use.chain(self.stewardship.retired.iter().map(|retired| &retired.key));
+        let stewards = self.turnover.former.iter().chain(self.steward().map(|it| &it.key));
+        let mut known = in_use.chain(stewards).chain(self.stewardship.retired.iter().map(|it| &it.key));
         demand(known.all(|known| known.signing != key.signing), AmendmentError::KeyTaken).map(|()| key)
     }
 }

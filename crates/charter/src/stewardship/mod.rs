@@ -1,11 +1,14 @@
 //! How a charter changes: by a numbered log of amendments under the steward's signature.
 //!
-//! No amendment changes the length of a list, so a node that lags can still read every frame. New
-//! members fill vacancies that were set aside at the founding. `docs/steward.md` has the reasoning.
+//! No amendment changes the width of a field, or what a number means. New members fill vacancies, which are
+//! made well ahead, so a node that lags can still read their batches. `docs/steward.md` has the reasoning.
 
 mod amendment;
 pub(crate) mod cards;
+mod growth;
+mod leaving;
 mod slips;
+mod succession;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
@@ -16,9 +19,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MAX, is_fit_name};
 use self::cards::{Fingerprint, Words};
+pub use self::growth::{HOUSEHOLD_MAX, NewRelay};
+pub use self::leaving::Membership;
 pub use self::slips::{BadSlip, Slip};
+pub use self::succession::Successor;
 use crate::keys::{PublicKey, Secret};
-use crate::{Amount, Charter, Handset, HandsetId, Member, MemberId, RelayId, SEATS, SiteId, WardId};
+use crate::{Amount, Charter, HandsetId, Member, MemberId, RelayId, SEATS, SiteId, WardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Steward {
@@ -42,6 +48,15 @@ pub struct Stewardship {
     frozen: BTreeSet<MemberId>,
     /// Oldest first.
     retired: Vec<Retired>,
+}
+
+/// Who has come and gone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Turnover {
+    /// Those who are leaving or have left, with the amendment that said so.
+    departures: BTreeMap<MemberId, (u32, Membership)>,
+    /// The keys of earlier stewards.
+    former: Vec<PublicKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +85,7 @@ impl Charter {
         let home = |member: &Member| (self.handset(member.handset).home, member.ward);
         let homes: BTreeMap<SiteId, WardId> = self.members.iter().map(home).collect();
         for (&home, &ward) in (0..vacancies_per_spot).flat_map(|_| &homes) {
-            let (member, handset) = (MemberId::at(self.members.len()), HandsetId::at(self.handsets.len()));
-            let (name, key) = (String::new(), PublicKey::nobodys());
-            self.handsets.push(Handset { name: name.clone(), home, members: [member].into() });
-            self.members.push(Member { name, handset, credit_limit: Amount::ZERO, ward, key });
-            self.wards[ward.index()].members.push(member);
+            self.add_vacancy(home, ward);
         }
         self.allow_growth();
         self.stewardship.steward = Some(steward);
@@ -93,17 +104,23 @@ impl Charter {
         self.amendments().len() as u32
     }
 
+    /// Whether the number is anyone's, even if they have left.
     pub fn is_member(&self, member: MemberId) -> bool {
         self.members.get(member.index()).is_some_and(|member| !member.is_vacant())
     }
 
-    /// Everyone but the vacancies.
-    pub fn directory(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+    /// Everyone who has ever been a member.
+    pub fn accounts(&self) -> impl Iterator<Item = (MemberId, &Member)> {
         (0..).map(MemberId).zip(&self.members).filter(|(_, member)| !member.is_vacant())
     }
 
+    /// Those who have not left.
+    pub fn directory(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        self.accounts().filter(|&(member, _)| !self.has_left(member))
+    }
+
     pub fn named(&self, name: &str) -> Option<MemberId> {
-        self.directory().find(|(_, member)| member.name == name).map(|(id, _)| id)
+        self.accounts().find(|(_, member)| member.name == name).map(|(id, _)| id)
     }
 
     /// With the spot that each is for.

@@ -7,8 +7,8 @@ use alloc::string::String;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Move;
 use super::cards::{Application, Card};
+use super::{Move, Successor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it should begin with `{kind}:` and be whole: paste all that `harrow keys {kind}` printed")]
@@ -42,4 +42,8 @@ impl Slip for Move {
 
 impl Slip for Card {
     const KIND: &'static str = "relay";
+}
+
+impl Slip for Successor {
+    const KIND: &'static str = "steward";
 }

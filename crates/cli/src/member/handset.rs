@@ -34,6 +34,10 @@ pub struct Request {
 }
 
 impl Handset {
+    pub fn at(handset: PathBuf, json: bool) -> Self {
+        Self { handset, member: None, json }
+    }
+
     /// For what needs no session.
     pub fn door(&self) -> Visit {
         Client(Folder::at(&self.handset)).visit()

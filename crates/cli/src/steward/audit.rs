@@ -44,7 +44,8 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let balances = audit.balances.iter().map(|(&member, &balance)| (&charter.member(member).name, balance));
-    let (sum, read, relays) = (audit.balances.values().sum::<i128>(), disks.len(), charter.relays.len());
+    let (sum, read, relays) =
+        (audit.balances.values().sum::<i128>(), disks.len(), charter.relays_in_service().count());
     if args.json {
         let report = json!({
             "balances": balances.collect::<BTreeMap<_, _>>(), "sum": sum, "payments": audit.payments,

@@ -5,10 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::stewardship::{Move, Slip};
+use harrow_daemon::api::blank::Claim;
+use harrow_daemon::api::locks::Door;
+use harrow_daemon::api::lodger::Lodged;
+use harrow_daemon::api::steward::growth::Offered;
 use harrow_daemon::{Folder, entropy, read_charter, words};
 use serde_json::json;
 
-use crate::member::handset::secret;
+use crate::member::handset::{Handset, secret};
 
 /// Make keys, and the slip to hand to the steward
 #[derive(clap::Args)]
@@ -30,6 +34,16 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         charter: PathBuf,
     },
+    /// Make a key to take over the stewardship with, on the handset that will be the steward's
+    Steward {
+        #[command(flatten)]
+        place: Place,
+        /// The handset's first member who has not left. Their PIN is asked for
+        #[arg(long)]
+        member: Option<String>,
+    },
+    /// Put your key on the handset of the household that you have joined, from your words (or HARROW_WORDS)
+    Enter(Place),
     /// Give a relay its key
     Relay {
         /// Its folder, which holds its settings.toml and no keys yet
@@ -37,6 +51,34 @@ enum Command {
         /// The name of its site
         name: String,
     },
+}
+
+#[derive(clap::Args)]
+struct Place {
+    /// The folder of a running handset
+    #[arg(long, value_name = "FOLDER", env = "HARROW_HANDSET")]
+    handset: PathBuf,
+}
+
+fn wait<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+/// The desk will be behind the PIN of the handset's first member, so it is they who offer.
+async fn offer(folder: PathBuf, member: Option<String>) -> Result<String> {
+    let mut handset = Handset::at(folder, false);
+    let Door { members, .. } = handset.door().get("/v1/household").await?;
+    handset.member = member.or(members.into_iter().next().map(|first| first.member));
+    Ok(handset.visit(async |visit| visit.post::<Offered>("/v1/succession", &()).await).await?.slip)
+}
+
+async fn enter(handset: Handset) -> Result<()> {
+    let claim = Claim {
+        words: secret("HARROW_WORDS", "Recovery words")?,
+        new_pin: secret("HARROW_NEW_PIN", "New PIN")?,
+    };
+    let lodged: Lodged = handset.door().post("/v1/household/words", &claim).await?;
+    handset.print(&lodged, |lodged| format!("{} is on this handset now", lodged.member))
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -52,6 +94,8 @@ pub fn run(args: Args) -> Result<()> {
                 words::holder(&typed, &charter).context("those words are no member's: check them")?;
             (Move::sign(member, charter.generation(member) + 1, &typed, &charter).to_slip(), None)
         }
+        Command::Steward { place, member } => (wait(offer(place.handset, member))?, None),
+        Command::Enter(place) => return wait(enter(Handset::at(place.handset, args.json))),
         Command::Relay { folder, name } => {
             let (folder, seed) = (Folder::at(folder), entropy());
             ensure!(

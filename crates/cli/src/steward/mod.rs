@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod directory;
 pub mod found;
+mod growth;
 pub mod keys;
 pub mod plan;
 pub mod wards;
@@ -76,6 +77,8 @@ enum Command {
         #[command(flatten)]
         desk: Handset,
     },
+    #[command(flatten)]
+    Growth(growth::Command),
     /// Broadcast a short notice
     Notice {
         body: String,
@@ -135,6 +138,7 @@ async fn work(command: Command) -> Result<()> {
         Command::Replace { relay, card, desk } => {
             desk.post("/v1/steward/replace", &Replacement { relay, card }, wording::entry).await
         }
+        Command::Growth(command) => growth::work(command).await,
         Command::Notice { body, village, desk } => {
             desk.post("/v1/steward/notice", &NewNotice { village, body }, wording::notice_sent).await
         }

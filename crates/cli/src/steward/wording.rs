@@ -1,28 +1,48 @@
 //! The desk's answers in plain words.
 
-use harrow_daemon::api::steward::forms::{Audit, Entry, Member, Overview, Relay, Report, Vitals, Witness};
+use harrow_daemon::api::steward::forms::{
+    Audit, Entry, Leaving, Member, Overview, Relay, Report, Vitals, Witness,
+};
 use harrow_daemon::money;
 
 use crate::member::handset::lines;
 
-pub fn entry(Entry { number, kind, name, limit, witnesses, in_force }: &Entry) -> String {
+pub fn entry(Entry { number, kind, name, limit, count, witnesses, in_force }: &Entry) -> String {
     let limit = limit.map_or(String::new(), |limit| format!(", limit {}", money::show(limit)));
+    let count = count.map_or(String::new(), |count| format!(", for {count} more"));
     let state = if *in_force { "in force" } else { "on its way" };
-    format!("amendment {number}: {kind} {name}{limit}: {state}, held by {witnesses} of 7 witnesses")
+    format!("amendment {number}: {kind} {name}{limit}{count}: {state}, held by {witnesses} of 7 witnesses")
 }
 
 pub fn notice_sent(_: &Overview) -> String {
     "the notice is on its way".into()
 }
 
-pub fn overview(Overview { exchange, amendments, vacancies, .. }: &Overview) -> String {
+pub fn overview(
+    Overview { exchange, amendments, vacancies, room_left, spare_relays, .. }: &Overview,
+) -> String {
     let vacancies: Vec<_> = vacancies.iter().map(|(spot, count)| format!("{count} at {spot}")).collect();
     let vacancies = if vacancies.is_empty() { "none".into() } else { vacancies.join(", ") };
-    format!("{exchange}\n{}\nvacancies: {vacancies}", lines(amendments, entry))
+    format!(
+        "{exchange}\n{}\nvacancies: {vacancies}\nnumbers are left for {room_left} more vacancies and {spare_relays} more relays",
+        lines(amendments, entry)
+    )
 }
 
-pub fn member(Member { member, village, limit, frozen }: &Member) -> String {
-    format!("{member}, {village}: limit {}{}", money::show(*limit), if *frozen { ", FROZEN" } else { "" })
+pub fn member(Member { member, village, limit, frozen, left, leaving }: &Member) -> String {
+    let state = match *leaving {
+        _ if *left => return format!("{member}, {village}: has left"),
+        Some(Leaving { balance: Some(balance), .. }) if balance != 0 => {
+            format!(", CANNOT LEAVE at {}: undo it, let them settle, and begin again", money::show(balance))
+        }
+        Some(Leaving { wards_left, .. }) => format!(", leaving: waiting for {wards_left} of the wards"),
+        None => String::new(),
+    };
+    format!(
+        "{member}, {village}: limit {}{}{state}",
+        money::show(*limit),
+        if *frozen { ", FROZEN" } else { "" }
+    )
 }
 
 pub fn relay(Relay { relay, village, awaited, report, vitals, .. }: &Relay) -> String {

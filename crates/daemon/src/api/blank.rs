@@ -87,9 +87,15 @@ pub fn routes(
 
 impl Blank {
     /// Empty until the first words say whose handset this is to be.
-    fn household(&self) -> &[MemberId] {
-        let first = self.seeds.keys().next();
-        first.map_or(&[], |&first| &self.charter.handset(self.charter.member(first).handset).members)
+    fn household(&self) -> Vec<MemberId> {
+        let handset = self.seeds.keys().next().map(|&first| self.charter.member(first).handset);
+        handset.into_iter().flat_map(|handset| self.charter.residents(handset)).collect()
+    }
+
+    /// The keys of the first so many of the household.
+    fn keys(&self, count: usize) -> Keys {
+        let key = |member| Some((self.name(member), *self.seeds.get(&member)?));
+        self.household().into_iter().take(count).filter_map(key).collect()
     }
 
     fn name(&self, member: MemberId) -> String {
@@ -112,7 +118,7 @@ impl Blank {
 
     fn door(&self) -> Door {
         let resident = |own| Resident { member: self.name(own), has_pin: self.seeds.contains_key(&own) };
-        let members = self.household().iter().copied().map(resident).collect();
+        let members = self.household().into_iter().map(resident).collect();
         Door { exchange: self.charter.name.clone(), blank: true, members, clock: self.clock }
     }
 }
@@ -160,10 +166,13 @@ async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Doo
             "everyone who shared the handset must enter their recovery words first",
         ));
     }
-    let keys: Keys = blank.seeds.iter().map(|(&member, &seed)| (blank.name(member), seed)).collect();
+    let keys = blank.keys(blank.seeds.len());
     if !file.is_empty() {
-        let mut disk =
-            backup::open(&file, &keys).map_err(|error| Problem::invalid(format!("backup: {error}")))?;
+        // It may be from before the last of them joined.
+        let earlier =
+            || (1..blank.seeds.len()).find_map(|count| backup::open(&file, &blank.keys(count)).ok());
+        let disk = backup::open(&file, &keys).or_else(|error| earlier().ok_or(error));
+        let mut disk = disk.map_err(|error| Problem::invalid(format!("backup: {error}")))?;
         harrow_node::mark_as_restored(&mut disk)
             .map_err(|error| Problem::invalid(format!("backup: {error}")))?;
         let rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());

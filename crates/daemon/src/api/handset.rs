@@ -39,6 +39,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(account::routes())
         .merge(super::recent::routes())
         .merge(locks::routes())
+        .merge(super::lodger::routes())
         .merge(phones::routes(pairing).route_layer(unlocked))
         .merge(steward::routes())
         .merge(texts::routes())
@@ -56,7 +57,7 @@ async fn directory(caller: Caller) -> Json<Vec<String>> {
 }
 
 async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
-    let (members, sees, charter) = (caller.members.clone(), caller.sees(), caller.charter());
+    let (members, sees, charter) = (caller.members(), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
         let seen = members.into_iter().filter(|&own| sees(own));
         // After a start the disk may be old or empty, and this form has no room for "not yet checked".
@@ -144,7 +145,7 @@ async fn feed(
     // Only now, since a member may have locked the handset during the wait.
     let caller = Caller::from_request_parts(&mut request, &home).await?;
     let sees = caller.sees();
-    let sees_all = caller.members.iter().all(|&own| sees(own));
+    let sees_all = caller.members().iter().all(|&own| sees(own));
     let ask = move |turn: Turn<Handset>| {
         let mut notices =
             turn.store.notices_after(after, if sees_all { FEED_PAGE_NOTICES } else { usize::MAX })?;

@@ -22,7 +22,8 @@ pub struct Household {
     /// As the node had it at the last request.
     pub charter: Mutex<Arc<Charter>>,
     /// Those whose keys are on this handset.
-    pub members: Vec<MemberId>,
+    pub members: Mutex<Vec<MemberId>>,
+    pub is_guest: bool,
     pub folder: Folder,
     pub clock: Clock,
     pub pins: Mutex<Pins>,
@@ -31,6 +32,10 @@ pub struct Household {
 impl Household {
     pub(super) fn charter(&self) -> Arc<Charter> {
         hold(&self.charter).clone()
+    }
+
+    pub(super) fn members(&self) -> Vec<MemberId> {
+        hold(&self.members).clone()
     }
 
     pub(super) fn pins(&self) -> MutexGuard<'_, Pins> {
@@ -59,7 +64,7 @@ impl Household {
     /// The member of this handset whom `field` names. A handset with one member needs no name.
     pub(super) fn resident(&self, field: &str, name: Option<&str>) -> Result<MemberId, Problem> {
         let named = name.map(|name| self.anyone(field, name)).transpose()?;
-        match (named, self.members.as_slice()) {
+        match (named, self.members().as_slice()) {
             (Some(member), members) if members.contains(&member) => Ok(member),
             (None, &[only]) => Ok(only),
             (_, members) => {
@@ -117,7 +122,7 @@ impl FromRequestParts<Arc<Household>> for Caller {
         let holder = |key: &[u8]| pins.holder(key, Clock::unix_now().as_secs()).ok_or_else(locked);
         let session = request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?;
         let is_unlocked = |&own: &MemberId| session.map_or(!pins.has(own), |holder| holder == own);
-        let unlocked: Vec<_> = home.members.iter().copied().filter(is_unlocked).collect();
+        let unlocked: Vec<_> = home.members().into_iter().filter(is_unlocked).collect();
         if unlocked.is_empty() { Err(locked()) } else { Ok(Self { home: home.clone(), unlocked, session }) }
     }
 }

@@ -67,7 +67,7 @@ pub fn routes() -> Router<Arc<Household>> {
 
 async fn door(State(home): Home) -> Json<Door> {
     let resident = |&own| Resident { member: home.name(own), has_pin: home.pins().has(own) };
-    let (exchange, members) = (home.charter().name.clone(), home.members.iter().map(resident).collect());
+    let (exchange, members) = (home.charter().name.clone(), home.members().iter().map(resident).collect());
     Json(Door { exchange, blank: false, members, clock: home.clock })
 }
 
@@ -100,7 +100,11 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
 
 async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
     let disk = caller.handle.ask(|turn| turn.store.disk()).await??;
-    Ok(backup::seal(&disk, &caller.folder.keys()?))
+    // A member who has left has taken their words with them.
+    let charter = caller.charter();
+    let is_needed = |name: &str| charter.named(name).is_none_or(|member| !charter.has_left(member));
+    let (all, needed) = (caller.folder.keys()?, caller.folder.keys()?.only(is_needed));
+    Ok(backup::seal(&disk, if needed.seeds().next().is_some() { &needed } else { &all }))
 }
 
 fn admit(home: &Household, knock: &Knock) -> Result<MemberId, Problem> {

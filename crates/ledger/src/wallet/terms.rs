@@ -48,12 +48,15 @@ impl Purse {
 
     /// A payment that was signed before a curb was heard of is let go, if the witnesses still allow that.
     pub(super) fn release_if_curbed(&mut self, turn: &mut Turn) {
-        let is_curbed = turn.charter.is_frozen(self.member) || !turn.charter.limits(self.member).is_empty();
-        let payment = self.account.signed.filter(|order| is_curbed && order.payment().is_some());
-        let (Some(order), Some((request, _))) = (payment, self.payments.first_in_line()) else { return };
-        if self.is_surely_too_much(turn, order.amount()) {
+        let is_curbed =
+            |payee| turn.charter.bars(self.member, payee) || !turn.charter.limits(self.member).is_empty();
+        let payment = self.account.signed.and_then(|order| order.payment()).filter(|it| is_curbed(it.0));
+        let (Some((payee, amount)), Some((request, _))) = (payment, self.payments.first_in_line()) else {
+            return;
+        };
+        if self.is_surely_refused(turn, payee, amount.into()) {
             self.release(turn, request);
-        } else if order.amount() - self.credit_left(turn) > self.till.at_least() {
+        } else if i128::from(amount) - self.credit_left(turn) > self.till.at_least() {
             self.till.hurry_uncertain(turn);
         }
     }

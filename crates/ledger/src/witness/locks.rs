@@ -357,9 +357,14 @@ impl Locks {
         names.into_iter().flat_map(fewest).chain(self.open.values().filter_map(|open| open.opening)).collect()
     }
 
+    /// The orders that it has voted for at open numbers.
+    pub fn voted(&self) -> impl Iterator<Item = &Order> {
+        self.open.values().flat_map(Open::orders)
+    }
+
     /// The most that the votes at open numbers could yet bring `payee`.
     pub fn voted_to(&self, payee: MemberId) -> i128 {
-        let payments = self.open.values().flat_map(Open::orders).filter_map(Order::payment);
+        let payments = self.voted().filter_map(Order::payment);
         payments.filter(|(to, _)| *to == payee).map(|(_, amount)| i128::from(amount)).sum()
     }
 }

@@ -14,6 +14,7 @@ pub(crate) mod locks;
 mod lying;
 mod means;
 mod nudges;
+pub(crate) mod position;
 mod statements;
 mod supplies;
 mod telling;

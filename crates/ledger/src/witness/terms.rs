@@ -1,6 +1,6 @@
 //! What the steward's word means to a witness.
 //!
-//! A lower limit, or a freeze, is a *curb*: a witness that has heard of it votes for no new payment that
+//! A lower limit, a freeze or a member's leaving is a *curb*: a witness that has heard of it votes for no new payment that
 //! goes against it. Turning an order down is always safe, so a curb needs no agreement on when it began.
 //! But a payment that is half done must still be possible to finish, and a balance that is already lower
 //! must stay lawful. So the limit that *binds* comes down only at a number of the account, by a deed that
@@ -50,7 +50,9 @@ impl Books {
         let standing_under = |limit| self.standing(payer, limit);
         let standing = match deed {
             Deed::Pay { .. } if is_under_way => standing_under(binding),
-            Deed::Pay { .. } if charter.is_frozen(payer) => Standing { room: -1, ..standing_under(binding) },
+            Deed::Pay { payee, .. } if charter.bars(payer, payee) => {
+                Standing { room: -1, ..standing_under(binding) }
+            }
             Deed::Pay { .. } => standing_under(binding.min(charter.member(payer).credit_limit)),
             Deed::Void(_) => standing_under(binding),
             Deed::Heed { amendment, limit } if charter.limits(payer).contains(&(amendment, limit)) => {

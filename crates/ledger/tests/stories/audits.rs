@@ -36,7 +36,7 @@ fn forge(orders: &[Order]) -> Exchange {
 fn verdicts(orders: &[Order]) -> [(i128, String); 2] {
     let exchange = forge(orders);
     let held: Vec<_> = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).collect();
-    let by_desk = reckon(&exchange.charter, Stamp::at(exchange.now), &BTreeMap::new(), held.iter());
+    let by_desk = reckon(&exchange.charter, Stamp::at(exchange.now), &[], &BTreeMap::new(), held.iter());
     let by_disks = exchange.audit();
     [(by_disks.balances, by_disks.findings), (by_desk.balances, by_desk.findings)]
         .map(|(balances, findings)| (balances.values().sum(), findings.join("\n")))

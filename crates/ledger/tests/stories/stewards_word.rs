@@ -3,7 +3,7 @@
 use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::{Amendment, Change, Move, Steward};
+use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward};
 use harrow_charter::{Address, Charter, HandsetId};
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
@@ -247,4 +247,28 @@ fn a_payment_to_a_vacancy_is_certified_only_once_someone_fills_it() {
     amend(&mut exchange, Change::Admit { member, name, limit: amount(0), application }, &[]);
     press(&mut exchange, order, &secret(ANN));
     assert_eq!(exchange.audit().payments, 1);
+}
+
+fn ben_leaves() -> Change {
+    Change::Membership { member: BEN, membership: Membership::Leaving }
+}
+
+#[test]
+fn witnesses_vote_for_no_new_payment_to_a_member_who_is_leaving() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    amend(&mut exchange, ben_leaves(), &[]);
+    press(&mut exchange, pays_ben(0, 100), &secret(ANN));
+    assert_eq!(exchange.audit().payments, 0);
+}
+
+#[test]
+fn a_payment_that_its_payees_leaving_catches_half_done_is_finished_or_released() {
+    for (voters, outcome) in [(2, Released), (4, Completed)] {
+        let mut exchange = exchange();
+        let request = half_done(&mut exchange, voters, 800);
+        amend(&mut exchange, ben_leaves(), &[]);
+        exchange.settle();
+        assert_eq!(exchange.outcome(request), Some(outcome), "with {voters} votes");
+    }
 }

@@ -58,15 +58,18 @@ impl Fairness {
 
     /// Charges a frame to the member who sent it. `proof` is the place of this relay's among its proofs.
     pub fn charge(&mut self, charter: &Charter, now: Time, frame: &Opened, proof: usize) -> Standing {
-        let member = match frame.speaker {
+        // A handset may lack the key of someone who has joined its household, or left it.
+        let household = match &frame.speaker {
             Speaker::Relay { .. } => return Standing::Within,
-            Speaker::Handset { id, .. } => charter.handset(id).members.first().copied(),
-            Speaker::Guest { member, .. } => Some(member),
+            Speaker::Handset { id, .. } => charter.handset(*id).members.as_slice(),
+            Speaker::Guest { member, .. } => core::slice::from_ref(member),
         };
-        let Some(member) = member else { return Standing::Refused };
+        let Some(&member) = household.first() else { return Standing::Refused };
         let pieces = &frame.body.pieces;
-        let expected = self.proofs.make(member, &charter.member(member).key, frame.ticks, digest(pieces));
-        if frame.body.proofs.get(proof) != Some(&expected) && !cfg!(fuzzing) {
+        let mut expected = household
+            .iter()
+            .map(|&it| self.proofs.make(it, &charter.member(it).key, frame.ticks, digest(pieces)));
+        if !expected.any(|expected| frame.body.proofs.get(proof) == Some(&expected)) && !cfg!(fuzzing) {
             // A handset that hears no other relay can learn of this one's new key only by asking it.
             let is_question = |(_, piece): &(Hop, Piece)| piece.to == End::Relay(self.id);
             let may_ask = charter.was_replaced(self.id) && pieces.iter().any(is_question);

@@ -91,7 +91,7 @@ impl Relay {
     pub fn new(mut core: Core, id: RelayId, secret: Secret, start: Start, now: Time) -> Self {
         Self {
             id,
-            whereabouts: Whereabouts::new(core.atlas.charter().handsets.len() + GUESTS_MAX),
+            whereabouts: Whereabouts::new(core.atlas.charter().capacity().handsets + GUESTS_MAX),
             travel: Travel::default(),
             fairness: Fairness::new(id, secret.clone()),
             posers: Posers::new(id, secret),

@@ -74,9 +74,7 @@ impl Hop {
     /// A relay is named by its place among those that hear the speaker, and a taker among those that hear the echo.
     fn emit(self, atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, out: &mut Writer) {
         let emit_relay = |from: SiteId, relay: RelayId, out: &mut Writer| {
-            let links = atlas.relay_links(from);
-            let place = links.iter().position(|link| link.to == relay.into());
-            out.index(place.expect("routes follow the survey's links"), links.len());
+            emit_listed(atlas, relay, linked(atlas, from), out);
         };
         out.flag(matches!(self, Self::Relay { .. }));
         let (near, far) = match self {
@@ -88,8 +86,7 @@ impl Hop {
                     return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
                 };
                 for taker in takers.iter() {
-                    let place = hearers.iter().position(|hearer| hearer.relay == taker);
-                    out.index(place.expect("takers are among an echo's hearers"), hearers.len());
+                    emit_listed(atlas, taker, hearers.iter().map(|hearer| hearer.relay), out);
                 }
                 return;
             }
@@ -115,18 +112,49 @@ impl Hop {
             } else if !input.flag()? {
                 return Ok(Self::All);
             }
-            let (links, count) = (atlas.relay_links(speaker), input.index(Takers::MAX)? + 1);
+            let count = input.index(Takers::MAX)? + 1;
             let taker = |_| match echo.map(|echo| atlas.crowds.hearers(echo.spot)) {
-                Some(hearers) => Ok(hearers[input.index(hearers.len())?].relay),
-                None => Ok(RelayId(links[input.index(links.len())?].to.0)),
+                Some(hearers) => parse_listed(atlas, hearers.iter().map(|hearer| hearer.relay), input),
+                None => parse_listed(atlas, linked(atlas, speaker), input),
             };
             return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
         }
-        let links = atlas.relay_links(speaker);
-        let near = RelayId(links[input.index(links.len())?].to.0);
-        let far = if input.flag()? { Some(RelayId(links[input.index(links.len())?].to.0)) } else { None };
+        let near = parse_listed(atlas, linked(atlas, speaker), input)?;
+        let far =
+            if input.flag()? { Some(parse_listed(atlas, linked(atlas, speaker), input)?) } else { None };
         Ok(Self::Relay { near, far })
     }
+}
+
+/// The relays that hear a speaker. An added relay may name any, since a node that lags does not know its links.
+fn linked(atlas: &Atlas, speaker: SiteId) -> impl Iterator<Item = RelayId> + Clone {
+    let is_added = atlas.relay_at(speaker).is_some_and(|it| it.index() >= atlas.charter().founded().relays);
+    let (all, links) = if is_added { (speaker.0, &[][..]) } else { (0, atlas.relay_links(speaker)) };
+    (0..all).chain(links.iter().map(|link| link.to.0)).map(RelayId)
+}
+
+/// The founding relays of a list, and then every later number, so that all editions count the same choices.
+fn choices(
+    atlas: &Atlas,
+    list: impl Iterator<Item = RelayId> + Clone,
+) -> impl Iterator<Item = RelayId> + Clone {
+    let (founded, capacity) = (atlas.charter().founded().relays, atlas.charter().capacity().relays);
+    list.take_while(move |relay| relay.index() < founded).chain((founded..capacity).map(RelayId::at))
+}
+
+fn emit_listed(atlas: &Atlas, relay: RelayId, list: impl Iterator<Item = RelayId> + Clone, out: &mut Writer) {
+    let choices = choices(atlas, list);
+    let place = choices.clone().position(|it| it == relay);
+    out.index(place.expect("routes follow the survey's links"), choices.count());
+}
+
+fn parse_listed(
+    atlas: &Atlas,
+    list: impl Iterator<Item = RelayId> + Clone,
+    input: &mut Reader,
+) -> Result<RelayId, Malformed> {
+    let mut choices = choices(atlas, list);
+    choices.nth(input.index(choices.clone().count())?).ok_or(Malformed)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

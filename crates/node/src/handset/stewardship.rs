@@ -32,10 +32,16 @@ impl Handset {
         }
     }
 
-    /// For the steward's handset, straight after its start. Anywhere else, nobody would heed the desk.
+    /// Straight after the start, for each key that is the steward's or has been offered as that.
     pub fn open_desk(&mut self, now: Time, secret: Secret, disk: &Disk, start: Start) -> Result<(), Damaged> {
-        self.desk = Some(self.chassis.with_turn(now, |turn| Desk::new(turn, secret, disk, start))?);
-        Ok(())
+        let Some(Address::Handset(own)) = self.chassis.own_address else { return Ok(()) };
+        self.chassis.with_turn(now, |turn| {
+            match &mut self.desk {
+                Some(desk) => desk.add_key(turn, secret),
+                None => self.desk = Some(Desk::new(turn, own, secret, disk, start)?),
+            }
+            Ok(())
+        })
     }
 
     pub fn desk(&self) -> Option<&Desk> {
@@ -61,12 +67,22 @@ impl Handset {
             reader.handle_message(turn, from, message)
         });
         self.adopt(now, amended);
+        if let Some(task) = self.desk.as_ref().and_then(|desk| desk.poll_task(self.charter())) {
+            self.handle_task(now, task).expect("a desk sets itself only tasks that it can do");
+        }
     }
 
     fn adopt(&mut self, now: Time, amended: Option<Charter>) {
         let Some(charter) = amended else { return };
         self.chassis.adopt(charter);
         let charter = self.charter().clone();
+        if let (Some(reader), Some(amendment)) = (&mut self.reader, charter.amendments().last()) {
+            reader.note(amendment, &charter);
+            self.chassis.met = self.chassis.met.take().or(reader.minds_peers().then(Vec::new));
+        }
+        if let Some(desk) = &mut self.desk {
+            self.chassis.with_turn(now, |turn| desk.handle_amendment(turn));
+        }
         self.with_post(now, |post| post.adopt(charter));
         self.chassis.with_turn(now, |turn| self.wallet.handle_amendment(turn));
     }
@@ -74,7 +90,9 @@ impl Handset {
     /// Tells the reader of whatever suggests that this handset, or another, lacks an amendment.
     pub(super) fn brief_reader(&mut self, now: Time) {
         let Some(reader) = &mut self.reader else { return };
-        reader.watch_wallet(now, self.wallet.is_settled());
+        let is_heir =
+            self.desk.as_ref().is_some_and(|desk| desk.awaits_handover(self.chassis.atlas.charter()));
+        reader.watch(now, is_heir || !self.wallet.is_settled());
         self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
         if self.chassis.verifier.take_failure() {
             self.refresh_charter(now);

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, RelayId, SEATS, WardId};
+use harrow_charter::{Charter, MemberId, RelayId, SEATS, WardId};
 use harrow_ledger::message::{LOG_END, Position};
 use harrow_ledger::papers::{
     Certificate, ClosedBooks, Closing, Copying, Record, RecordKey, Seat, Stamp, Wire,
@@ -73,6 +73,8 @@ pub struct Auditor {
     closed: BTreeMap<WardId, ClosedBooks>,
     /// The audit is of all that was stamped before this.
     moment: Option<Stamp>,
+    /// Those who had left when it began.
+    had_left: Vec<MemberId>,
     visits: BTreeMap<WardId, Visit>,
     /// What each witness said of its books as of that moment.
     summaries: BTreeMap<(WardId, Seat), Summary>,
@@ -84,6 +86,7 @@ impl Auditor {
             pile: PILE.load(disk)?,
             closed: CLOSED.load(disk)?,
             moment: None,
+            had_left: Vec::new(),
             visits: BTreeMap::new(),
             summaries: BTreeMap::new(),
         })
@@ -93,6 +96,8 @@ impl Auditor {
     pub fn begin(&mut self, turn: &Turn) {
         if self.visits.is_empty() {
             self.moment = Some(Stamp::at(turn.now - SETTLING));
+            self.had_left =
+                turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
             self.summaries.clear();
             let first = |ward| (WardId::at(ward), Visit::new(0, self.moment(), turn.now));
             self.visits = (0..turn.charter.wards.len()).map(first).collect();
@@ -228,7 +233,7 @@ impl Auditor {
     }
 
     pub fn reckon(&self, charter: &Charter) -> Option<Audit> {
-        let mut audit = reckon(charter, self.moment?, &self.closed, self.pile.values());
+        let mut audit = reckon(charter, self.moment?, &self.had_left, &self.closed, self.pile.values());
         audit.is_finished = self.visits.is_empty();
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
             let proven = self.settled(ward, self.moment());

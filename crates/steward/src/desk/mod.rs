@@ -1,6 +1,7 @@
 //! The steward's own part, which runs on a handset beside its [`Reader`].
 
 mod auditor;
+mod departures;
 mod notices;
 mod reckoning;
 mod reports;
@@ -11,12 +12,14 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
-use harrow_charter::{Address, Charter, QUORUM, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Membership, NewRelay};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, QUORUM, RelayId, SiteId, Urgency, WardId};
 use harrow_ledger::Turn;
 
 use self::auditor::Auditor;
+pub use self::departures::Departure;
+use self::departures::Departures;
 use self::notices::Notices;
 pub use self::reckoning::{Audit, Entry, Verdict, reckon};
 use self::reports::Reports;
@@ -61,6 +64,8 @@ pub enum TaskError {
     BadNotice,
     #[error("the last notice has not reached the relays yet: wait for it to leave")]
     NoticeWaiting,
+    #[error("the wards have not shown that the balance is at rest at zero: wait for that")]
+    NotAtZero,
 }
 
 /// How far an amendment has got.
@@ -87,8 +92,13 @@ impl Asker {
     }
 }
 
+/// A desk is silent unless the charter names its handset, and one of its keys, as the steward's.
 pub struct Desk {
+    handset: HandsetId,
+    keys: Vec<(PublicKey, Secret)>,
+    in_office: Option<PublicKey>,
     asker: Asker,
+    departures: Departures,
     reports: Reports,
     vitals: BTreeMap<RelayId, Sample>,
     auditor: Auditor,
@@ -96,14 +106,78 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(turn: &mut Turn, secret: Secret, disk: &Disk, start: Start) -> Result<Self, Damaged> {
-        Ok(Self {
+    pub fn new(
+        turn: &mut Turn,
+        handset: HandsetId,
+        secret: Secret,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Self, Damaged> {
+        let mut desk = Self {
+            handset,
+            keys: [(secret.enrol().key, secret.clone())].into(),
+            in_office: None,
             asker: Asker { secret, serial: 0 },
+            departures: Departures::default(),
             reports: Reports::load(turn, disk, start)?,
             vitals: VITALS.load(disk)?,
             auditor: Auditor::load(disk)?,
             notices: Notices::load(disk)?,
-        })
+        };
+        desk.in_office = desk.appointed_key(turn.charter).map(|(key, _)| key.clone());
+        desk.departures.follow(turn);
+        Ok(desk)
+    }
+
+    /// Another key, to which the stewardship has been handed or may be.
+    pub fn add_key(&mut self, turn: &Turn, secret: Secret) {
+        let key = secret.enrol().key;
+        self.keys.retain(|(known, _)| *known != key);
+        self.keys.push((key, secret));
+        self.handle_amendment(turn);
+    }
+
+    fn appointed_key(&self, charter: &Charter) -> Option<&(PublicKey, Secret)> {
+        let steward = charter.steward().filter(|steward| steward.handset == self.handset)?;
+        self.keys.iter().find(|(key, _)| *key == steward.key)
+    }
+
+    pub fn is_in_office(&self) -> bool {
+        self.in_office.is_some()
+    }
+
+    /// Whether it has offered a key that has yet to be taken up.
+    pub fn awaits_handover(&self, charter: &Charter) -> bool {
+        self.keys.iter().any(|(key, _)| !charter.has_had_steward(key))
+    }
+
+    /// After the handset has taken up an amended charter, whoever signed it.
+    pub fn handle_amendment(&mut self, turn: &Turn) {
+        let appointed = self.appointed_key(turn.charter).cloned();
+        let before = core::mem::replace(&mut self.in_office, appointed.as_ref().map(|(key, _)| key.clone()));
+        if let Some((_, secret)) = appointed.filter(|_| before != self.in_office) {
+            // Like a desk that has restarted, it signs nothing until its witnesses answer to the new key.
+            self.asker.secret = secret;
+            self.reports.begin(turn, Start::Restart);
+        }
+        self.reports.enrol_relays(turn);
+        self.departures.follow(turn);
+    }
+
+    /// What the desk has to do of its own accord: to record that a member who is at zero has left.
+    pub fn poll_task(&self, charter: &Charter) -> Option<Task> {
+        let (member, _) =
+            charter.leavers().find(|&(member, _)| self.may_go(member) && self.is_ready(charter))?;
+        Some(Task::Amend(Change::Membership { member, membership: Membership::Left }))
+    }
+
+    fn may_go(&self, member: MemberId) -> bool {
+        self.departure(member) == Some(Departure::Settled { balance: 0 })
+    }
+
+    /// `None` unless the member is leaving.
+    pub fn departure(&self, member: MemberId) -> Option<Departure> {
+        self.departures.of(member)
     }
 
     /// Returns the charter if the task amended it.
@@ -114,6 +188,7 @@ impl Desk {
         task: Task,
     ) -> Result<Option<Charter>, TaskError> {
         match task {
+            _ if !self.is_in_office() => return Err(TaskError::NotTheSteward),
             Task::Amend(change) => return self.amend(turn, reader, change).map(Some),
             Task::Announce { village, body } => {
                 let notice = self.notices.issue(turn, &self.asker.secret, village, body)?;
@@ -134,15 +209,19 @@ impl Desk {
         {
             return Err(TaskError::SeatChanging(turn.charter.relay_name(other).into()));
         }
+        if matches!(change, Change::Membership { member, membership: Membership::Left } if !self.may_go(member))
+        {
+            return Err(TaskError::NotAtZero);
+        }
         let amendment = Amendment::sign(change, &self.asker.secret, turn.charter);
         let charter = accept(turn, &amendment)?;
-        reader.gossip.call(Address::Relay(own_relay(&charter)), turn.now);
-        if let Change::Limit { member, .. } | Change::Freeze { member, .. } = amendment.change
-            && Some(charter.member(member).handset) != charter.steward().map(|steward| steward.handset)
+        // By the charter before it, since a relay that it adds is not on its roof yet.
+        reader.gossip.call(Address::Relay(own_relay(turn.charter)), turn.now);
+        if let Some(handset) = handset_concerned(&amendment.change, &charter).filter(|&it| it != self.handset)
         {
-            reader.gossip.call(Address::Handset(charter.member(member).handset), turn.now + CRY_WAIT);
+            reader.gossip.call(Address::Handset(handset), turn.now + CRY_WAIT);
         }
-        self.reports.follow(turn, &amendment);
+        self.reports.follow(turn, &amendment, &charter);
         Ok(charter)
     }
 
@@ -190,6 +269,9 @@ impl Desk {
                     self.level_with(turn, reader, relay, report.edition);
                 }
             }
+            Answer::Position { member, since, ward, position } => {
+                self.departures.hear(turn.charter, relay, (member, since, ward), position)
+            }
             Answer::Books(ref page) => self.auditor.hear(turn, relay, serial, page),
             Answer::Totals { ward, until, page, ref bytes } => {
                 self.auditor.hear_totals(turn, relay, ward, until, page, bytes)
@@ -211,12 +293,14 @@ impl Desk {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.notices.handle_timeout(turn);
+        self.departures.handle_timeout(turn, &mut self.asker);
         self.reports.handle_timeout(turn, &mut self.asker);
         self.auditor.handle_timeout(turn, &mut self.asker);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.notices.due(), self.reports.due(), self.auditor.due()].into_iter().flatten().min()
+        let dues = [self.notices.due(), self.departures.due(), self.reports.due(), self.auditor.due()];
+        dues.into_iter().flatten().min().filter(|_| self.is_in_office())
     }
 
     pub fn progress(&self, amendment: &Amendment, charter: &Charter) -> Progress {
@@ -230,7 +314,9 @@ impl Desk {
         };
         let fewest = wards_concerned(&amendment.change, charter).into_iter().map(holders).min();
         let has_woken = match amendment.change {
-            Change::Replace { relay, .. } => self.reports.has_woken(relay, amendment.number),
+            Change::Replace { relay, .. } | Change::AddRelay(NewRelay { relay, .. }) => {
+                self.reports.has_woken(relay, amendment.number)
+            }
             _ => true,
         };
         Progress {
@@ -241,7 +327,7 @@ impl Desk {
 
     /// Whether amendments can be signed.
     pub fn is_ready(&self, charter: &Charter) -> bool {
-        self.reports.is_level(charter)
+        self.is_in_office() && self.reports.is_level(charter)
     }
 
     /// The relay's last report, and when it came.
@@ -278,12 +364,30 @@ fn own_relay(charter: &Charter) -> RelayId {
     charter.steward().map_or(RelayId(0), |steward| keeper(charter, charter.handset(steward.handset).home))
 }
 
+/// The handset that should not have to find out about a change for itself.
+fn handset_concerned(change: &Change, charter: &Charter) -> Option<HandsetId> {
+    match *change {
+        Change::Limit { member, .. }
+        | Change::Freeze { member, .. }
+        | Change::Join { member, .. }
+        | Change::Membership { member, membership: Membership::Leaving | Membership::Staying } => {
+            Some(charter.member(member).handset)
+        }
+        Change::HandOver(ref successor) => Some(successor.handset),
+        _ => None,
+    }
+}
+
 /// The wards whose witnesses must know of a change for it to take effect.
 fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId> {
     match *change {
-        Change::Admit { member, .. } | Change::Limit { member, .. } | Change::Freeze { member, .. } => {
-            [charter.member(member).ward].into()
-        }
+        Change::Admit { member, .. }
+        | Change::Limit { member, .. }
+        | Change::Freeze { member, .. }
+        | Change::Join { member, .. }
+        | Change::Membership { member, .. } => [charter.member(member).ward].into(),
+        Change::MakeRoom { ward, .. } => [ward].into(),
+        Change::AddRelay(_) | Change::HandOver(_) => own_ward(charter).into_iter().collect(),
         Change::Move(ref it) => [charter.member(it.member).ward].into(),
         Change::Replace { relay, .. } => (0..charter.wards.len())
             .map(WardId::at)

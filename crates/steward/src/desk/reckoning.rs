@@ -65,6 +65,7 @@ impl Audit {
 pub fn reckon<'a>(
     charter: &Charter,
     moment: Stamp,
+    had_left: &[MemberId],
     closed: &BTreeMap<WardId, ClosedBooks>,
     certificates: impl Iterator<Item = &'a Certificate>,
 ) -> Audit {
@@ -126,6 +127,10 @@ pub fn reckon<'a>(
             findings.push(format!("{} stands below their limit", name(member)));
         }
     }
+    // An audit that began before they left may lack their last payments.
+    let gone = balances.iter().filter(|&(member, &balance)| balance != 0 && had_left.contains(member));
+    findings
+        .extend(gone.map(|(&member, _)| format!("{} has left with a balance: let them stay", name(member))));
     Audit {
         as_of: moment.time(),
         is_finished: false,

@@ -54,14 +54,26 @@ pub struct Reports {
 
 impl Reports {
     pub fn load(turn: &mut Turn, disk: &Disk, start: Start) -> Result<Self, Damaged> {
+        let mut reports = Self { heard: HEARD.load(disk)?, rounds: Vec::new(), may_lag: false };
+        reports.begin(turn, start);
+        Ok(reports)
+    }
+
+    /// At the desk's start, and when its key comes into office.
+    pub fn begin(&mut self, turn: &Turn, start: Start) {
+        (self.rounds, self.may_lag) = (Vec::new(), start == Start::Restart);
+        self.enrol_relays(turn);
+        if let Some(ward) = own_ward(turn.charter).filter(|_| self.may_lag) {
+            turn.charter.ward(ward).seats.into_iter().for_each(|seat| self.ask_by(seat, turn.now));
+        }
+    }
+
+    /// Gives a round to each relay in service that has none.
+    pub fn enrol_relays(&mut self, turn: &Turn) {
         let first =
             |place| Round { due: turn.now + FIRST_PACE * place, tries: 0, since: None, is_fresh: false };
-        let rounds = (1..).map(first).take(turn.charter.relays.len()).collect();
-        let mut reports = Self { heard: HEARD.load(disk)?, rounds, may_lag: start == Start::Restart };
-        if let Some(ward) = own_ward(turn.charter).filter(|_| reports.may_lag) {
-            turn.charter.ward(ward).seats.into_iter().for_each(|seat| reports.ask_by(seat, turn.now));
-        }
-        Ok(reports)
+        let missing = turn.charter.relays_in_service().skip(self.rounds.len()).count();
+        self.rounds.extend((1..).map(first).take(missing));
     }
 
     fn ask_by(&mut self, relay: RelayId, at: Time) {
@@ -76,9 +88,9 @@ impl Reports {
     }
 
     /// Asks those whom the amendment concerns until they hold it.
-    pub fn follow(&mut self, turn: &mut Turn, amendment: &Amendment) {
+    pub fn follow(&mut self, turn: &mut Turn, amendment: &Amendment, amended: &Charter) {
         let at = after_patience(turn, SPREADING);
-        for ward in wards_concerned(&amendment.change, turn.charter) {
+        for ward in wards_concerned(&amendment.change, amended) {
             turn.charter.ward(ward).seats.into_iter().for_each(|seat| self.ask_by(seat, at));
         }
         if let Change::Replace { relay, .. } = amendment.change {
@@ -90,7 +102,7 @@ impl Reports {
 
     /// Says whether the report answers an open question.
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, report: Report) -> bool {
-        let round = &mut self.rounds[relay.index()];
+        let Some(round) = self.rounds.get_mut(relay.index()) else { return false };
         if round.since.take_if(|since| *since <= serial).is_none() {
             return false;
         }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use harrow_base::Time;
-use harrow_charter::stewardship::{Amendment, Change};
-use harrow_charter::{Charter, MemberId, RelayId};
+use harrow_charter::stewardship::{Amendment, Change, Membership};
+use harrow_charter::{Charter, MemberId, RelayId, SiteId};
 use harrow_steward::Desk;
-use harrow_steward::desk::{self, Verdict};
+use harrow_steward::desk::{self, Departure, Verdict};
 use harrow_steward::vitals::{Sample, own_version};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +82,10 @@ pub struct Overview {
     pub villages: Vec<String>,
     /// How many more members each spot has room for.
     pub vacancies: BTreeMap<String, usize>,
+    /// Every spot, and how many more vacancies and relays the exchange has numbers for.
+    pub spots: Vec<String>,
+    pub room_left: usize,
+    pub spare_relays: usize,
     /// Oldest first, like the notices.
     pub amendments: Vec<Entry>,
     pub notices: Vec<Notice>,
@@ -92,6 +96,7 @@ pub struct Overview {
 impl Overview {
     pub fn new(desk: &Desk, charter: &Charter, clock: Clock, now: Time) -> Self {
         let mut villages: Vec<_> = charter.survey.sites.iter().map(|site| site.village.clone()).collect();
+        villages.retain(|village| !village.is_empty());
         villages.sort();
         villages.dedup();
         let mut vacancies = BTreeMap::new();
@@ -107,6 +112,9 @@ impl Overview {
             ready: desk.is_ready(charter),
             villages,
             vacancies,
+            spots: super::growth::homes(charter).map(|(_, name)| name.into()).collect(),
+            room_left: charter.room_left(),
+            spare_relays: charter.relays.len() - charter.relays_in_service().count(),
             amendments: charter.amendments().iter().map(|it| Entry::new(desk, charter, it)).collect(),
             notices: notices.map(|notice| Notice::new(charter, notice)).collect(),
             notice_waiting,
@@ -118,11 +126,14 @@ impl Overview {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub number: u32,
-    /// `admit`, `limit`, `freeze`, `thaw`, `move` or `replace`.
+    /// `admit`, `limit`, `freeze`, `thaw`, `move`, `replace`, `join`, `room`, `add-relay`, `leaving`, `left`,
+    /// `stay` or `hand-over`.
     pub kind: String,
-    /// The member or the relay.
+    /// The member, the relay or the spot.
     pub name: String,
     pub limit: Option<u64>,
+    /// How many vacancies were made.
+    pub count: Option<u16>,
     /// How many of the seven witnesses have said that they hold it.
     pub witnesses: usize,
     pub in_force: bool,
@@ -139,10 +150,31 @@ impl Entry {
             }
             Change::Move(ref proof) => ("move", name(proof.member), None),
             Change::Replace { relay, .. } => ("replace", charter.relay_name(relay), None),
+            Change::Join { member, limit, .. } => ("join", name(member), Some(limit)),
+            Change::MakeRoom { home, .. } => ("room", charter.survey.site(home).name.as_str(), None),
+            Change::AddRelay(ref new) => ("add-relay", new.name.as_str(), None),
+            Change::Membership { member, membership } => match membership {
+                Membership::Staying => ("stay", name(member), None),
+                Membership::Leaving => ("leaving", name(member), None),
+                Membership::Left => ("left", name(member), None),
+            },
+            Change::HandOver(ref to) => {
+                let first = charter.handset(to.handset).members[0];
+                ("hand-over", name(charter.residents(to.handset).next().unwrap_or(first)), None)
+            }
         };
+        let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };
         let desk::Progress { witnesses, is_in_force: in_force } = desk.progress(amendment, charter);
         let limit = limit.map(|limit| limit.hundredths());
-        Self { number: amendment.number, kind: kind.into(), name: name.into(), limit, witnesses, in_force }
+        Self {
+            number: amendment.number,
+            kind: kind.into(),
+            name: name.into(),
+            limit,
+            count,
+            witnesses,
+            in_force,
+        }
     }
 }
 
@@ -152,14 +184,28 @@ pub struct Member {
     pub village: String,
     pub limit: u64,
     pub frozen: bool,
+    pub left: bool,
+    pub leaving: Option<Leaving>,
+}
+
+/// How far the desk's check on a member who is leaving has got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Leaving {
+    pub wards_left: usize,
+    /// Once every ward has agreed. At zero the member has left a moment later.
+    pub balance: Option<i128>,
 }
 
 impl Member {
-    pub fn new(charter: &Charter, id: MemberId) -> Self {
+    pub fn new(desk: &Desk, charter: &Charter, id: MemberId) -> Self {
         let member = charter.member(id);
         let village = charter.survey.site(charter.handset(member.handset).home).village.clone();
         let (limit, frozen) = (member.credit_limit.hundredths(), charter.is_frozen(id));
-        Self { member: member.name.clone(), village, limit, frozen }
+        let leaving = desk.departure(id).map(|departure| match departure {
+            Departure::Checking { wards_left } => Leaving { wards_left, balance: None },
+            Departure::Settled { balance } => Leaving { wards_left: 0, balance: Some(balance) },
+        });
+        Self { member: member.name.clone(), village, limit, frozen, left: charter.has_left(id), leaving }
     }
 }
 
@@ -224,7 +270,7 @@ impl Relay {
         });
         Self {
             relay: site.name.clone(),
-            village: site.village.clone(),
+            village: village_near(charter, id.into()),
             x_km: site.x_km,
             y_km: site.y_km,
             witness: charter.wards.iter().any(|ward| ward.seats.contains(&id)),
@@ -288,4 +334,13 @@ impl Audit {
             findings: audit.findings,
         }
     }
+}
+
+/// A relay that was added is in no village of the survey's, so it is shown in the nearest.
+fn village_near(charter: &Charter, site: SiteId) -> String {
+    let survey = &charter.survey;
+    let named = (0..survey.sites.len()).map(SiteId::at).filter(|&it| !survey.site(it).village.is_empty());
+    let nearest = || named.min_by(|&a, &b| survey.km(site, a).total_cmp(&survey.km(site, b)));
+    let shown = survey.site(site).village.is_empty().then(nearest).flatten().unwrap_or(site);
+    survey.site(shown).village.clone()
 }

@@ -1,6 +1,7 @@
 //! What a steward can ask of their handset, and what any member can of the steward's doing.
 
 pub mod forms;
+pub mod growth;
 mod welcoming;
 
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::keys::{Application, Card};
 use harrow_charter::stewardship::{AmendmentError, Change, Move, Slip};
-use harrow_charter::{Amount, Charter, RelayId, SiteId};
+use harrow_charter::{Amount, Charter, SiteId};
 use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
@@ -43,6 +44,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/relays", get(relays).post(ask_relays))
         .route("/v1/steward/audit", get(audit).post(begin_audit))
         .route("/v1/steward/journal", get(export))
+        .merge(growth::routes())
 }
 
 async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
@@ -62,7 +64,9 @@ impl FromRequestParts<Arc<Household>> for Steward {
 
     async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(request, home).await?;
-        caller.own("member", Some(&home.name(home.members[0])))?;
+        let (members, charter) = (home.members(), home.charter());
+        let first = members.iter().find(|&&member| !charter.has_left(member)).unwrap_or(&members[0]);
+        caller.own("member", Some(&home.name(*first)))?;
         Ok(Self(caller))
     }
 }
@@ -75,6 +79,7 @@ impl Steward {
         look: impl FnOnce(&Desk, &Charter, Time) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let ask = move |turn: Turn<Handset>| {
+            turn.node.desk().filter(|desk| desk.is_in_office()).ok_or(TaskError::NotTheSteward)?;
             task.map(|task| turn.node.handle_task(turn.now, task)).transpose()?;
             Ok(look(turn.node.desk().ok_or(TaskError::NotTheSteward)?, turn.node.charter(), turn.now))
         };
@@ -90,9 +95,7 @@ impl Steward {
 
     async fn relays(&self, task: Option<Task>) -> Reply<Vec<forms::Relay>> {
         let list = |desk: &Desk, charter: &Charter, _| {
-            (0..charter.relays.len())
-                .map(|relay| forms::Relay::new(desk, charter, RelayId::at(relay)))
-                .collect()
+            charter.relays_in_service().map(|relay| forms::Relay::new(desk, charter, relay)).collect()
         };
         Ok(Json(self.ask(task, list).await?))
     }
@@ -114,13 +117,14 @@ impl Steward {
 fn problem(error: TaskError) -> Problem {
     let (status, field) = match error {
         TaskError::NotTheSteward => (StatusCode::FORBIDDEN, ""),
-        TaskError::CatchingUp | TaskError::SeatChanging(_) | TaskError::NoticeWaiting => {
-            (StatusCode::CONFLICT, "")
-        }
+        TaskError::CatchingUp
+        | TaskError::SeatChanging(_)
+        | TaskError::NoticeWaiting
+        | TaskError::NotAtZero => (StatusCode::CONFLICT, ""),
         TaskError::BadNotice => (StatusCode::UNPROCESSABLE_ENTITY, "body: "),
-        TaskError::Amendment(AmendmentError::BadName | AmendmentError::NameTaken) => {
-            (StatusCode::UNPROCESSABLE_ENTITY, "name: ")
-        }
+        TaskError::Amendment(
+            AmendmentError::BadName | AmendmentError::NameTaken | AmendmentError::SiteNameTaken,
+        ) => (StatusCode::UNPROCESSABLE_ENTITY, "name: "),
         TaskError::Amendment(_) => (StatusCode::UNPROCESSABLE_ENTITY, ""),
     };
     Problem(status, format!("{field}{error}"))
@@ -139,8 +143,8 @@ async fn overview(steward: Steward) -> Reply<forms::Overview> {
 }
 
 async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
-    let list = |_: &Desk, charter: &Charter, _| {
-        charter.directory().map(|(id, _)| forms::Member::new(charter, id)).collect()
+    let list = |desk: &Desk, charter: &Charter, _| {
+        charter.accounts().map(|(id, _)| forms::Member::new(desk, charter, id)).collect()
     };
     Ok(Json(steward.ask(None, list).await?))
 }
@@ -149,7 +153,9 @@ async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::E
     let (Json(forms::Admission { name, home, limit, application }), charter) = (form?, steward.0.charter());
     let vacancy = charter.vacancies().find(|&(_, spot)| charter.survey.site(spot).name == home);
     let (member, _) = vacancy.ok_or_else(|| {
-        Problem::invalid(format!("home: there is no vacancy at {home:?}: pick a spot that has one"))
+        Problem::invalid(format!(
+            "home: there is no vacancy at {home:?}: make room there, or pick a spot that has one"
+        ))
     })?;
     let application: Application = slip("application", &application)?;
     steward.amend(Change::Admit { member, name, limit: amount(limit)?, application }).await
@@ -171,7 +177,7 @@ async fn move_account(steward: Steward, form: Form<forms::NewKey>) -> Reply<form
 
 async fn replace(steward: Steward, form: Form<forms::Replacement>) -> Reply<forms::Entry> {
     let (Json(forms::Replacement { relay: name, card }), charter) = (form?, steward.0.charter());
-    let relay = (0..charter.relays.len()).map(RelayId::at).find(|&relay| charter.relay_name(relay) == name);
+    let relay = charter.relays_in_service().find(|&relay| charter.relay_name(relay) == name);
     let relay = relay
         .ok_or_else(|| Problem::invalid(format!("relay: none is called {name:?}: pick one from the map")))?;
     steward.amend(Change::Replace { relay, card: slip::<Card>("card", &card)? }).await

@@ -151,8 +151,8 @@ impl Purse {
         i128::from(turn.charter.member(self.member).credit_limit) - self.account.spent
     }
 
-    pub(super) fn is_surely_too_much(&self, turn: &Turn, amount: i128) -> bool {
-        turn.charter.is_frozen(self.member)
+    pub(super) fn is_surely_refused(&self, turn: &Turn, payee: MemberId, amount: i128) -> bool {
+        turn.charter.bars(self.member, payee)
             || self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
     }
 
@@ -165,10 +165,10 @@ impl Purse {
         if self.is_guest {
             self.till.forget_ceilings();
         }
-        let is_too_much = self.is_surely_too_much(turn, purchase.amount.into());
+        let is_refused = self.is_surely_refused(turn, purchase.payee, purchase.amount.into());
         self.payments.key_in(turn, request, purchase, self.is_guest || self.fence_at.is_some());
         // This refusal is saved with the request itself, so no backup can hold one without the other.
-        if is_too_much {
+        if is_refused {
             self.payments.move_to(turn, request, Stage::Done(Outcome::Refused));
         }
         Ok(())

@@ -100,7 +100,7 @@ impl Purse {
         let from_takings = i128::from(amount) - self.credit_left(turn);
         if keyed.wants_release {
             Some(Deed::Void(Reason::Released))
-        } else if self.is_surely_too_much(turn, amount.into()) {
+        } else if self.is_surely_refused(turn, payee, amount.into()) {
             Some(Deed::Void(Reason::Refused))
         } else if from_takings > self.till.at_least() {
             self.till.hurry_uncertain(turn);

@@ -167,6 +167,11 @@ impl Books {
         self.settled.get(&(payer, seq)).map(|(order, _)| order)
     }
 
+    /// Those that the books have not been closed on, by payer and number.
+    pub fn settled_orders(&self) -> impl Iterator<Item = &Order> {
+        self.settled.values().map(|(order, _)| order)
+    }
+
     pub fn record(&self, key: &RecordKey) -> Option<&Record> {
         self.log.get(key)
     }

@@ -1,0 +1,56 @@
+//! Handing the stewardship to a new key. The old key signs that amendment, and the new one every later one.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Steward;
+use super::amendment::AmendmentError::{self, *};
+use super::amendment::demand;
+use super::cards::Card;
+use crate::keys::{PublicKey, Secret};
+use crate::signature::{Signature, Verifier};
+use crate::{Charter, HandsetId};
+
+/// A key's offer to be the steward's. A handover cannot be taken back, so the key itself signs for the exchange and
+/// the handset: a slip that was mistyped, or meant for something else, cannot leave the exchange without a steward.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    pub handset: HandsetId,
+    pub card: Card,
+    pub signature: Signature,
+}
+
+impl Successor {
+    pub fn sign(handset: HandsetId, secret: &Secret, charter: &Charter) -> Self {
+        let card = Card::of(secret);
+        Self { handset, signature: secret.sign(&message(handset, &card, charter)), card }
+    }
+}
+
+fn message(handset: HandsetId, card: &Card, charter: &Charter) -> Vec<u8> {
+    [&b"harrow successor\0"[..], &charter.id, &handset.0.to_be_bytes(), &card.0].concat()
+}
+
+impl Charter {
+    /// Whether this is the steward's key, or ever was.
+    pub fn has_had_steward(&self, key: &PublicKey) -> bool {
+        self.turnover.former.iter().chain(self.steward().map(|it| &it.key)).any(|it| it == key)
+    }
+
+    pub(super) fn hand_over(
+        &mut self,
+        to: &Successor,
+        verifier: &dyn Verifier,
+    ) -> Result<(), AmendmentError> {
+        let key = self.unused(to.card.enrolment())?;
+        demand(
+            key.signing.has_signed(message(to.handset, &to.card, self), &to.signature, verifier),
+            UnprovenKey,
+        )?;
+        demand(to.handset.index() < self.handsets.len() && self.is_staffed(to.handset), Unknown)?;
+        let former = self.stewardship.steward.replace(Steward { key, handset: to.handset });
+        self.turnover.former.extend(former.map(|it| it.key));
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! The steward's commands that change the exchange's size, or who keeps it.
+
+use anyhow::{Result, ensure};
+use harrow_daemon::api::steward::growth::{Heir, Leave, Lodger, Offer, Roof, Room};
+use harrow_daemon::money;
+
+use super::wording;
+use crate::member::handset::Handset;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Admit a member who will share a handset that is in use
+    Join {
+        name: String,
+        /// What `harrow keys apply` printed for them
+        application: String,
+        /// Any member of the household
+        #[arg(long, value_name = "MEMBER")]
+        household: String,
+        #[arg(long, value_parser = money::parse, default_value = "0")]
+        limit: u64,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Make room for more members at a spot
+    Room {
+        spot: String,
+        count: u16,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Let a member leave. It stops their payments, and they have left once every ward shows a balance of zero
+    Leave {
+        name: String,
+        /// Let them stay, or come back
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Add a relay on a new roof
+    AddRelay {
+        name: String,
+        /// What `harrow keys relay` printed for it
+        card: String,
+        /// Its position on the survey's map
+        #[arg(long, allow_negative_numbers = true)]
+        x_km: f64,
+        #[arg(long, allow_negative_numbers = true)]
+        y_km: f64,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Hand the stewardship to a new key. Only that key can hand it back
+    HandOver {
+        /// The first member of the successor's handset, as a check
+        name: String,
+        /// What `harrow keys steward` printed for them
+        slip: String,
+        #[command(flatten)]
+        desk: Handset,
+    },
+}
+
+pub async fn work(command: Command) -> Result<()> {
+    match command {
+        Command::Join { name, application, household, limit, desk } => {
+            desk.post("/v1/steward/join", &Lodger { name, household, limit, application }, wording::entry)
+                .await
+        }
+        Command::Room { spot, count, desk } => {
+            desk.post("/v1/steward/room", &Room { home: spot, count }, wording::entry).await
+        }
+        Command::Leave { name, undo, desk } => {
+            desk.post("/v1/steward/leave", &Leave { member: name, leaving: !undo }, wording::entry).await
+        }
+        Command::AddRelay { name, card, x_km, y_km, desk } => {
+            desk.post("/v1/steward/add-relay", &Roof { name, x_km, y_km, card }, wording::entry).await
+        }
+        Command::HandOver { name, slip, desk } => {
+            let offer = Offer { slip };
+            let hand_over = async |visit: &harrow_daemon::Visit| {
+                let Heir { member } = visit.post("/v1/steward/successor", &offer).await?;
+                ensure!(member == name, "that slip is from the handset of {member:?}: get one from {name:?}");
+                Ok(visit.post("/v1/steward/hand-over", &offer).await?)
+            };
+            desk.print(&desk.visit(hand_over).await?, wording::entry)
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A newcomer who shares a handset that is in use: they make their words on it, and enter them once admitted.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::routing::post;
+use axum::{Json, Router};
+use harrow_charter::keys::Words;
+use harrow_charter::stewardship::Slip;
+use serde::{Deserialize, Serialize};
+
+use super::blank::Claim;
+use super::code::code;
+use super::forms::Code;
+use super::locks::{pin_problem, read_words};
+use super::{Household, Problem, Reply};
+use crate::{entropy, hold, words};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lodged {
+    pub member: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Host {
+    /// Any member of this handset.
+    household: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Applicant {
+    words: String,
+    code: Option<Code>,
+}
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new().route("/v1/household/application", post(apply)).route("/v1/household/words", post(enter))
+}
+
+/// The words are not kept.
+async fn apply(
+    State(home): State<Arc<Household>>,
+    form: Result<Json<Host>, JsonRejection>,
+) -> Reply<Applicant> {
+    let (host, made) = (home.resident("household", form?.household.as_deref())?, Words(entropy()));
+    let host: String = form_urlencoded::byte_serialize(home.name(host).as_bytes()).collect();
+    let path = format!("/#/lodge?household={host}&application={}", made.apply().to_slip());
+    Ok(Json(Applicant { words: words::of(&made), code: code(&path) }))
+}
+
+/// It needs nobody's PIN: the steward has signed for the household, and the words show who is asking.
+async fn enter(
+    State(home): State<Arc<Household>>,
+    form: Result<Json<Claim>, JsonRejection>,
+) -> Reply<Lodged> {
+    let Json(Claim { words, new_pin }) = form?;
+    let (words, charter) = (read_words(&words)?, home.handle.ask(|turn| turn.node.charter().clone()).await?);
+    let Some((member, seed)) = words::holder(&words, &charter) else {
+        home.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?;
+        return Err(Problem::invalid(
+            "words: this handset knows no member with those: once the steward has admitted you, try again in a minute",
+        ));
+    };
+    let (name, members) = (charter.member(member).name.clone(), home.members());
+    if home.is_guest || charter.member(member).handset != charter.member(members[0]).handset {
+        return Err(Problem::invalid(format!(
+            "words: {name} is of another household, and needs another handset"
+        )));
+    } else if members.contains(&member) {
+        return Err(Problem::invalid(format!(
+            "words: {name} is on this handset already: unlock it with their PIN"
+        )));
+    }
+    home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
+    // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
+    home.folder.amend_charter(&charter.to_file())?;
+    home.folder.add_key(&name, seed)?;
+    home.handle.restart().await?;
+    *hold(&home.charter) = charter;
+    hold(&home.members).push(member);
+    Ok(Json(Lodged { member: name }))
+}

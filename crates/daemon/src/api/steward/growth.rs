@@ -1,0 +1,164 @@
+//! The changes to an exchange's size and stewardship: room, households, relays, leaving and handing over.
+
+use std::sync::Arc;
+
+use axum::routing::post;
+use axum::{Json, Router};
+use harrow_base::Start;
+use harrow_charter::keys::Secret;
+use harrow_charter::stewardship::{AmendmentError, Change, Membership, NewRelay, Slip, Successor};
+use harrow_charter::{Charter, SiteId};
+use harrow_node::Handset;
+use serde::{Deserialize, Serialize};
+
+use super::{Form, Steward, amount, forms, problem, slip};
+use crate::api::code::code;
+use crate::api::forms::Code;
+use crate::api::{Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::entropy;
+
+/// A position further out than this is a slip of the hand, and would not fit the amendment.
+const MAP_KM_MAX: f64 = 100_000.0;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Room {
+    pub home: String,
+    pub count: u16,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lodger {
+    pub name: String,
+    /// Any member of the household.
+    pub household: String,
+    pub limit: u64,
+    pub application: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roof {
+    pub name: String,
+    pub x_km: f64,
+    pub y_km: f64,
+    pub card: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Leave {
+    pub member: String,
+    /// False to let them stay, or come back.
+    pub leaving: bool,
+}
+
+/// What a successor hands to the steward, and the steward to the desk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Offer {
+    pub slip: String,
+}
+
+/// The same, with a code that holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offered {
+    pub slip: String,
+    pub code: Option<Code>,
+}
+
+/// Whom a successor's slip names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heir {
+    pub member: String,
+}
+
+pub(super) fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/steward/room", post(make_room))
+        .route("/v1/steward/join", post(join))
+        .route("/v1/steward/add-relay", post(add_relay))
+        .route("/v1/steward/leave", post(leave))
+        .route("/v1/steward/successor", post(name_successor))
+        .route("/v1/steward/hand-over", post(hand_over))
+        .route("/v1/succession", post(offer))
+}
+
+/// The spots at which members may live.
+pub(super) fn homes(charter: &Charter) -> impl Iterator<Item = (SiteId, &str)> {
+    let spots = (charter.relays.len()..charter.survey.sites.len()).map(SiteId::at);
+    spots.map(|spot| (spot, charter.survey.site(spot).name.as_str()))
+}
+
+async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
+    let (Json(Room { home: name, count }), charter) = (form?, steward.0.charter());
+    let unknown = || Problem::invalid(format!("home: no spot is called {name:?}: check the spelling"));
+    let (home, _) = homes(&charter).find(|&(_, spot)| spot == name).ok_or_else(unknown)?;
+    steward.amend(Change::MakeRoom { home, ward: charter.ward_near(home).ok_or_else(unknown)?, count }).await
+}
+
+async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
+    let (Json(Lodger { name, household, limit, application }), charter) = (form?, steward.0.charter());
+    let household = charter.member(steward.0.anyone("household", &household)?).handset;
+    let home = charter.handset(household).home;
+    let (member, _) = charter.vacancies().find(|&(_, spot)| spot == home).ok_or_else(|| {
+        let spot = &charter.survey.site(home).name;
+        Problem::invalid(format!("household: there is no vacancy at {spot}: make room there first"))
+    })?;
+    let (limit, application) = (amount(limit)?, slip("application", &application)?);
+    steward.amend(Change::Join { member, household, name, limit, application }).await
+}
+
+async fn add_relay(steward: Steward, form: Form<Roof>) -> Reply<forms::Entry> {
+    let Json(Roof { name, x_km, y_km, card }) = form?;
+    if x_km.abs().max(y_km.abs()) > MAP_KM_MAX {
+        return Err(Problem::invalid("x_km: that is off the map: give kilometres, as in the survey"));
+    }
+    let relay = NewRelay::estimate(name, (x_km, y_km), slip("card", &card)?, &steward.0.charter());
+    steward.amend(Change::AddRelay(relay.ok_or_else(|| problem(AmendmentError::NoSpareRelay.into()))?)).await
+}
+
+async fn leave(steward: Steward, form: Form<Leave>) -> Reply<forms::Entry> {
+    let Json(Leave { member, leaving }) = form?;
+    let membership = if leaving { Membership::Leaving } else { Membership::Staying };
+    steward.amend(Change::Membership { member: steward.0.anyone("member", &member)?, membership }).await
+}
+
+/// Signs nothing. It lets the steward see whose slip it is before the step that cannot be undone.
+async fn name_successor(steward: Steward, form: Form<Offer>) -> Reply<Heir> {
+    let (successor, charter) = (slip::<Successor>("slip", &form?.slip)?, steward.0.charter());
+    let is_listed = successor.handset.index() < charter.handsets.len();
+    let first = is_listed.then(|| charter.residents(successor.handset).next()).flatten();
+    let first = first
+        .ok_or_else(|| Problem::invalid("slip: it is from no member's handset: have them make it again"))?;
+    Ok(Json(Heir { member: charter.member(first).name.clone() }))
+}
+
+async fn hand_over(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
+    steward.amend(Change::HandOver(slip("slip", &form?.slip)?)).await
+}
+
+/// On any handset. A key that has been offered is never dropped, and is offered again until it is taken up.
+async fn offer(Steward(caller): Steward) -> Reply<Offered> {
+    let (folder, first) = (caller.folder.clone(), caller.members()[0]);
+    // On the node's thread, so that two requests cannot each write the file.
+    let ask = move |turn: Turn<Handset>| {
+        let charter = turn.node.charter().clone();
+        let unused =
+            folder.steward_keys()?.pop().filter(|secret| !charter.has_had_steward(&secret.enrol().key));
+        let secret = match unused {
+            Some(secret) => secret,
+            None => {
+                let seed = entropy();
+                folder.add_steward_key(&seed)?;
+                Secret::from_seed(&seed)
+            }
+        };
+        turn.node.open_desk(turn.now, secret.clone(), &turn.store.disk()?, Start::Restart)?;
+        anyhow::Ok(Successor::sign(charter.member(first).handset, &secret, &charter).to_slip())
+    };
+    let slip = caller.handle.ask(ask).await??;
+    Ok(Json(Offered { code: code(&format!("/#/succeed?slip={slip}")), slip }))
+}

@@ -1,0 +1,110 @@
+//! Finding out whether a member who is leaving stands at zero, with no payment in flight.
+//!
+//! Any ward can certify a payment to the member, so every ward is asked. A witness answers only once it holds the
+//! amendment, and so has stopped voting for new payments from or to them, and only while it has no such vote open.
+//! Six of each ward must give the same answer. Any certificate then has an honest voter among the six, so it is
+//! counted. And the seventh, with one liar, cannot give a new payment the three votes that would let it be finished.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Charter, MemberId, RelayId, SEATS, Urgency, WardId};
+use harrow_ledger::{Backoff, NetPosition, Turn};
+
+use super::Asker;
+use crate::message::Question;
+use crate::pace::after_patience;
+
+const AGREEING_MIN: usize = SEATS - 1;
+/// The wards are asked one after another, which also gives the amendment time to reach them.
+const WARD_PACE: Duration = Duration::from_secs(30);
+const AGAIN: Backoff = Backoff::secs(60, 1800);
+
+/// How far the check on a member who is leaving has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// So many wards have yet to agree: a payment is half done, or two relays are down or behind.
+    Checking { wards_left: usize },
+    /// The account is at rest, with this balance.
+    Settled { balance: i128 },
+}
+
+struct Poll {
+    /// Each witness's latest answer.
+    answers: BTreeMap<RelayId, NetPosition>,
+    due: Time,
+    tries: u32,
+}
+
+impl Poll {
+    fn agreed(&self) -> Option<i128> {
+        let is_agreed =
+            |it: &&NetPosition| self.answers.values().filter(|other| other == it).count() >= AGREEING_MIN;
+        self.answers.values().find(is_agreed).map(|position| position.net)
+    }
+
+    /// Those who have not answered, or everyone if the answers differ.
+    fn should_ask(&self, relay: RelayId) -> bool {
+        self.answers.get(&relay).is_none_or(|own| self.answers.values().any(|other| other != own))
+    }
+}
+
+/// The polls, by member, the amendment that said that they are leaving, and ward. Nothing is saved: a desk that
+/// restarts asks again.
+#[derive(Default)]
+pub struct Departures(BTreeMap<(MemberId, u32, WardId), Poll>);
+
+impl Departures {
+    /// Begins and drops polls, to match the charter.
+    pub fn follow(&mut self, turn: &Turn) {
+        let charter = turn.charter;
+        self.0.retain(|&(member, since, _), _| charter.leavers().any(|leaver| leaver == (member, since)));
+        for (member, since) in charter.leavers() {
+            for ward in (0..charter.wards.len()).map(WardId::at) {
+                let due = turn.now + WARD_PACE * (1 + u32::from(ward.0));
+                self.0.entry((member, since, ward)).or_insert(Poll {
+                    answers: BTreeMap::new(),
+                    due,
+                    tries: 0,
+                });
+            }
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        charter: &Charter,
+        relay: RelayId,
+        poll: (MemberId, u32, WardId),
+        answer: NetPosition,
+    ) {
+        let is_seated = || charter.ward(poll.2).seats.contains(&relay);
+        if let Some(poll) = self.0.get_mut(&poll).filter(|it| it.agreed().is_none() && is_seated()) {
+            poll.answers.insert(relay, answer);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
+        let now = turn.now;
+        let due = self.0.iter_mut().filter(|(_, poll)| poll.due <= now && poll.agreed().is_none());
+        for (&(member, since, ward), poll) in due {
+            for relay in turn.charter.ward(ward).seats.into_iter().filter(|&relay| poll.should_ask(relay)) {
+                asker.ask(turn, relay, Question::Position { member, since, ward }, Urgency::Text);
+            }
+            (poll.due, poll.tries) = (after_patience(turn, AGAIN.after(poll.tries)), poll.tries + 1);
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.0.values().filter(|poll| poll.agreed().is_none()).map(|poll| poll.due).min()
+    }
+
+    /// `None` unless the member is leaving.
+    pub fn of(&self, member: MemberId) -> Option<Departure> {
+        let nets = || self.0.iter().filter(|((of, ..), _)| *of == member).map(|(_, poll)| poll.agreed());
+        nets().next().map(|_| match nets().sum() {
+            Some(balance) => Departure::Settled { balance },
+            None => Departure::Checking { wards_left: nets().filter(Option::is_none).count() },
+        })
+    }
+}

@@ -1,0 +1,44 @@
+# Changing an exchange's shape while it runs
+
+[The first design](steward.md) let no amendment change the length of a list, since every field's width came from one. So an exchange could never
+gain a relay, outgrow its vacancies, lose a member or change its steward. Nodes hold different editions for days, and a certificate must read the same
+for ever. [The guide](../docs/steward.md) says what was built.
+
+## Widths
+
+These were weighed on paper. Only the last was built.
+
+| option | why not |
+|---|---|
+| Put the edition in each frame and certificate, and size fields by it | A node that lags can read nothing at all, not even the amendment that it lacks |
+| List every future member as a vacancy, with a ward and a home | Where people will live is not known at the founding, and each vacancy is a key's worth of every handset's memory |
+| **Fix a capacity at the founding, and let lists grow at the end within it** | It costs a bit or two in each field that names a handset, and the capacity is a hard limit |
+
+A certificate names a payer by their place in the ward's list, which is safe while the list only grows at its end. It counted payees round modulo the
+number of members, which was not: the same bytes would have named another payee after any growth. The modulus is now the capacity.
+
+Relays are different. Relay *n* stands at site *n* and the spots follow, all through the mesh. So spare relay numbers are listed from the start, as vacancies.
+
+A node that lags can meet a number that it does not know. It never misreads one: it drops the message and asks for amendments. A newcomer whose very frames
+it drops cannot tell it to, so the newcomer asks a relay to. A household's size is still a width in texts, because a code that allowed for growth would cost every
+text a bit for something rare. Either end of such a conversation compares editions first.
+
+## Leaving
+
+The member's own ward cannot say that the balance is zero, since any ward can certify a payment to them. So leaving is a curb that every ward applies, and then a check.
+
+- A signed statement from five witnesses is too weak. The two others and one liar make three votes, and an order with three may be finished against a curb. Six leave two.
+- Six equal totals are too weak as well: each of five honest witnesses could lack a different payment of the same amount. They compare a digest of the payments.
+- The check is the desk's, and other nodes take the second amendment on the steward's word. It takes no money and can be undone, and every audit checks it.
+
+One corner is open. A witness that restarts takes up a vote that two peers show it. With the seventh witness behind and another lying, that makes a third vote, and a payment
+could reach a member who has left. An audit then names them, and the steward lets them come back.
+
+## What the swarm found
+
+`harrow swarm --growth --seeds 1..600`. None of the rows but the last is a commit of its own.
+
+| design | seeds passed | the failures |
+|---|---|---|
+| The tree that carries amendments is drawn again with the new relay in it | 578 | Sixteen failed first on a relay that lacked amendments. Its neighbour in the new tree was the new relay, whose frames it could not read. In seed 256 six witnesses lagged for 2.4 hours, and certified a payment to a member who was leaving. The desk did not let that member go |
+| A new relay hangs from an earlier one as a leaf, and names its next hops without its own list of links | 597 | In seed 485 the heir's handset never heard of the handover. Seeds 236 and 260 did not settle |
