@@ -24,6 +24,8 @@ pub struct Mischief {
     /// The charter that nodes are given, where it is not the scenario's.
     pub founding: Option<Arc<Charter>>,
     pub tasks: Vec<Task>,
+    /// A handset that holds a key to which the stewardship may be handed, and that key's seed.
+    pub heir: Option<(NodeId, [u8; 32])>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

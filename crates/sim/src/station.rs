@@ -7,9 +7,9 @@ use std::sync::Arc;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::radio::Heard;
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_charter::RelayId;
 use harrow_charter::keys::Secret;
-use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Relay, Request};
+use harrow_charter::{Charter, RelayId};
+use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Relay, Request, latest_charter};
 use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 use rand::Rng;
 
@@ -35,7 +35,12 @@ pub fn successor_seed(scenario: &Scenario, relay: RelayId) -> [u8; 32] {
 
 impl Machine {
     /// With the keys that the charter in `boot` lists for it.
-    fn new(scenario: &Scenario, id: NodeId, boot: Boot) -> Result<Self, Damaged> {
+    fn new(
+        scenario: &Scenario,
+        id: NodeId,
+        boot: Boot,
+        heirs_seed: Option<[u8; 32]>,
+    ) -> Result<Self, Damaged> {
         let (charter, part) = (boot.atlas.charter().clone(), scenario.node(id).part);
         if let Part::Relay(relay) = part {
             let is_replaced = charter.relay(relay) != scenario.charter.relay(relay);
@@ -44,6 +49,13 @@ impl Machine {
         }
         let mut owner = scenario.owner(id).expect("a handset has an owner");
         if let Owner::Household { members, .. } = &mut owner {
+            // Someone who joins a household enters their words only once the handset has heard of that.
+            let is_at_home =
+                |member, charter: &Charter| part == Part::Handset(charter.member(member).handset);
+            members.retain(|&(member, _)| {
+                let latest = || latest_charter(&charter, &*boot.verifier, [boot.disk]);
+                is_at_home(member, &charter) || latest().is_some_and(|latest| is_at_home(member, &latest))
+            });
             for (member, secret) in members.iter_mut().filter(|(member, _)| charter.moves(*member) > 0) {
                 *secret =
                     Secret::from_seed(&scenario.member_words(*member).seed(charter.generation(*member)));
@@ -54,6 +66,7 @@ impl Machine {
         if charter.steward().is_some_and(|steward| part == Part::Handset(steward.handset)) {
             handset.open_desk(now, Secret::from_seed(&scenario.steward_seed()), disk, start)?;
         }
+        heirs_seed.map(|seed| handset.open_desk(now, Secret::from_seed(&seed), disk, start)).transpose()?;
         Ok(Self::Handset(Box::new(handset)))
     }
 
@@ -93,6 +106,8 @@ pub struct Station {
     pub meter: Arc<Meter>,
     /// Where it was set up after the founding, with a later charter.
     pub own_atlas: Option<Arc<Atlas>>,
+    /// Of a key that has been offered as the steward's.
+    pub heirs_seed: Option<[u8; 32]>,
 }
 
 impl Station {
@@ -117,6 +132,7 @@ impl Station {
             has_tripped: false,
             meter: Arc::new(meter),
             own_atlas: None,
+            heirs_seed: None,
         }
     }
 
@@ -186,7 +202,7 @@ impl Station {
         let (atlas, verifier) = (self.own_atlas.as_ref().unwrap_or(atlas), &self.meter);
         let start_from = |disk: &Disk| {
             let boot = Boot { atlas: atlas.clone(), verifier: verifier.clone(), disk, start, entropy, now };
-            Machine::new(scenario, id, boot)
+            Machine::new(scenario, id, boot, self.heirs_seed)
         };
         let mut verdict = Ok(());
         let machine = start_from(&self.disk).or_else(|damaged: Damaged| {

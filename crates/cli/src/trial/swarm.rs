@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{bail, ensure};
-use harrow_sim::swarm::{Coverage, Trial, replay_command};
+use harrow_sim::swarm::{Business, Coverage, Trial, replay_command};
 use rayon::prelude::*;
 
 use crate::trial::sim::{TraceArgs, progress_bar};
@@ -25,6 +25,9 @@ pub struct Args {
     /// Have a steward admit, curb, move and replace in the middle of each storm
     #[arg(long)]
     steward: bool,
+    /// Have a steward add a relay, make room, join a household, let a member leave and hand over
+    #[arg(long, conflicts_with_all = ["steward", "deaths"])]
+    growth: bool,
     /// Let each storm last so many days. Wards close their books from the seventh on
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=365))]
     days: Option<u32>,
@@ -43,7 +46,16 @@ impl Args {
         if self.deaths {
             Trial::draw_with_deaths(seed)
         } else {
-            Trial::draw_over(seed, self.steward, self.days)
+            Trial::draw_for(seed, self.business().0, self.days)
+        }
+    }
+
+    /// With the flag that asks for it.
+    fn business(&self) -> (Business, &'static str) {
+        match (self.steward, self.growth) {
+            (true, _) => (Business::Keeping, " --steward"),
+            (_, true) => (Business::Growing, " --growth"),
+            _ => (Business::None, ""),
         }
     }
 }
@@ -95,13 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match failed.first() {
         Some(&(seed, _)) => {
-            let flag = if args.steward {
-                " --steward"
-            } else if args.deaths {
-                " --deaths"
-            } else {
-                ""
-            };
+            let flag = if args.deaths { " --deaths" } else { args.business().1 };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();
             bail!("replay the first failure with `{}{flag}{days}`", replay_command(seed))
         }

@@ -94,6 +94,13 @@ impl<W: Watcher> Simulation<'_, W> {
             self.atlas.clone()
         };
         let station = &mut self.stations[id.index()];
+        // Nor can one start for which no room has been made yet.
+        if let Part::Handset(handset) = self.scenario.node(id).part
+            && handset.index() >= station.own_atlas.as_ref().unwrap_or(&atlas).charter().handsets.len()
+        {
+            return;
+        }
+        station.heirs_seed = self.mischief.heir.filter(|&(heir, _)| heir == id).map(|(_, seed)| seed);
         station.is_paused = false;
         if station.machine.is_none() {
             let (is_damaged, start) = (station.is_damaged(), (start, self.dice.random()));

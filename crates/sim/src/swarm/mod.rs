@@ -4,6 +4,7 @@
 //! goes round from member to member, to show that every account can still pay.
 
 mod deaths;
+mod growth;
 mod pranks;
 mod scrutineer;
 mod steward;
@@ -19,6 +20,7 @@ use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario, promises};
 use rand::{Rng, SeedableRng};
 
+use self::growth::Growth;
 use self::scrutineer::Scrutineer;
 use self::steward::Plot;
 use self::wakes::Wakes;
@@ -40,6 +42,17 @@ pub struct Trial {
     /// When the coin sets out.
     coin_at: Time,
     plot: Option<Plot>,
+    growth: Option<Growth>,
+}
+
+/// What a steward does in the middle of the storm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Business {
+    None,
+    /// Admits, curbs, moves an account and replaces a relay.
+    Keeping,
+    /// Adds a relay, makes room, joins a household, lets a member leave and hands over.
+    Growing,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -85,15 +98,19 @@ impl Trial {
 
     /// With `days`, the trade and the faults go on for so long, and there are more of them.
     pub fn draw_over(seed: u64, has_steward: bool, days: Option<u32>) -> Self {
-        Self::draw_any(seed, has_steward, days, false)
+        Self::draw_for(seed, if has_steward { Business::Keeping } else { Business::None }, days)
+    }
+
+    pub fn draw_for(seed: u64, business: Business, days: Option<u32>) -> Self {
+        Self::draw_any(seed, business, days, false)
     }
 
     /// The same storm, after one or two witnesses have died for good in the middle of a payment.
     pub fn draw_with_deaths(seed: u64) -> Self {
-        Self::draw_any(seed, false, None, true)
+        Self::draw_any(seed, Business::None, None, true)
     }
 
-    fn draw_any(seed: u64, has_steward: bool, days: Option<u32>, has_deaths: bool) -> Self {
+    fn draw_any(seed: u64, business: Business, days: Option<u32>, has_deaths: bool) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
         dice.set_stream(1);
@@ -122,13 +139,19 @@ impl Trial {
             deaths::add(&mut draft, &mut dice);
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
-        let plot = has_steward.then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
+        let plot = (business == Business::Keeping).then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
+        let growth =
+            (business == Business::Growing).then(|| Growth::draw(&mut draft, recipe.minutes, &mut dice));
         send_coin_round(&mut draft);
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
+        let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
         mischief.cheats_split = !has_deaths;
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
-        Self { draft, scenario, mischief, coin_at, plot }
+        if let Some((growth, founding)) = growth.as_ref().zip(founding) {
+            growth.stage(&scenario, founding, &mut mischief);
+        }
+        Self { draft, scenario, mischief, coin_at, plot, growth }
     }
 
     pub fn play(&self, watcher: impl Watcher) -> Verdict {
@@ -154,6 +177,7 @@ impl Trial {
         let mut run = simulation.take_stock();
         let mut failures = judge(&storm, &run, &simulation.watcher().0);
         failures.extend(self.plot.iter().flat_map(|plot| plot.findings(&storm, &simulation, &run)));
+        failures.extend(self.growth.iter().flat_map(|growth| growth.findings(&storm, &simulation, &run)));
 
         if failures.is_empty() {
             while simulation.advance() {}

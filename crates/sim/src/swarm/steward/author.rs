@@ -8,9 +8,9 @@ use rand::seq::IndexedRandom;
 
 use super::{CAST, LIMIT, PARDON_BEFORE_S, PROBE_BEFORE_S, Plot};
 
-struct Author<'a> {
-    draft: &'a mut Draft,
-    dice: &'a mut Dice,
+pub struct Author<'a> {
+    pub draft: &'a mut Draft,
+    pub dice: &'a mut Dice,
     /// The members who were there before the cast.
     locals: usize,
     span_s: f64,
@@ -19,8 +19,7 @@ struct Author<'a> {
 impl Plot {
     /// Adds the cast and their doings to a storm that lasts `minutes`.
     pub fn draw(draft: &mut Draft, minutes: u32, dice: &mut Dice) -> Self {
-        let mut author =
-            Author { locals: draft.members.len(), draft, dice, span_s: 60.0 * f64::from(minutes) };
+        let mut author = Author::new(draft, minutes, dice);
         CAST.into_iter().for_each(|name| author.add_member(name));
         let (curbed, lower_limit) = author.curb();
         let (frozen, moved) = author.robbery();
@@ -31,16 +30,20 @@ impl Plot {
     }
 }
 
-impl Author<'_> {
-    fn add(&mut self, t: f64, verb: Verb) {
+impl<'a> Author<'a> {
+    pub fn new(draft: &'a mut Draft, minutes: u32, dice: &'a mut Dice) -> Self {
+        Self { locals: draft.members.len(), draft, dice, span_s: 60.0 * f64::from(minutes) }
+    }
+
+    pub fn add(&mut self, t: f64, verb: Verb) {
         self.draft.events.push(Line { t: (t.max(0.0) * 1000.0).round() / 1000.0, verb });
     }
 
-    fn any_moment(&mut self) -> f64 {
+    pub fn any_moment(&mut self) -> f64 {
         self.dice.random_range(30.0..30.0 + self.span_s).round()
     }
 
-    fn any_local(&mut self) -> String {
+    pub fn any_local(&mut self) -> String {
         format!("m{}", self.dice.random_range(0..self.locals))
     }
 
@@ -48,31 +51,31 @@ impl Author<'_> {
         self.draft.handsets.choose(self.dice).expect("there are handsets").home.clone()
     }
 
-    fn add_member(&mut self, name: &str) {
+    pub fn add_member(&mut self, name: &str) {
         let (handset, home) = (name.to_string(), self.any_home());
         self.draft.handsets.push(HandsetRow { handset: handset.clone(), home });
         self.draft.members.push(MemberRow { member: name.into(), handset, credit_limit: LIMIT });
     }
 
-    fn pay(&mut self, t: f64, id: &str, payer: &str, amount: u64, handset: Option<&str>) {
+    pub fn pay(&mut self, t: f64, id: &str, payer: &str, amount: u64, handset: Option<&str>) {
         let (payee, handset) = (self.any_local(), handset.map(Into::into));
         self.add(t, Verb::Pay { id: id.into(), payer: payer.into(), payee, amount, handset });
     }
 
-    fn pay_to(&mut self, t: f64, id: &str, payee: &str) {
+    pub fn pay_to(&mut self, t: f64, id: &str, payee: &str) {
         self.add(
             t,
             Verb::Pay { id: id.into(), payer: "m0".into(), payee: payee.into(), amount: 300, handset: None },
         );
     }
 
-    fn text(&mut self, t: f64, id: &str, sender: &str, recipient: &str) {
+    pub fn text(&mut self, t: f64, id: &str, sender: &str, recipient: &str) {
         let (sender, recipient, body) = (sender.into(), recipient.into(), format!("Is this you? ({id})"));
         self.add(t, Verb::Text { id: id.into(), sender, recipient, body });
     }
 
     /// Around the time that an amendment reaches the witnesses.
-    fn close_to(&mut self, t: f64) -> f64 {
+    pub fn close_to(&mut self, t: f64) -> f64 {
         t + self.dice.random_range(-10.0..25.0)
     }
 

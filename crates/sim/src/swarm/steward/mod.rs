@@ -2,7 +2,7 @@
 //! who is admitted, one whose limit is lowered or whose account is frozen for a while, and one who is robbed
 //! and moves to a new key. The one relay that may be faulty is replaced. Payments race with all of it.
 
-mod author;
+pub mod author;
 
 use std::sync::Arc;
 
@@ -21,11 +21,11 @@ use crate::{Run, Simulation, Watcher};
 
 /// The coin goes round in this order, and only the steward is sure to know of the newcomer.
 const CAST: [&str; 4] = ["curbed", "robbed", "steward", "newcomer"];
-const LIMIT: u64 = 5000;
+pub const LIMIT: u64 = 5000;
 /// Counted back from the end of the peace.
-const PROBE_BEFORE_S: f64 = 4.0 * 3600.0;
-const PARDON_BEFORE_S: f64 = 2.5 * 3600.0;
-const AUDIT_BEFORE_S: f64 = 1.5 * 3600.0;
+pub const PROBE_BEFORE_S: f64 = 4.0 * 3600.0;
+pub const PARDON_BEFORE_S: f64 = 2.5 * 3600.0;
+pub const AUDIT_BEFORE_S: f64 = 1.5 * 3600.0;
 
 /// When each thing is done, in seconds.
 pub struct Plot {
@@ -101,49 +101,58 @@ impl Plot {
     ) -> Vec<String> {
         let [curbed, _, steward, _] = cast(scenario);
         let is_pardoned = |payer, at: Time| payer == curbed && at.as_secs_f64() > self.end - PARDON_BEFORE_S;
-        let handset = simulation.handset(scenario.handset_of(steward)).expect("the steward's handset is on");
-        let (desk, charter) = (handset.desk().expect("the steward has a desk"), handset.charter());
-        let relays = || (0..charter.relays.len()).filter_map(|relay| simulation.relay(NodeId(relay as u32)));
         let fates = Fates::of(scenario, &run.record);
         let is_probe = |request| scenario.request_names[&request].ends_with("probe");
         let mut probes = fates.payments.iter().filter(|payment| is_probe(payment.request));
-        let on_disks = run.record.history.iter().rev().find_map(|(_, seen)| match seen {
-            Seen::Audit(balances) => Some(balances),
-            _ => None,
-        });
-        let audit = desk.audit(charter).filter(|audit| audit.is_finished);
-        let promises = [
-            (
-                "every relay gets every amendment",
-                relays().all(|it| it.charter().amendments() == charter.amendments()),
-            ),
-            (
-                "the desk sees every amendment in force",
-                charter.amendments().iter().all(|it| desk.progress(it, charter).is_in_force),
-            ),
-            (
-                "nothing is paid against a curb, or with a key that was moved",
-                probes.all(|probe| probe.arrived.is_none_or(|at| is_pardoned(probe.what.payer, at))),
-            ),
-            (
-                "the audit over the radio matches the relays' disks",
-                audit
-                    .as_ref()
-                    .is_some_and(|audit| audit.findings.is_empty() && Some(&audit.balances) == on_disks),
-            ),
-            (
-                "the audit over the radio accuses no sound witness",
-                audit.iter().flat_map(|audit| &audit.witnesses).all(|&(_, relay, verdict)| {
-                    !matches!(verdict, Verdict::Disagrees { .. }) || is_liar(scenario, relay)
-                }),
-            ),
-        ];
-        promises
-            .into_iter()
-            .filter(|(_, holds)| !holds)
-            .map(|(promise, _)| format!("broken: {promise}"))
-            .collect()
+        let promise = (
+            "nothing is paid against a curb, or with a key that was moved",
+            probes.all(|probe| probe.arrived.is_none_or(|at| is_pardoned(probe.what.payer, at))),
+        );
+        broken([promise].into_iter().chain(desk_promises(scenario, simulation, run, steward)))
     }
+}
+
+pub fn broken(promises: impl Iterator<Item = (&'static str, bool)>) -> Vec<String> {
+    promises.filter(|(_, holds)| !holds).map(|(promise, _)| format!("broken: {promise}")).collect()
+}
+
+/// What must hold of any steward's desk at the end of the peace, and whether it does.
+pub fn desk_promises<W: Watcher>(
+    scenario: &Scenario,
+    simulation: &Simulation<W>,
+    run: &Run,
+    steward: MemberId,
+) -> [(&'static str, bool); 4] {
+    let handset = simulation.handset(scenario.handset_of(steward)).expect("the steward's handset is on");
+    let (desk, charter) = (handset.desk().expect("the steward has a desk"), handset.charter());
+    let relays = || (0..charter.relays.len()).filter_map(|relay| simulation.relay(NodeId(relay as u32)));
+    let on_disks = run.record.history.iter().rev().find_map(|(_, seen)| match seen {
+        Seen::Audit(balances) => Some(balances),
+        _ => None,
+    });
+    let audit = desk.audit(charter).filter(|audit| audit.is_finished);
+    [
+        (
+            "every relay gets every amendment",
+            relays().all(|it| it.charter().amendments() == charter.amendments()),
+        ),
+        (
+            "the desk sees every amendment in force",
+            charter.amendments().iter().all(|it| desk.progress(it, charter).is_in_force),
+        ),
+        (
+            "the audit over the radio matches the relays' disks",
+            audit
+                .as_ref()
+                .is_some_and(|audit| audit.findings.is_empty() && Some(&audit.balances) == on_disks),
+        ),
+        (
+            "the audit over the radio accuses no sound witness",
+            audit.iter().flat_map(|audit| &audit.witnesses).all(|&(_, relay, verdict)| {
+                !matches!(verdict, Verdict::Disagrees { .. }) || is_liar(scenario, relay)
+            }),
+        ),
+    ]
 }
 
 fn cast(scenario: &Scenario) -> [MemberId; 4] {

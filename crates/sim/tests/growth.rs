@@ -1,0 +1,165 @@
+//! An exchange that changes its shape while it runs, over the simulated radio.
+
+use harrow_base::Time;
+use harrow_charter::stewardship::{Change, Membership};
+use harrow_charter::{HandsetId, MemberId};
+use harrow_node::Handset;
+use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
+use harrow_scenario::draw::Recipe;
+use harrow_scenario::{Draft, Scenario};
+use harrow_sim::Simulation;
+use harrow_sim::mischief::{Mischief, Prank};
+use harrow_sim::swarm::{Business, Trial, replay_command};
+use harrow_steward::desk::{Departure, Task};
+use rayon::prelude::*;
+
+const STEWARD: MemberId = MemberId(0);
+const BEN: MemberId = MemberId(1);
+const CAT: MemberId = MemberId(2);
+const QUIET: Recipe = Recipe { relays: 7, handsets: 4, members: 4, payments: 0, texts: 0, ..Recipe::HAMLET };
+
+fn draft(events: impl IntoIterator<Item = (u64, Verb)>) -> Draft {
+    let events = events.into_iter().map(|(t, verb)| Line { t: t as f64, verb }).collect();
+    let mut draft = Draft { events, ..QUIET.draw(1) };
+    draft.members.iter_mut().for_each(|member| member.credit_limit = 1000);
+    draft.sort_events();
+    draft.settings.end_s = 86_400.0;
+    draft
+}
+
+fn found(draft: &Draft, vacancies_per_spot: usize) -> Scenario {
+    let mut scenario = Scenario::found(draft).unwrap();
+    scenario.appoint_steward(HandsetId(0), vacancies_per_spot);
+    scenario
+}
+
+fn amendments(scenario: &Scenario, changes: impl IntoIterator<Item = (u64, Change)>) -> Mischief {
+    let mut mischief = Mischief::default();
+    for (at, change) in changes {
+        mischief.pranks.push((
+            Time::from_secs(at),
+            scenario.handset_of(STEWARD),
+            Prank::Task(mischief.tasks.len()),
+        ));
+        mischief.tasks.push(Task::Amend(change));
+    }
+    mischief
+}
+
+fn play_until(simulation: &mut Simulation<()>, seconds: u64) {
+    while simulation.now() < Time::from_secs(seconds) {
+        simulation.advance();
+    }
+}
+
+fn handset<'a>(scenario: &Scenario, simulation: &'a Simulation<()>, member: MemberId) -> &'a Handset {
+    simulation.handset(scenario.handset_of(member)).unwrap()
+}
+
+fn pay(payer: &str, payee: &str) -> Verb {
+    let (id, payer, payee) = (format!("{payer}-pays-{payee}"), payer.into(), payee.into());
+    Verb::Pay { id, payer, payee, amount: 300, handset: None }
+}
+
+fn text(sender: &str, recipient: &str) -> Verb {
+    let id = format!("{sender}-to-{recipient}");
+    Verb::Text { body: id.clone(), id, sender: sender.into(), recipient: recipient.into() }
+}
+
+/// It misses what is broadcast meanwhile, and has no restart to make it ask.
+fn deaf(node: &str, from: u64, until: u64) -> [(u64, Verb); 2] {
+    [(from, Verb::Pause { node: node.into() }), (until, Verb::Resume { node: node.into() })]
+}
+
+fn ben_is(membership: Membership) -> Change {
+    Change::Membership { member: BEN, membership }
+}
+
+#[test]
+fn the_promises_hold_while_the_exchange_changes_its_shape_in_a_storm() {
+    let play = |seed| {
+        let failures = Trial::draw_for(seed, Business::Growing, None).play(()).failures;
+        (!failures.is_empty())
+            .then(|| format!("{}\n  replay: {} --growth", failures.join("\n"), replay_command(seed)))
+    };
+    let failures: Vec<_> = (1..=40u64).into_par_iter().filter_map(play).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn a_member_does_not_leave_while_a_payment_to_them_is_half_done() {
+    // Four vote, and the others are away until the tour has been given up.
+    let away = ["r0", "r1", "r6"].into_iter().flat_map(|relay| deaf(relay, 10, 20_000));
+    let cat = [
+        (20, pay("m2", "m1")),
+        (600, Verb::Off { node: "h2".into() }),
+        (30_000, Verb::On { node: "h2".into() }),
+    ];
+    let scenario = found(&draft(away.chain(cat)), 0);
+    let mischief = amendments(&scenario, [(20_100, ben_is(Membership::Leaving))]);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    let departure =
+        |simulation: &Simulation<()>| handset(&scenario, simulation, STEWARD).desk().unwrap().departure(BEN);
+    play_until(&mut simulation, 29_900);
+    assert_eq!(departure(&simulation), Some(Departure::Checking { wards_left: 1 }));
+    play_until(&mut simulation, 45_000);
+    assert_eq!(departure(&simulation), Some(Departure::Settled { balance: 300 }));
+}
+
+#[test]
+fn a_member_at_zero_leaves_on_the_word_of_six_witnesses_and_not_of_five_nor_of_the_steward() {
+    let scenario = found(&draft([deaf("r0", 10, 5000), deaf("r6", 10, 80_000)].concat()), 0);
+    let changes = [(100, ben_is(Membership::Leaving)), (4000, ben_is(Membership::Left))];
+    let mut simulation = Simulation::new(&scenario, amendments(&scenario, changes), ());
+    play_until(&mut simulation, 4900);
+    assert!(!handset(&scenario, &simulation, STEWARD).charter().has_left(BEN));
+    let troubles = simulation.take_stock().troubles;
+    assert!(matches!(&troubles[..], [only] if only.contains("at rest at zero")), "{troubles:?}");
+    play_until(&mut simulation, 15_000);
+    assert!(handset(&scenario, &simulation, STEWARD).charter().has_left(BEN));
+}
+
+#[test]
+fn a_handset_that_missed_the_making_of_room_is_paid_and_written_to_by_a_settler() {
+    let settler = MemberId(4);
+    let comes = (2000, Verb::Recover { handset: "h4".into() });
+    let deeds = [comes, (2001, pay("m4", "m1")), (2002, text("m4", "m2"))];
+    let mut draft = draft([&deaf("h1", 1, 1900)[..], &deaf("h2", 1, 1900), &deeds].concat());
+    let founding = found(&Draft { events: Vec::new(), ..draft.clone() }, 0).charter;
+    draft.handsets.push(HandsetRow { handset: "h4".into(), home: draft.handsets[1].home.clone() });
+    draft.members.push(MemberRow { member: "m4".into(), handset: "h4".into(), credit_limit: 1000 });
+    draft.events.insert(0, Line { t: 0.0, verb: Verb::Destroy { node: "h4".into() } });
+    let scenario = found(&draft, 0);
+
+    let (home, ward) = (founding.handset(HandsetId(1)).home, founding.member(BEN).ward);
+    let (limit, application) = (1000.try_into().unwrap(), scenario.member_words(settler).apply());
+    let admit = Change::Admit { member: settler, name: "m4".into(), limit, application };
+    let mut mischief = amendments(&scenario, [(10, Change::MakeRoom { home, ward, count: 1 }), (20, admit)]);
+    mischief.pranks.push((Time::from_secs(30), scenario.handset_of(settler), Prank::Refit));
+    let mut simulation = Simulation::new(&scenario, Mischief { founding: Some(founding), ..mischief }, ());
+    play_until(&mut simulation, 1980);
+    assert_eq!([BEN, CAT].map(|it| handset(&scenario, &simulation, it).charter().edition()), [0, 0]);
+    play_until(&mut simulation, 6000);
+    assert_eq!(handset(&scenario, &simulation, BEN).balance(BEN), Some(300));
+    assert_eq!(handset(&scenario, &simulation, CAT).inbox().len(), 1);
+}
+
+#[test]
+fn texts_to_and_from_a_household_that_has_been_joined_arrive_whichever_end_missed_that() {
+    for (laggard, sender, recipient) in [("h1", 1, 2), ("h1", 2, 1), ("h2", 1, 2), ("h2", 2, 1)] {
+        let writes = (40_100, text(&format!("m{sender}"), &format!("m{recipient}")));
+        let scenario = found(&draft(deaf(laggard, 1, 40_000).into_iter().chain([writes])), 1);
+        let charter = &scenario.charter;
+        let household = charter.member(BEN).handset;
+        let (member, _) = charter.vacancies().find(|it| it.1 == charter.handset(household).home).unwrap();
+        let (limit, application) = (0.try_into().unwrap(), scenario.member_words(member).apply());
+        let join = Change::Join { member, household, name: "lodger".into(), limit, application };
+        let mut simulation = Simulation::new(&scenario, amendments(&scenario, [(10, join)]), ());
+        play_until(&mut simulation, 40_080);
+        let editions = [BEN, CAT].map(|it| handset(&scenario, &simulation, it).charter().edition());
+        assert_eq!(editions, if laggard == "h1" { [0, 1] } else { [1, 0] });
+        play_until(&mut simulation, 50_000);
+        let inbox = handset(&scenario, &simulation, MemberId(recipient)).inbox();
+        assert_eq!(inbox.len(), 1, "{laggard} lagged, and m{sender} wrote");
+    }
+}
