@@ -7,6 +7,7 @@ import { rest, run } from "../shared/shell.js";
 import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle } from "./door.js";
 import { home, statement } from "./home.js";
+import { householdViews } from "./household.js";
 import { me } from "./me.js";
 import { admit, more, pin } from "./more.js";
 import { fetchNews, showNews } from "./news.js";
@@ -64,7 +65,7 @@ async function start() {
   if (own.has_pin) lockWhenIdle();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
-  return run({ views: { ...views, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

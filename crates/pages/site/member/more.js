@@ -35,6 +35,8 @@ export const more = async () => ({
       action("Save a backup", () => download(`backup-${new Date().toISOString().slice(0, 10)}.harrow`, "/v1/backup"), ".plain")),
     card("Recovery words", "The 24 words that you wrote down on joining bring your account back. The handset does not keep them, so a thief cannot find them.",
       way("lost", "I lost my handset")),
+    card("Household", "Several members can share this handset, each with an account and a PIN of their own.", way("share", "Add someone")),
+    h("a", { href: link("offer") }, "Become the steward"),
   ],
 });
 

@@ -27,7 +27,7 @@ function askCode() {
 
 async function terms({ name = "", application, edition }) {
   const homes = Object.entries(desk.vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
-  if (!homes.length) return { body: h("p.note.waiting", {}, "Every vacancy that was set aside at the founding has been filled.") };
+  if (!homes.length) return { body: h("p.note.waiting", {}, "Every vacancy has been filled. ", h("a", { href: link("room") }, "Make room for more members")) };
   async function submit(typed) {
     await post("/v1/steward/admit", { name: typed.name.trim(), home: typed.home, limit: readMoney(typed.limit, "limit"), application });
     go("welcome", { application, edition }, { replace: true });

@@ -25,10 +25,18 @@ const DEEDS = {
   thaw: () => "May pay again",
   move: () => "Moved to a new key",
   replace: () => "Relay replaced",
+  join: ({ limit }) => `Joined a household, with a limit of ${money(limit)}`,
+  room: ({ count }) => `Room made for ${count} more`,
+  "add-relay": () => "Relay added",
+  leaving: () => "Leaving",
+  left: () => "Has left",
+  stay: () => "Stays",
+  "hand-over": () => "Is the steward",
 };
 
 export function state({ kind, in_force, witnesses }) {
   if (in_force) return badge("good", "In force");
+  if (kind === "add-relay" && witnesses >= 5) return badge("waiting", "Not heard yet");
   return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 know`);
 }
 

@@ -3,10 +3,11 @@
 import { LOCKED, download, post } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
-import { run } from "../shared/shell.js";
+import { link, run } from "../shared/shell.js";
 import { admit, welcome } from "./admit.js";
 import { audit } from "./audit.js";
 import { amendmentRow, desk, refreshDesk } from "./desk.js";
+import { growthViews } from "./growth.js";
 import { member, members, move } from "./members.js";
 import { relay, relays, replace } from "./relays.js";
 
@@ -46,9 +47,9 @@ function log() {
   }
   const saving = action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain");
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");
-  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses know of it."), list, saving, why], refresh };
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses know of it."), list, saving, why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
 }
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");
 const corner = h("a", { href: "/" }, "My account");
-run({ views: { members, admit, welcome, member, move, relays, relay, replace, notices, audit, log }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });
+run({ views: { members, admit, welcome, member, move, relays, relay, replace, notices, audit, log, ...growthViews }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });

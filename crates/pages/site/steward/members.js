@@ -11,10 +11,10 @@ const LISTED_MAX = 50;
 export async function members() {
   const [all, list, count] = [await get("/v1/steward/members"), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
   all.sort((one, other) => one.member.localeCompare(other.member));
-  const row = ({ member, village, limit, frozen }) =>
+  const row = ({ member, village, limit, frozen, left, leaving }) =>
     h("li", {}, h("a.row", { href: link("member", { name: member }) },
       h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village))),
-      h("div.end", {}, frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
+      h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
   function find(typed) {
     const found = all.filter(({ member }) => member.toLowerCase().includes(typed.trim().toLowerCase()));
     showEach(list, found.slice(0, LISTED_MAX), row);
@@ -22,7 +22,7 @@ export async function members() {
   }
   find("");
   const search = field("Find a member", { type: "search", oninput: (event) => find(event.target.value) });
-  return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count] };
+  return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
 }
 
 export async function member({ name }) {
@@ -38,7 +38,10 @@ export async function member({ name }) {
       : "Freezing stops the account from paying. It can still be paid, and you can undo it."),
     action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
     h("a", { href: link("move") }, "Move an account to a new key"));
-  return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing] };
+  const others = h("div.card", {},
+    h("a", { href: link("lodge", { household: name }) }, "Admit someone to this household"),
+    h("a", { href: link("leave", { name }) }, "Leaving the exchange"));
+  return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing, others] };
 }
 
 export const move = () => ({

@@ -64,7 +64,7 @@ export function relays() {
     showEach(list, all.map((relay) => ({ ...relay, ago: relay.report && ago(relay.report.heard_s), state: health(relay) })), row);
   }
   const asking = action("Ask for fresh reports", () => post("/v1/steward/relays"), ".plain");
-  return { title: "Relays", refresh, body: [picture, asking, h("small", {}, "Otherwise each reports about once a day, to save airtime."), list] };
+  return { title: "Relays", refresh, body: [picture, asking, h("small", {}, "Otherwise each reports about once a day, to save airtime."), list, h("a", { href: link("addRelay") }, "Add a relay")] };
 }
 
 function clockWords([least, most]) {

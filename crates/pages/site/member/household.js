@@ -1,0 +1,53 @@
+// A newcomer who will share this handset, and a member who will be the steward.
+
+import { get, post } from "../shared/api.js";
+import { largeCode } from "../shared/code.js";
+import { action, form, h } from "../shared/dom.js";
+import { link } from "../shared/shell.js";
+import { teachWords, wordsField } from "../shared/words.js";
+import { lock, newPinFields, withOnePin } from "./door.js";
+import { me } from "./me.js";
+
+const MORE = { back: link("more"), tab: "more" };
+
+function share() {
+  const step = h("div.stack");
+  const turnTo = (heading, ...parts) => step.replaceChildren(h("h2", {}, heading), ...parts);
+  const admitted = () => h("button.plain", { onclick: enterWords }, "The steward has admitted me");
+  async function apply() {
+    const { words, code } = await post("/v1/household/application", { household: me.name });
+    teachWords(words, turnTo, () => turnTo("Show this code to the steward", largeCode(code, "Your code"), admitted()));
+  }
+  const enterWords = () => turnTo("Enter your words",
+    form((typed) => post("/v1/household/words", withOnePin(typed)).then(lock), wordsField("Recovery words"), newPinFields(), h("button", {}, "Start")));
+  turnTo("Hand the phone to the newcomer",
+    h("p", {}, "You will have an account and a PIN of your own. The handset will make 24 secret words for you. Have pen and paper ready."),
+    action("Make my words", apply), admitted());
+  return { title: "Share this handset", ...MORE, body: step };
+}
+
+function offer() {
+  const step = h("div.stack");
+  async function make() {
+    const { code } = await post("/v1/succession");
+    step.replaceChildren(h("p", {}, "Show this to the present steward. A minute or two after they hand over, the steward’s pages appear under More."), largeCode(code, "Your code"));
+  }
+  step.append(h("p", {}, "This makes a steward’s key on this handset. It counts for nothing until the present steward signs for it. Keep a copy of the file steward.key afterwards."), action("Make the key", make));
+  return { title: "Become the steward", ...MORE, body: step };
+}
+
+const handed = () => ({
+  title: "Handed over",
+  ...MORE,
+  body: h("p.note", {}, "The handover is signed and on its way. Keep this handset on until the new steward’s pages open, and then destroy your copies of the old key."),
+});
+
+/** A code for the steward opens here, where the PIN is asked for, and goes on to the steward's pages. */
+const forSteward = (view) => async (shown) => {
+  const atDesk = await get("/v1/steward").then(() => true, () => false);
+  if (atDesk) location.replace(`/site/steward/${link(view, shown)}`);
+  const words = atDesk ? "Opening the steward’s pages." : "This code is for the steward to scan, with the phone that is paired with the steward’s handset.";
+  return { title: "A code for the steward", back: link("home"), tab: "home", body: h("p.note", {}, words) };
+};
+
+export const householdViews = { share, offer, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };

@@ -1,0 +1,112 @@
+// Changes to the exchange's size and keeping: room, households, leaving, another relay, another steward.
+
+import { get, post } from "../shared/api.js";
+import { valuesIn } from "../shared/code.js";
+import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
+import { money, plural, readMoney } from "../shared/format.js";
+import { go, link } from "../shared/shell.js";
+import { SLIP, amend, desk } from "./desk.js";
+
+const MEMBERS = { back: link("members"), tab: "members" };
+
+function readNumber(typed, name, pattern, example) {
+  if (!pattern.test(typed.trim())) throw new Error(`${name}: that is not a number that can be used: type one like ${example}`);
+  return Number(typed);
+}
+
+function room() {
+  const spots = desk.spots.map((spot) => [spot, `${spot} (room for ${desk.vacancies[spot] ?? 0})`]);
+  const body = [
+    h("p", {}, "Make room some days before it is needed, so that every handset has heard of it by then."),
+    form(({ home, count }) => amend("room", { home, count: readNumber(count, "count", /^\d{1,4}$/, "10") }),
+      choice("Spot", "home", spots),
+      field("How many more", { name: "count", inputmode: "numeric", value: 10 }, `The exchange has numbers for ${desk.room_left} more in all.`),
+      h("button", {}, "Make room")),
+  ];
+  return { title: "Make room", ...MEMBERS, body };
+}
+
+function lodge({ household, application }) {
+  const submit = (typed) => amend("join", {
+    name: typed.name.trim(),
+    household,
+    limit: readMoney(typed.limit, "limit"),
+    application: application ?? valuesIn(typed.application, "lodge")?.application ?? typed.application,
+  });
+  const body = [
+    h("p", {}, "They will share the handset of ", h("strong", {}, theirs(household)), ", with an account and a PIN of their own. Afterwards they enter their words on it, under More."),
+    form(submit,
+      field("Name", { name: "name" }, "As everyone will see it in the directory."),
+      field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
+      !application && field("Their code, as text", { name: "application", ...SLIP }, "Or scan it with this phone’s camera. They make it on that handset, under More."),
+      h("button", {}, "Admit to the household")),
+  ];
+  return { title: "Join a household", ...MEMBERS, body };
+}
+
+function leavingState({ member, left, leaving }) {
+  const stay = (label) => action(label, () => amend("leave", { member, leaving: false }), ".plain");
+  if (left) return [h("p.note", {}, "They have left, with a balance of zero."), stay("Let them come back")];
+  if (leaving?.balance) {
+    return [h("p.note.waiting", {}, `They cannot leave with a balance of ${money(leaving.balance)}. Let them stay and settle it, and then begin again.`), stay("Let them stay")];
+  }
+  if (leaving) {
+    return [h("p.note.waiting", {}, `Checking the balance, with ${plural(leaving.wards_left, "ward")} still to answer. A half-done payment, or two relays of one ward that are down, will hold this up.`), stay("Let them stay")];
+  }
+  return [
+    h("p", {}, "A member can leave only at a balance of zero. This stops new payments from and to them, and asks every ward for the balance. You can undo it."),
+    action("Let them leave", () => post("/v1/steward/leave", { member, leaving: true }), ".danger"),
+  ];
+}
+
+function leave({ name }) {
+  const state = h("div.stack");
+  async function refresh() {
+    const found = (await get("/v1/steward/members")).find(({ member }) => member === name);
+    if (!found) throw new Error("no member has that name: go back and pick one");
+    show(state, found, leavingState);
+  }
+  return { title: ["Leaving: ", theirs(name)], back: link("member", { name }), tab: "members", refresh, body: state };
+}
+
+function addRelay() {
+  const km = (typed, name) => readNumber(typed[name], name, /^-?\d+(\.\d+)?$/, "3.2");
+  const submit = (typed) => amend("add-relay", { name: typed.name.trim(), x_km: km(typed, "x_km"), y_km: km(typed, "y_km"), card: typed.card });
+  const body = desk.spare_relays ? [
+    h("p", {}, `A relay on a new roof forwards for others, and witnesses for nobody. The exchange has numbers for ${desk.spare_relays} more.`),
+    form(submit,
+      field("Name", { name: "name" }),
+      field("Kilometres east", { name: "x_km" }, "On the map that the exchange was founded with."),
+      field("Kilometres north", { name: "y_km" }),
+      field("The relay's card", { name: "card", ...SLIP }, "It begins with “relay:”. Afterwards, give the relay the charter from the Log."),
+      h("button", {}, "Add the relay")),
+  ] : h("p.note.waiting", {}, "Every relay number that was set aside at the founding is in use.");
+  return { title: "Add a relay", back: link("relays"), tab: "relays", body };
+}
+
+function askSuccessor() {
+  async function submit(typed) {
+    const slip = valuesIn(typed.slip, "succeed")?.slip ?? typed.slip;
+    await post("/v1/steward/successor", { slip });
+    go("succeed", { slip });
+  }
+  return [
+    h("p", {}, "The next steward makes a key on their own handset, under More, and shows you a code. Scan it with this phone’s camera. To change only the key, do the same on this handset."),
+    form(submit, field("Their code, as text", { name: "slip", ...SLIP }, "If you have no camera."), h("button", {}, "Continue")),
+  ];
+}
+
+async function confirmSuccessor(slip) {
+  const { member } = await post("/v1/steward/successor", { slip });
+  // These pages close with the handover, so what follows is on the member's own.
+  const submit = () => post("/v1/steward/hand-over", { slip }).then(() => location.assign(`/${link("handed")}`));
+  return [
+    h("p", {}, "The steward will be ", h("strong", {}, theirs(member)), ", on their handset. Your key will sign nothing more, and only they can hand the stewardship back."),
+    action("Hand over", submit, ".danger"),
+  ];
+}
+
+const succeed = async ({ slip }) =>
+  ({ title: "Hand over", back: link("log"), tab: "log", body: slip ? await confirmSuccessor(slip) : askSuccessor() });
+
+export const growthViews = { room, lodge, leave, addRelay, succeed };
