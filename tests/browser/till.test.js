@@ -113,6 +113,7 @@ test("a refunded payment that a blank till recovers pays no new sale, and is not
   await expect(bruno.getByRole("list", { name: "Paid", exact: true })).toContainText("Earlier payment");
   await inspect(bruno, "till-recovered");
   await follow(bruno, "Ada");
+  await expect(heading(bruno, "An earlier payment")).toBeVisible();
   await expect(bruno.getByText("This may have been refunded already")).toBeVisible();
   await inspect(bruno, "receipt-recovered");
   await expect(valley.cli("Bruno", ["refund", "Ada", seq], { HARROW_PIN: "1111" })).rejects.toThrow("may have been this refund");

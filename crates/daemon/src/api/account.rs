@@ -115,7 +115,11 @@ async fn statement(
         with: caller.name(paid.taking.payer),
         amount: paid.taking.amount.into(),
         state: State::Completed,
-        note: paid.note(),
+        note: if paid.is_recovered {
+            format!("(earlier payment) {}", paid.note()).trim_end().into()
+        } else {
+            paid.note()
+        },
         id: None,
         seq: Some(paid.taking.seq),
     });

@@ -243,14 +243,18 @@ async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) ->
     let Query(Which { payer, seq }) = which?;
     let (taking, charter) = (find_taking(&caller, &payer, seq).await?, caller.charter());
     let asked = taking.clone();
-    let ask = move |turn: Turn<Handset>| (turn.node.payments(), turn.node.may_have_refunded(&asked));
-    let (payments, may_be_refunded) = caller.handle.ask(ask).await?;
+    let ask = move |turn: Turn<Handset>| {
+        (load_till(&turn, asked.payee), turn.node.payments(), turn.node.may_have_refunded(&asked))
+    };
+    let (till, payments, may_be_refunded) = caller.handle.ask(ask).await?;
+    let recovered = till?.paid.iter().any(|paid| paid.is_recovered && paid.taking == taking);
     let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
     let refund =
         refund_of(&taking, &payments).ok().map(|refund| forms::Payment::new(&charter, refund.clone()));
     Ok(Json(forms::Receipt {
         exchange: charter.name.clone(),
         taking: forms::Taking::new(&charter, taking),
+        recovered,
         may_be_refunded: may_be_refunded && refund.is_none(),
         refund,
     }))

@@ -9,7 +9,7 @@ import { stateBadge, time, verdict } from "./me.js";
 const MAY_BE_REFUNDED = "This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.";
 
 export async function receipt(which) {
-  const { payer, seq, amount, signers, received_s } = await get("/v1/receipt", which);
+  const { payer, seq, amount, signers, received_s, recovered } = await get("/v1/receipt", which);
   const refunding = h("div.stack");
   const drawRefund = ({ refund: made, may_be_refunded }) => {
     if (made) return h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, `Refund of ${money(made.amount)}`), stateBadge(made.state));
@@ -20,7 +20,8 @@ export async function receipt(which) {
     back: link("till"),
     tab: "till",
     body: [
-      verdict("good", "Paid to you", h("p.figure", {}, money(amount)), h("p", {}, "by ", h("strong", {}, theirs(payer)), ` · ${time(received_s)}`)),
+      verdict(...(recovered ? ["quiet", "An earlier payment"] : ["good", "Paid to you"]), h("p.figure", {}, money(amount)),
+        h("p", {}, "by ", h("strong", {}, theirs(payer)), recovered ? ", from before this handset started. It pays no sale." : ` · ${time(received_s)}`)),
       h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),
       action("Save the receipt", () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
       h("small", {}, "Anyone can check the saved file with “harrow verify”, without a radio."),

@@ -116,6 +116,9 @@ pub struct Receipt {
     pub exchange: String,
     #[serde(flatten)]
     pub taking: Taking,
+    /// It was made before the handset started and pays no sale, so `received_s` may be long after it was paid.
+    #[serde(default)]
+    pub recovered: bool,
     /// The handset has forgotten some of its payments, and one may have been the refund.
     #[serde(default)]
     pub may_be_refunded: bool,
