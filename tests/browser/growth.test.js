@@ -115,3 +115,21 @@ test("the command line does the same, and a steward can change only the key", as
   await expect.poll(() => sam("members")).toContain("Ines, Fell End: has left");
   await expect.poll(() => sam("log")).toContain("hand-over Sam: in force");
 });
+
+test("a lost handset is recovered from a backup without the words of a member who has left", async ({ valley }) => {
+  const as = (member, ...words) => valley.cli("Cleo", [...words, "--member", member]);
+  await as("Dan", "text", "Cleo", "I am moving away");
+  await as("Cleo", "text", "Dan", "Keep well");
+  await valley.cli("Sam", ["steward", "leave", "Dan"]);
+  await expect.poll(() => valley.cli("Sam", ["steward", "members"])).toContain("Dan, Fell End: has left");
+  await expect.poll(() => as("Cleo", "refresh").then(() => valley.api("Cleo", "/v1/directory")).then(({ body }) => body)).not.toContain("Dan");
+  const [backup, charter] = ["farm.harrow", "charter.bin"].map((name) => test.info().outputPath(name));
+  await as("Cleo", "backup", backup);
+  await valley.cli("Sam", ["steward", "charter", charter]);
+  await valley.mischief({ do: "lose", node: (await valley.handset("Cleo")).name });
+
+  const secrets = { HARROW_WORDS: await valley.words("Cleo"), HARROW_NEW_PIN: "1111", HARROW_PIN: "1111" };
+  await valley.cli("Cleo", ["recover", "--charter", charter, "--backup", backup], secrets);
+  expect(await valley.cli("Cleo", ["inbox"], secrets)).toContain("I am moving away");
+  expect(await valley.cli("Cleo", ["pay", "Ines", "1", "--wait"], secrets)).toContain("completed");
+});
