@@ -42,3 +42,24 @@ could reach a member who has left. An audit then names them, and the steward let
 |---|---|---|
 | The tree that carries amendments is drawn again with the new relay in it | 578 | Sixteen failed first on a relay that lacked amendments. Its neighbour in the new tree was the new relay, whose frames it could not read. In seed 256 six witnesses lagged for 2.4 hours, and certified a payment to a member who was leaving. The desk did not let that member go |
 | A new relay hangs from an earlier one as a leaf, and names its next hops without its own list of links | 597 | In seed 485 the heir's handset never heard of the handover. Seeds 236 and 260 did not settle |
+| The heir's handset keeps asking while its offer stands, at 0ae6adf, on seeds 1 to 1200 | 1,196 | Below |
+
+None of the four broke a rule about money, and none is mended. In seeds 260 and 622, parcels from the new relay's village never reach a handset that has gone to market.
+In 1083 the answers of the new relay and its neighbour never reach the desk. The guessed links are the suspect, and that has not been shown. In 972 a sound witness lacked one
+certificate when the audit came. `--steward` passed 600 of 600 at the same commit. The cost on a full market day, of wider fields and of a leaver's check, has not been measured.
+
+On real processes, a first text from a household that had just been joined, and whose handset had just restarted, took 80 s to 25 minutes in six timed runs, and over 33 minutes in another.
+Probably a parcel was lost or unreadable, and the sender then waits up to 50 minutes before it probes past busy relays.
+
+## Planted bugs
+
+They were planted three at a time.
+
+| bug | caught by |
+|---|---|
+| A witness answers with a vote open | `a_member_does_not_leave_while_a_payment_to_them_is_half_done` |
+| No relay introduces a newcomer | `a_handset_that_missed_the_making_of_room…` |
+| Only the household that was joined compares editions | `texts_to_and_from_a_household…` |
+| Five witnesses are enough | `a_member_at_zero_leaves_on_the_word_of_six…` |
+| Witnesses vote for a payment to a leaver | `witnesses_vote_for_no_new_payment_to…` |
+| Payees are counted modulo the number of members | `a_certificate_reads_the_same_after_room_is_made…` |
