@@ -134,7 +134,7 @@ test("seven relays are founded from nothing, two members join by codes, and one 
   await page.getByLabel("Name").fill("Sam Steward");
   await press(page, "Add");
   await expect(page.getByRole("link", { name: "Sam Steward" })).toBeVisible();
-  await importTable(page, "members", "Name,Village,Limit\nAnn Lee,Fell Foot,50\nBen O'Neill,High Fell,20.00\n");
+  await importTable(page, "members", "Name,Village,Limit\nAnn Lee,fell foot,50\nBen O'Neill,High Fell,20.00\n");
   await expect(page.getByText("2 members imported")).toBeVisible();
   await inspect(page, "founding-members");
   await follow(page, "Next: check the plan");
@@ -182,6 +182,22 @@ test("seven relays are founded from nothing, two members join by codes, and one 
   } finally {
     await air.close();
   }
+});
+
+test("the map holds still between taps, and zooms out to reach the next village", async ({ page, exchange: _ }) => {
+  await nameIt(page);
+  async function eastAt(x) {
+    await page.getByRole("img", { name: "Map" }).click({ position: { x, y: 60 } });
+    return Number(await page.getByLabel("East, km").inputValue());
+  }
+  const edge = await eastAt(320);
+  await place(page, "village", "Fell Foot", -1.5, -1);
+  expect(await eastAt(320)).toBe(edge);
+  await press(page, "Zoom out");
+  await press(page, "Zoom out");
+  expect(await eastAt(320)).toBeGreaterThan(edge + 4);
+  await place(page, "village", "Far Away", 40, 0);
+  expect(await eastAt(320)).toBeGreaterThan(40);
 });
 
 test("an imported plan is rehearsed on this machine, with tabs for phones and codes pasted as text", async ({ page, context, exchange }) => {

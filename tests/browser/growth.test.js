@@ -74,6 +74,8 @@ test("a steward makes room, adds a relay and hands over, and the heir signs the 
   const { slip } = JSON.parse(await harrow(["keys", "relay", join(nodes, "tower"), "tower", "--json"]));
   await tab(desk, "Relays");
   await follow(desk, "Add a relay");
+  await desk.getByRole("img", { name: "Map" }).click({ position: { x: 20, y: 20 } });
+  await expect(desk.getByLabel("east")).toHaveValue(/\d/);
   for (const [label, value] of [["Name", "tower"], ["east", "90"], ["north", "-0.5"], ["card", slip]]) await desk.getByLabel(label).fill(value);
   await press(desk, "Add the relay");
   await expect(problem(desk)).toContainText("No other relay would hear");

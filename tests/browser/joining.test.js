@@ -52,7 +52,8 @@ test("a newcomer makes their own words, shows a code, scans the steward's, and p
   await expect(stranger.getByText("It is for the steward to scan")).toBeVisible();
   const steward = await scanCode(applicant, "Your code", await valley.open("Sam"));
   await expect(steward.getByLabel("Name")).toHaveValue("Bruno");
-  await steward.getByLabel("Home").selectOption("market");
+  await steward.getByLabel("Village").selectOption("market");
+  await steward.getByLabel("Name").fill("bruno");
   await steward.getByLabel("Credit limit").fill("50");
   await press(steward, "Admit");
   await expect(problem(steward)).toContainText("has that name already");

@@ -3,8 +3,8 @@
 import { get } from "../shared/api.js";
 import { h, sentence, theirs } from "../shared/dom.js";
 import { plural } from "../shared/format.js";
+import { drawMap } from "../shared/map.js";
 import { link } from "../shared/shell.js";
-import { drawMap } from "./map.js";
 import { next, obstacles, plan } from "./plan.js";
 
 /** The model knows no collisions, so a relay is in trouble well before it is full. */

@@ -9,10 +9,9 @@ const LISTED_MAX = 50;
 
 const fields = ({ name, village, limit = 0 } = {}) => [
   field("Name", { name: "name", value: name }),
-  h("div.pair", {},
-    choice("Village", "village", ofKind("village").map(({ name }) => [name, name]), village),
-    field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) })),
-  h("small", {}, "The limit is how far below zero they may go. Everyone starts at zero, so with no limit they must be paid before they can pay."),
+  choice("Village", "village", ofKind("village").map(({ name }) => [name, name]), village),
+  field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) },
+    "How far below zero they may go. Everyone starts at zero, so with a limit of 0 they must be paid before they can pay."),
 ];
 
 const read = (typed) => ({ name: typed.name.trim(), village: typed.village, limit: readMoney(typed.limit, "limit") });
@@ -23,9 +22,15 @@ const changeList = (edit) => change((proposal) => {
   if (!proposal.members.some(({ name }) => name === proposal.terms.steward)) proposal.terms.steward = proposal.members[0]?.name ?? "";
 });
 
+/** A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept. */
 const merge = (rows) => changeList(({ members }) => {
-  const known = new Map(members.map((member) => [member.name, member]));
-  rows.forEach((row) => (known.has(row.name) ? Object.assign(known.get(row.name), row) : members.push(row)));
+  const byName = (all) => new Map(all.map((one) => [one.name.toLowerCase(), one]));
+  const [known, villages] = [byName(members), byName(ofKind("village"))];
+  for (const row of rows) {
+    const [listed, village] = [known.get(row.name.toLowerCase()), villages.get(row.village.toLowerCase())?.name ?? row.village];
+    if (listed) Object.assign(listed, row, { name: listed.name, village });
+    else members.push({ ...row, village });
+  }
 }).then(() => `${plural(rows.length, "member")} imported.`);
 
 const row = ({ name, village, limit, isSteward }) =>

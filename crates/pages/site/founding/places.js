@@ -2,7 +2,7 @@
 
 import { action, announce, badge, choice, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
 import { plural } from "../shared/format.js";
-import { SHAPES, drawMap } from "./map.js";
+import { SHAPES, steadyMap } from "../shared/map.js";
 import { change, foundedNote, importer, next, obstacles, ofKind, plan } from "./plan.js";
 
 const KINDS = { relay: "Relay", village: "Village", market: "Market" };
@@ -32,12 +32,12 @@ function replace({ places, members }, old, place) {
 const extras = ({ kind, market, card }) => [
   kind === "village" && ofKind("market").length > 1
     && choice("Its market", "market", [["", "The nearest"], ...ofKind("market").map(({ name }) => [name, name])], market),
-  kind === "relay" && h("details", {}, h("summary", {}, "This relay has made its own key"),
+  kind === "relay" && h("details", {}, h("summary", {}, "Give it a key that was made elsewhere"),
     field("Its card", { name: "card", value: card, class: "slip" }, "What “harrow keys relay” printed on it. If left empty, the founding makes a key here.")),
 ];
 
 export function places() {
-  const [picture, editor, state, list] = [h("div"), h("div.card"), h("div.stack", { role: "status" }), h("ul.rows", { "data-empty": "Nothing is on the map yet." })];
+  const [map, editor, state, list] = [steadyMap(), h("div.card"), h("div.stack", { role: "status" }), h("ul.rows", { "data-empty": "Nothing is on the map yet." })];
   let pin;
 
   function onGround(position) {
@@ -72,7 +72,7 @@ export function places() {
       old && h("div.pair", {}, action("Remove", remove, ".danger"), action("Cancel", () => finish("", kind), ".plain"))));
   }
 
-  const pick = (place) => (edit(place), refresh(), picture.scrollIntoView({ block: "nearest" }));
+  const pick = (place) => (edit(place), refresh(), map.element.scrollIntoView({ block: "nearest" }));
   const row = ({ place, cutOff, faint }) =>
     h("li", {}, h("button.row", { onclick: () => pick(place) }, shape(place.kind),
       h("span.grow", {}, h("strong", {}, theirs(place.name)), h("small", {}, `${KINDS[place.kind]} at ${place.east_km}, ${place.north_km}`)),
@@ -80,7 +80,7 @@ export function places() {
 
   function refresh() {
     const { coverage, proposal: { places } } = plan;
-    show(picture, [places, coverage, pin], () => drawMap({ places, coverage, pin, onGround, onPlace: pick }));
+    map.draw({ places, coverage, pin, onGround, onPlace: pick });
     show(state, coverage.obstacles, (found) => (found.length ? obstacles("waiting") : h("p.note.good", {}, "Every place is within reach.")));
     showEach(list, places.map((place, index) => ({ place, cutOff: coverage.cut_off.includes(index), faint: coverage.faint.includes(index) })), row);
   }
@@ -89,6 +89,6 @@ export function places() {
     (places) => change((proposal) => Object.assign(proposal, { places })).then(() => `The map has ${plural(places.length, "place")}.`));
   const key = h("small", {}, Object.keys(KINDS).map((kind) => [shape(kind), ` ${kind} `]), "· The grid is in kilometres. Lines are radio links, guessed from distance, and the dotted ones are faint.");
   edit(null, plan.proposal.places.length ? "relay" : "village");
-  const body = h("div.columns", {}, h("div.stack", {}, picture, key), h("div.stack", {}, editor, state, importing, list, next("members", "members")));
+  const body = h("div.columns", {}, h("div.stack", {}, map.element, key), h("div.stack", {}, editor, state, importing, list, next("members", "members")));
   return { title: "Map", refresh, body: [foundedNote(), body] };
 }

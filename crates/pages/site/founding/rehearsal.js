@@ -8,7 +8,7 @@ const row = ({ number, members, card, paired }) => {
   const [label, href] = paired ? ["Open", new URL(card).origin] : ["Pair a phone", card];
   const name = number ? `Handset ${number}` : "Steward’s handset";
   return h("li", {}, h("div.row", {},
-    h("div.grow", {}, h("strong", {}, name), h("small", {}, members.length ? theirs(members.join(", ")) : "Blank")),
+    h("div.grow", {}, h("strong.wraps", {}, name), h("small", {}, members.length ? theirs(members.join(", ")) : "Blank")),
     h("a.button.small", { href, target: "_blank", "aria-label": `${label}: ${name}` }, label)));
 };
 

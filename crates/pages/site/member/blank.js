@@ -32,7 +32,7 @@ async function welcome() {
   const applied = await get("/v1/joining");
   turnTo("This handset is blank. What brings you to it?",
     applied && h("button", { onclick: () => joining.resume(applied) }, "Go on joining as ", theirs(applied.name)),
-    choice("I want to join", joining.apply),
+    h(applied ? "button.plain" : "button", { onclick: joining.apply }, "I want to join"),
     choice("I lost my handset", () => askWords([])),
     choice("I already have recovery words", () => askWords([])),
     choice("My handset was stolen", moveAccount),

@@ -33,7 +33,7 @@ function offer() {
     step.replaceChildren(h("p", {}, "Show this to the present steward. A minute or two after they hand over, the steward’s pages appear under More."), largeCode(code, "Your code"));
   }
   step.append(h("p", {}, "This makes a steward’s key on this handset. It counts for nothing until the present steward signs for it. Keep a copy of the file steward.key afterwards."), action("Make the key", make));
-  return { title: "Become the steward", ...MORE, body: step };
+  return { title: "A new steward’s key", ...MORE, body: step };
 }
 
 const handed = () => ({

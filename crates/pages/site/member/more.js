@@ -22,10 +22,10 @@ function soundSwitch() {
 
 const isSteward = () => get("/v1/steward").then(() => true, () => false);
 
-export const more = async () => ({
-  title: "More",
-  body: [
-    (await isSteward()) && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")),
+export async function more() {
+  const atDesk = await isSteward();
+  const body = [
+    atDesk && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")),
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
@@ -36,9 +36,10 @@ export const more = async () => ({
     card("Recovery words", "The 24 words that you wrote down on joining bring your account back. The handset does not keep them, so a thief cannot find them.",
       way("lost", "I lost my handset")),
     card("Household", "Several members can share this handset, each with an account and a PIN of their own.", way("share", "Add someone")),
-    h("a", { href: link("offer") }, "Become the steward"),
-  ],
-});
+    h("a", { href: link("offer") }, atDesk ? "Change the steward’s key" : "Become the steward"),
+  ];
+  return { title: "More", body };
+}
 
 export function pin() {
   const submit = (typed) => enter("/v1/pin", { member: me.name, ...withOnePin(typed) }, link("more"));

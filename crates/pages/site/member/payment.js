@@ -11,7 +11,7 @@ const WHY = {
   market: "The market has more payments than the radios can carry. This one will go by itself, perhaps hours from now.",
   funds: "The handset is asking the witnesses how much you have.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
-  unlocking: "The witnesses are being asked to finish it or release it.",
+  unlocking: "The handset is asking your witnesses what they have signed so far.",
   receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
 };
 

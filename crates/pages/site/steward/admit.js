@@ -42,7 +42,7 @@ async function terms({ name = "", application, edition }) {
   const element = form(submit,
     field("Name", { name: "name", value: name, list: "expected", oninput: fillIn }, "As everyone will see it in the directory."),
     h("datalist", { id: "expected" }, expected.map((one) => h("option", { value: one.name }))),
-    choice("Home", "home", homes),
+    choice("Village", "home", homes),
     field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
     h("p.note.waiting", { role: "status" }),
     h("button", {}, "Admit"));
@@ -81,6 +81,10 @@ export async function welcome(shown) {
   const found = await welcomeFor(shown);
   if (!found) throw new Error("nobody has been admitted with that code: scan it again");
   const progress = h("p.spread", { role: "status" });
+  const after = [
+    h("small", {}, "It is in force once five of their seven witnesses have confirmed it. That can take some minutes, and neither of you need wait."),
+    h("a.button.plain", { href: link("members") }, "Done"),
+  ];
   const refresh = () => show(progress, desk.amendments[found.number - 1], (entry) => [h("strong", {}, theirs(found.name), " is admitted"), entry && state(entry)]);
-  return { title: "Welcome", ...FRAME, refresh, body: [progress, found.codes.length ? codesInTurn(found.codes) : asFile()] };
+  return { title: "Welcome", ...FRAME, refresh, body: [progress, found.codes.length ? codesInTurn(found.codes) : asFile(), after] };
 }

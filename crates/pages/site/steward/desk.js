@@ -37,10 +37,10 @@ const DEEDS = {
 export function state({ kind, in_force, witnesses }) {
   if (in_force) return badge("good", "In force");
   if (kind === "add-relay" && witnesses >= 5) return badge("waiting", "Not heard yet");
-  return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 know`);
+  return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 so far`);
 }
 
 export const amendmentRow = (entry) =>
   h("li", {}, h("div.row", {},
-    h("div.grow", {}, h("strong", {}, theirs(entry.name)), h("small", {}, `${entry.number}. ${DEEDS[entry.kind](entry)}`)),
+    h("div.grow", {}, h("strong", {}, theirs(entry.name)), h("small.wraps", {}, `${entry.number}. ${DEEDS[entry.kind](entry)}`)),
     h("div.end", {}, state(entry))));

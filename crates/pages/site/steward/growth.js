@@ -4,6 +4,7 @@ import { get, post } from "../shared/api.js";
 import { valuesIn } from "../shared/code.js";
 import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
+import { steadyMap } from "../shared/map.js";
 import { go, link } from "../shared/shell.js";
 import { SLIP, amend, desk } from "./desk.js";
 
@@ -19,8 +20,8 @@ function room() {
   const body = [
     h("p", {}, "Make room some days before it is needed, so that every handset has heard of it by then."),
     form(({ home, count }) => amend("room", { home, count: readNumber(count, "count", /^\d{1,4}$/, "10") }),
-      choice("Spot", "home", spots),
-      field("How many more", { name: "count", inputmode: "numeric", value: 10 }, `The exchange has numbers for ${desk.room_left} more in all.`),
+      choice("Village", "home", spots),
+      field("How many more", { name: "count", inputmode: "numeric", value: 10 }, `The whole exchange can take ${desk.room_left} more.`),
       h("button", {}, "Make room")),
   ];
   return { title: "Make room", ...MEMBERS, body };
@@ -69,18 +70,27 @@ function leave({ name }) {
   return { title: ["Leaving: ", theirs(name)], back: link("member", { name }), tab: "members", refresh, body: state };
 }
 
-function addRelay() {
+async function newRelayForm() {
+  const places = (await get("/v1/steward/relays")).map(({ relay, x_km, y_km }) => ({ name: relay, kind: "relay", east_km: x_km, north_km: y_km }));
   const km = (typed, name) => readNumber(typed[name], name, /^-?\d+(\.\d+)?$/, "3.2");
   const submit = (typed) => amend("add-relay", { name: typed.name.trim(), x_km: km(typed, "x_km"), y_km: km(typed, "y_km"), card: typed.card });
-  const body = desk.spare_relays ? [
-    h("p", {}, `A relay on a new roof forwards for others, and witnesses for nobody. The exchange has numbers for ${desk.spare_relays} more.`),
-    form(submit,
-      field("Name", { name: "name" }),
-      field("Kilometres east", { name: "x_km" }, "On the map that the exchange was founded with."),
-      field("Kilometres north", { name: "y_km" }),
-      field("The relay's card", { name: "card", ...SLIP }, "It begins with “relay:”. Afterwards, give the relay the charter from the Log."),
-      h("button", {}, "Add the relay")),
-  ] : h("p.note.waiting", {}, "Every relay number that was set aside at the founding is in use.");
+  const element = form(submit,
+    h("div.pair", {}, field("Kilometres east", { name: "x_km" }), field("Kilometres north", { name: "y_km" })),
+    field("Name", { name: "name" }),
+    field("The relay's card", { name: "card", ...SLIP }, "What “harrow keys relay” printed on it, beginning with “relay:”. Afterwards, give the relay the charter from the Log."),
+    h("button", {}, "Add the relay"));
+  const map = steadyMap();
+  function onGround(pin) {
+    [element.elements.x_km.value, element.elements.y_km.value] = [pin.east_km, pin.north_km];
+    map.draw({ places, pin, onGround });
+  }
+  map.draw({ places, onGround });
+  const why = `Tap the map where it stands. It will forward for others, and witness for nobody. The exchange can take ${plural(desk.spare_relays, "more relay")}.`;
+  return [h("p", {}, why), map.element, element];
+}
+
+async function addRelay() {
+  const body = desk.spare_relays ? await newRelayForm() : h("p.note.waiting", {}, "Every relay number that was set aside at the founding is in use.");
   return { title: "Add a relay", back: link("relays"), tab: "relays", body };
 }
 

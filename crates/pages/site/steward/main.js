@@ -47,7 +47,7 @@ function log() {
   }
   const saving = action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain");
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");
-  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses know of it."), list, saving, why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it. Until then it shows how many have."), list, saving, why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
 }
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");

@@ -20,7 +20,7 @@ const isClockWrong = ([least, most]) => least > CLOCKS_APART_S || most < -CLOCKS
 /** A tone and its words. */
 function health({ awaited, report, vitals }) {
   if (report?.differs) return ["bad", "Other amendments"];
-  if (awaited) return ["waiting", "No answer yet"];
+  if (awaited) return ["waiting", "Report awaited"];
   if (!report) return ["quiet", "Not asked yet"];
   if ((vitals?.battery_percent ?? 100) < BATTERY_LOW_PERCENT) return ["bad", "Battery low"];
   if (vitals && isClockWrong(vitals.clock_ahead_s)) return ["bad", "Clock wrong"];
@@ -41,14 +41,15 @@ function map(relays) {
       svg("circle", { r, class: "left", pathLength: 100, "stroke-dasharray": `${relay.report?.airtime_left_percent ?? 0} 100`, transform: "rotate(-90)" }),
       isNamed && svg("text", { y: 38 }, relay.relay));
   const viewBox = [-MARGIN, -MARGIN / 2 - 4, across * scale + 2 * MARGIN, down * scale + 2 * MARGIN - 12].join(" ");
-  return svg("svg", { class: "map", viewBox, role: "img", "aria-label": "Map of the relays. The list below says the same." }, relays.map(dot));
+  return svg("svg", { class: "rings", viewBox, role: "img", "aria-label": "Map of the relays. The list below says the same." }, relays.map(dot));
 }
 
 function row({ relay, village, witness, report, ago, state }) {
   const said = report ? `${report.airtime_left_percent}% airtime left · ${report.queued} queued · heard ${ago}` : "No report yet";
   return h("li", {}, h("a.row", { href: link("relay", { name: relay }) },
-    h("div.grow", {}, h("span", {}, h("strong", {}, theirs(relay)), " ", h("small", {}, theirs(village), witness && " · witness")), h("small.wraps", {}, said)),
-    h("div.end", {}, badge(...state))));
+    h("div.grow", {},
+      h("span.spread.wraps", {}, h("strong", {}, theirs(relay)), badge(...state)),
+      h("small", {}, theirs(village), witness && " · witness"), h("small.wraps", {}, said))));
 }
 
 function ago(heard_s) {
@@ -70,13 +71,14 @@ export function relays() {
 function clockWords([least, most]) {
   if (least > CLOCKS_APART_S) return `At least ${duration(least)} ahead of this handset’s. Set one of them right.`;
   if (most < -CLOCKS_APART_S) return `At least ${duration(-most)} behind this handset’s. Set one of them right.`;
-  return `Agrees with this handset’s, to within ${duration(Math.max(-least, most))}`;
+  const doubt = Math.max(-least, most);
+  return `Agrees with this handset’s, to within ${duration(doubt)}.${doubt > CLOCKS_APART_S ? " A quicker report would tell more." : ""}`;
 }
 
-function facts({ village, witness, report, vitals, ago }) {
+function facts({ village, x_km, y_km, witness, report, vitals, ago }) {
   const fact = (name, words) => h("tr", {}, h("th", { scope: "row" }, name), h("td", {}, words));
   return h("table.facts", {}, h("tbody", {},
-    fact("Place", theirs(village)),
+    fact("Place", [theirs(village), `, at ${x_km}, ${y_km} on the map`]),
     fact("Work", witness ? "Witnesses payments, and forwards" : "Forwards"),
     fact("Heard", report ? ago : "No report yet"),
     vitals && [
@@ -84,9 +86,9 @@ function facts({ village, witness, report, vitals, ago }) {
       fact("Clock", clockWords(vitals.clock_ahead_s)),
       fact("Version", [vitals.version, vitals.outdated && ", which is older than this handset’s"])],
     report && [
-      fact("Airtime", `${report.airtime_left_percent}% of the hour’s is left`),
+      fact("Airtime", `${report.airtime_left_percent}% left for this hour`),
       fact("Queue", `${report.queued} waiting to be sent`),
-      fact("Charter", report.differs ? "It holds other amendments, and must be wiped" : report.behind ? `Lacks ${plural(report.behind, "amendment")}` : "Up to date")]));
+      fact("Charter", report.differs ? "It holds other amendments, and must be wiped" : report.behind ? `Lacked ${plural(report.behind, "amendment")} when it was heard` : "Up to date")]));
 }
 
 export function relay({ name }) {

@@ -1,6 +1,6 @@
-// The plan from above, on a grid of kilometres. North is up.
+// Places from above, on a grid of kilometres. North is up. A page that draws one imports `map.css`.
 
-import { svg } from "../shared/dom.js";
+import { h, show, svg } from "./dom.js";
 
 const [WIDTH, HEIGHT] = [360, 300];
 /** There is always this much empty map round the places, to put the next one on. */
@@ -12,20 +12,24 @@ const LARGE_MAX = 24;
 /** The size of a name's letter, and of a shape. */
 const [LETTER_WIDTH, LETTER_HEIGHT, SHAPE_WIDTH] = [6, 11, 14];
 
+const ZOOM_MIN = 1 / 16;
+const NO_COVERAGE = { links: [], cut_off: [], faint: [] };
+
 export const SHAPES = {
   relay: "M0-8L7 6H-7z",
   village: "M-6 7V-2L0-7L6-2V7z",
   market: "M0-8L8 0L0 8L-8 0z",
 };
 
-function frame(places) {
+/** `zoom` is 1 for the closest view that shows every place, and less for a wider one. */
+function frame(places, zoom = 1) {
   const extent = (axis) => {
     const all = places.length ? places.map((place) => place[axis]) : [0];
     const [low, high] = [Math.min(...all), Math.max(...all)];
     return { middle: (low + high) / 2, span: high - low + 2 * MARGIN_KM };
   };
   const [east, north] = [extent("east_km"), extent("north_km")];
-  const scale = Math.min(WIDTH / Math.max(east.span, SPAN_MIN_KM), HEIGHT / north.span);
+  const scale = zoom * Math.min(WIDTH / Math.max(east.span, SPAN_MIN_KM), HEIGHT / north.span);
   const rounded = (km) => Math.round(km * 20) / 20;
   return {
     scale,
@@ -34,14 +38,16 @@ function frame(places) {
   };
 }
 
+const isInside = ([x, y]) => Math.min(x, y, WIDTH - x, HEIGHT - y) >= SHAPE_WIDTH;
+
 function grid({ scale, point, place }) {
   const step = GRID_KM.find((km) => km * scale >= 28) ?? GRID_KM.at(-1);
   const [low, high] = [place(0, HEIGHT), place(WIDTH, 0)];
   const marks = (axis) => Array.from({ length: (high[axis] - low[axis]) / step + 1 }, (_, count) => (Math.ceil(low[axis] / step) + count) * step);
   const at = (km) => point({ east_km: km, north_km: km });
   return svg("g", { class: "grid" },
-    marks("east_km").map((km) => [svg("path", { d: `M${at(km)[0]} 0V${HEIGHT}` }), svg("text", { x: at(km)[0] + 2, y: HEIGHT - 3 }, String(km))]),
-    marks("north_km").map((km) => [svg("path", { d: `M0 ${at(km)[1]}H${WIDTH}` }), svg("text", { x: 2, y: at(km)[1] - 2 }, String(km))]));
+    marks("east_km").map((km) => [svg("path", { d: `M${at(km)[0]} 0V${HEIGHT}` }), isInside([at(km)[0], HEIGHT / 2]) && svg("text", { x: at(km)[0] + 2, y: HEIGHT - 3 }, String(km))]),
+    marks("north_km").map((km) => [svg("path", { d: `M0 ${at(km)[1]}H${WIDTH}` }), isInside([WIDTH / 2, at(km)[1]]) && svg("text", { x: 2, y: at(km)[1] - 2 }, String(km))]));
 }
 
 /** Each name goes beside its place, wherever it covers nothing. Villages come first, and a name with no room is left out. */
@@ -58,8 +64,7 @@ function names(places, { point }, size) {
 }
 
 /** `pin` is a position to mark. `onGround(position)` and `onPlace(place)` are called on a tap, if they are given. */
-export function drawMap({ places, coverage, pin, onGround, onPlace }) {
-  const view = frame(places);
+export function drawMap({ places, coverage = NO_COVERAGE, pin, onGround, onPlace }, view = frame(places)) {
   const size = places.length > LARGE_MAX ? 0.55 : 1;
   const line = ({ ends, faint }) => svg("path", { class: faint ? "link faint" : "link", d: `M${ends.map((end) => view.point(places[end])).join("L")}` });
   const mark = (place, index) => {
@@ -77,4 +82,25 @@ export function drawMap({ places, coverage, pin, onGround, onPlace }) {
   return svg("svg", { class: "map", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Map", onclick },
     grid(view), coverage.links.map(line), places.map(mark), names(places, view, size),
     pin && svg("path", { class: "pin", d: "M-11 0H11M0-11V11", transform: `translate(${view.point(pin)})` }));
+}
+
+/**
+ * A map to tap on, whose `draw` takes what `drawMap` does. It holds still, so that one tap can be judged from the
+ * last, and moves only when it is zoomed or a place would be off it.
+ */
+export function steadyMap() {
+  const picture = h("div");
+  let [view, zoom, drawn] = [null, 1, null];
+  function draw(what) {
+    drawn = what;
+    if (!view || !what.places.every((place) => isInside(view.point(place)))) view = frame(what.places, zoom);
+    show(picture, [what, view.scale, view.place(0, 0)], () => drawMap(what, view));
+  }
+  function zoomBy(factor) {
+    zoom = Math.max(ZOOM_MIN, Math.min(1, zoom * factor));
+    view = null;
+    draw(drawn);
+  }
+  const button = (label, factor) => h("button.plain.small", { type: "button", onclick: () => zoomBy(factor) }, label);
+  return { draw, element: h("div.stack", {}, picture, h("div.spread", {}, button("Zoom out", 1 / 2), button("Zoom in", 2))) };
 }
