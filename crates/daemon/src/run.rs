@@ -126,7 +126,12 @@ impl Holdings {
 
 /// Serves a blank handset's pages until its household has entered their recovery words.
 fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, server: &Server) -> Result<()> {
-    say(&format!("this handset has no keys: run `harrow open --handset {}`", folder.quoted()));
+    let has_wifi = settings.handset.as_ref().is_some_and(|handset| handset.wifi.is_some());
+    let command = if has_wifi { "pair" } else { "open" };
+    say(&format!(
+        "this handset is blank, and waits for a member: `harrow {command} --handset {}` leads to its pages",
+        folder.quoted()
+    ));
     let (finished, pins) = (Arc::new(Notify::new()), Pins::load(folder)?);
     let routes = api::blank::routes(folder.clone(), charter.clone(), settings.clock, pins, finished.clone());
     server.serve(routes.merge(api::phones::routes(server.pairing.clone())), async {

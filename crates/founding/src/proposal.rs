@@ -134,8 +134,9 @@ impl Proposal {
             );
             let is_mistakable = *kind == Kind::Village && name.starts_with("market");
             ensure!(!is_mistakable, "the village “{name}” would be taken for a market: give it a capital M");
+            // Each relay gets a folder of its name, and a memory stick does not tell capitals apart.
             ensure!(
-                sites.insert(place.site_name()),
+                sites.insert(place.site_name().to_lowercase()),
                 "two places are called “{name}”: add a word to one, such as “roof”"
             );
             ensure!(
@@ -150,14 +151,17 @@ impl Proposal {
         let mut names = BTreeSet::new();
         for Member { name, village, limit, .. } in &self.members {
             ensure!(is_fit_name(name), "“{name}” cannot name a member: {}", AmendmentError::BadName);
-            ensure!(names.insert(name), "two members are called “{name}”: add something to tell them apart");
+            ensure!(
+                names.insert(name.to_lowercase()),
+                "two members are called “{name}”: add something to tell them apart"
+            );
             ensure!(
                 Amount::try_from(*limit).is_ok(),
                 "the limit of “{name}” is more than an account can hold: lower it"
             );
             if !is_named(Kind::Village, village) {
                 bail!(
-                    "“{name}” lives in “{village}”, which would not be a village on the map: put it there, or change their village"
+                    "“{name}” lives in “{village}”, so the map needs a village of that name: have one there, or change their village"
                 );
             }
         }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use harrow_base::Dice;
 use harrow_charter::{Site, SiteId};
 use harrow_scenario::Draft;
@@ -32,7 +32,15 @@ const PRICE_MAX: u64 = 1000;
 
 /// Reads a scenario's folder or an exchange's.
 pub fn read_draft(folder: &Path) -> Result<Draft> {
-    if Proposal::is_in(folder) { Proposal::read(folder)?.scenario() } else { Ok(Draft::read(folder)?) }
+    if Proposal::is_in(folder) {
+        return Proposal::read(folder)?.scenario();
+    }
+    ensure!(
+        folder.join("scenario.toml").exists(),
+        "{} holds no plan and no scenario: check its name. `harrow found` makes a plan, and `harrow draw` a scenario",
+        folder.display()
+    );
+    Ok(Draft::read(folder)?)
 }
 
 impl Proposal {

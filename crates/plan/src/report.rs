@@ -51,11 +51,12 @@ impl Display for Plan {
             writeln!(out, "  No surveyed place would ease the busiest relays.")?;
         }
         for siting in &self.sitings {
+            let village =
+                if siting.village == siting.at { String::new() } else { format!(" in {}", siting.village) };
             writeln!(
                 out,
-                "  at {} in {} ({:.2}, {:.2} km): {:.0}% less strain, and the busiest relay at {:.0}%",
+                "  at {}{village} ({:.2}, {:.2} km): {:.0}% less strain, and the busiest relay at {:.0}%",
                 siting.at,
-                siting.village,
                 siting.x_km,
                 siting.y_km,
                 siting.relief * 100.0,

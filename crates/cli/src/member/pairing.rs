@@ -26,6 +26,7 @@ pub enum Command {
     /// Shut a phone out
     Unpair {
         /// As `harrow phones` gives it
+        #[arg(value_parser = phone_number)]
         number: u32,
         #[command(flatten)]
         handset: Handset,
@@ -91,4 +92,8 @@ fn picture(Code { rows, .. }: &Code) -> Markup {
             path d=(squares.collect::<String>()) {}
         }
     }
+}
+
+fn phone_number(typed: &str) -> Result<u32, &'static str> {
+    typed.parse().map_err(|_| "give the number that `harrow phones` lists beside it")
 }

@@ -1,6 +1,6 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use harrow_charter::keys::Words;
 use harrow_daemon::{Clock, entropy, words};
 use harrow_founding::{Founded, Proposal, found, pages};
@@ -53,6 +53,11 @@ fn until_interrupted(serving: impl Future<Output = Result<()>>) -> Result<()> {
 }
 
 fn at_once(folder: &Path, start_unix_s: u64) -> Result<()> {
+    ensure!(
+        Proposal::is_in(folder),
+        "{} holds no plan: check its name, or leave out --now to make one in a browser",
+        folder.display()
+    );
     let (proposal, out) = (Proposal::read(folder)?, Founded::path_in(folder));
     let made = proposal.check_ready()?.application.is_empty().then(|| Words(entropy()));
     found(&proposal, made.as_ref(), start_unix_s, &out)?;

@@ -100,7 +100,7 @@ pub fn run(args: Args) -> Result<()> {
             let (folder, seed) = (Folder::at(folder), entropy());
             ensure!(
                 folder.exists(),
-                "{} has no settings.toml: copy one from deploy/relay",
+                "{} has no settings.toml: copy one from /usr/share/doc/harrow/examples, or from deploy/relay in the source",
                 folder.path().display()
             );
             ensure!(folder.is_blank()?, "{} has a key already: use a new folder", folder.path().display());

@@ -80,6 +80,7 @@ fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
         ("Far End,relay,2,0\nMart,market,0,5", "a handset at market (Mart) would be out of reach"),
         ("Far End,relay,two,0", "places.csv: line 10: write “east_km” as a number"),
         ("Church,relay,2,0", "two places are called “Church”"),
+        ("church,relay,2,0", "two places are called “church”"),
         ("../up,relay,2,0", "cannot name a folder"),
     ] {
         let exchange = Exchange::with(places, "");
@@ -91,6 +92,21 @@ fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
             assert!(said.contains(reason), "{command}: {said}");
         }
         assert!(!fs::exists(exchange.at("founded")).unwrap());
+    }
+}
+
+#[test]
+fn members_whose_names_differ_only_in_capitals_are_refused() {
+    let exchange = Exchange::with(SEVENTH, "ann lee,Fell Foot,0\n");
+    assert!(fails(&mut exchange.run("found", &["--now"])).contains("two members are called “ann lee”"));
+}
+
+#[test]
+fn a_mistyped_folder_is_said_to_hold_no_plan() {
+    let nowhere = tempfile::tempdir().unwrap();
+    for command in [&["plan"][..], &["wards"], &["found", "--now"]] {
+        let said = fails(harrow(command).arg(nowhere.path().join("fel-valley")));
+        assert!(said.contains("fel-valley holds no plan") && said.contains("check its name"), "{said}");
     }
 }
 

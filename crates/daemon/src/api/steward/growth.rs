@@ -94,7 +94,7 @@ pub(super) fn homes(charter: &Charter) -> impl Iterator<Item = (SiteId, &str)> {
 
 async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
     let (Json(Room { home: name, count }), charter) = (form?, steward.0.charter());
-    let unknown = || Problem::invalid(format!("home: no spot is called {name:?}: check the spelling"));
+    let unknown = || Problem::invalid(format!("home: no village is called {name:?}: check the spelling"));
     let (home, _) = homes(&charter).find(|&(_, spot)| spot == name).ok_or_else(unknown)?;
     steward.amend(Change::MakeRoom { home, ward: charter.ward_near(home).ok_or_else(unknown)?, count }).await
 }
@@ -108,6 +108,7 @@ async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
         Problem::invalid(format!("household: there is no vacancy at {spot}: make room there first"))
     })?;
     let (limit, application) = (amount(limit)?, slip("application", &application)?);
+    let name = super::distinct_name(name, &charter)?;
     steward.amend(Change::Join { member, household, name, limit, application }).await
 }
 

@@ -134,6 +134,13 @@ fn slip<T: Slip>(field: &str, text: &str) -> Result<T, Problem> {
     T::from_slip(text).map_err(|error| Problem::invalid(format!("{field}: {error}")))
 }
 
+/// A payer could not tell “ann lee” from “Ann Lee”, though the charter can.
+fn distinct_name(name: String, charter: &Charter) -> Result<String, Problem> {
+    let folded = name.to_lowercase();
+    let is_taken = charter.accounts().any(|(_, member)| member.name.to_lowercase() == folded);
+    if is_taken { Err(problem(AmendmentError::NameTaken.into())) } else { Ok(name) }
+}
+
 fn amount(limit: u64) -> Result<Amount, Problem> {
     limit.try_into().map_err(|error| Problem::invalid(format!("limit: {error}")))
 }
@@ -154,10 +161,11 @@ async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::E
     let vacancy = charter.vacancies().find(|&(_, spot)| charter.survey.site(spot).name == home);
     let (member, _) = vacancy.ok_or_else(|| {
         Problem::invalid(format!(
-            "home: there is no vacancy at {home:?}: make room there, or pick a spot that has one"
+            "home: there is no vacancy at {home:?}: make room there, or pick a village that has one"
         ))
     })?;
     let application: Application = slip("application", &application)?;
+    let name = distinct_name(name, &charter)?;
     steward.amend(Change::Admit { member, name, limit: amount(limit)?, application }).await
 }
 
