@@ -38,3 +38,28 @@ the file. The codes have been read from screenshots by a software reader, and ne
 
 The first end-to-end run failed at *Admit*: a desk that has just started signs nothing until five relays have answered, and said only "try again in a
 minute". The button now waits by itself, and says why.
+
+## An outside review
+
+A reviewer who had seen only the README and the guides followed [the guide](../docs/founding.md) at `2fb1b52`, in Chromium at 375 px, and looked at each page.
+They tapped out seven relays and two villages, rehearsed, joined two members by pasted codes, and had one pay the other. It worked at the first try, and the payment
+showed *Paid* within 18 s at ten times life. They then founded it for real, and ran `plan`, `wards`, `sim` and `cluster` on the plan. Nothing stopped them. These made them guess, or were wrong:
+
+| where | what | mended by |
+|---|---|---|
+| Map | It moved and changed scale after every place, so one tap could not be judged from the last. It could not be made wider | It holds still, and zooms |
+| Map | Relays “Pub” and “pub” were accepted. Their folders would be one on a memory stick | Refused. The code showed that “ann lee” could likewise join beside “Ann Lee”, which the plan and the desk now refuse |
+| Map | “This relay has made its own key” read as a fact. Ü lost its dots, and a grid number its top | Wording and style |
+| Members | An import failed on “Nether bees” for “Nether Bees”. “With no limit” read as unlimited. The village's name was cut off | Imports ignore capitals. Wording and layout |
+| Home | Each member's first screen warned in yellow that “the witnesses have not borne this balance out” | A plain note that says why, and that nobody need wait |
+| Admitting | “0 of 7 know” stood while those witnesses were signing the newcomer's payment. The page had no way on | “0 of 7 so far”, a sentence on it, *Done*, and a table in the guide |
+| Admitting, making room | A village was called *Home* on one page and *Spot* on the other | *Village* |
+| A first payment | “The witnesses are being asked to finish it or release it”, as if it had gone wrong | Wording |
+| Relays | “No answer yet” stood beside “heard 7 minutes ago”, and “Lacks 2 amendments” was stale. Rows were cut off, as were the Log's and two titles | Wording and layout |
+| Add a relay | It asked for kilometres on a map that the steward's handset never showed | The founding's map, to tap |
+| More | The steward was invited to “Become the steward” | *Change the steward's key* |
+| Commands | A mistyped folder was blamed on a missing `scenario.toml`, or on having no relays. `plan` advised a relay “at Über Bees in Über Bees” | The true cause and its cure |
+| Guides | They did not say where on the pages each of a steward's tasks is, where a fresh `charter.bin` goes, which Wi-Fi each phone is on, or that `cluster` is silent for four minutes | They do |
+
+Only the words changed for the slow confirmations: five witnesses' answers took about a quarter of an hour of the network's time to reach a desk that had just started.
+The review used no camera and no Wi-Fi, which only the browser tests have, in simulation.
