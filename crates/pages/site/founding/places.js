@@ -75,7 +75,7 @@ export function places() {
   const pick = (place) => (edit(place), refresh(), map.element.scrollIntoView({ block: "nearest" }));
   const row = ({ place, cutOff, faint }) =>
     h("li", {}, h("button.row", { onclick: () => pick(place) }, shape(place.kind),
-      h("span.grow", {}, h("strong", {}, theirs(place.name)), h("small", {}, `${KINDS[place.kind]} at ${place.east_km}, ${place.north_km}`)),
+      h("span.grow", {}, h("strong", {}, theirs(place.name)), h("small.wraps", {}, `${KINDS[place.kind]} at ${place.east_km}, ${place.north_km}`)),
       cutOff ? badge("bad", "Out of reach") : faint && badge("waiting", "Faint")));
 
   function refresh() {
