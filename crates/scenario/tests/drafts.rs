@@ -102,3 +102,23 @@ fn a_storm_is_added_in_the_rush_and_only_to_a_calm_scenario() {
     assert!(strikes.map(|line| line.t - rush).all(|after| (0.0..330.0).contains(&after)));
     assert!(stormy.with_storm_in_the_rush(1).is_err());
 }
+
+#[test]
+fn a_rough_valley_has_a_wrong_survey_wrong_clocks_and_a_morning_of_restarts() {
+    let mut draft = Recipe { handsets: 100, members: 100, ..Recipe::HAMLET }.draw(1);
+    assert!(!draft.clone().restart_handsets(), "it starts too late in the day");
+    draft.settings.start_hour = 4.0;
+    let exact = draft.clone();
+    draft.roughen();
+    assert!(draft.restart_handsets());
+    assert_eq!(draft.links, exact.links);
+
+    let errors =
+        draft.survey.iter().flatten().zip(&exact.links).map(|(one, other)| one.snr_db - other.snr_db);
+    let deviation_db = (errors.map(|db| db * db).sum::<f32>() / exact.links.len() as f32).sqrt();
+    assert!((2.4..3.6).contains(&deviation_db), "{deviation_db}");
+    let events = Scenario::found(&draft).unwrap().events;
+    let count = |is_it: fn(&Action) -> bool| events.iter().filter(|event| is_it(&event.action)).count();
+    assert_eq!(count(|action| matches!(action, Action::Clock(..))), 100);
+    assert!((130..170).contains(&count(|action| matches!(action, Action::On(_)))));
+}

@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use harrow_scenario::Draft;
 use harrow_scenario::draw::{Day, Recipe};
 
 /// Draw a scenario folder: a small valley and a spell of trade in it, or one of the benchmark's days
@@ -19,7 +20,26 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "day")]
     corpus: Option<PathBuf>,
     #[command(flatten)]
+    hardships: Hardships,
+    #[command(flatten)]
     small: Small,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A less kind valley")]
+struct Hardships {
+    /// The survey is 3 dB out, clocks are wrong and drift, and half of the handsets are off until morning
+    #[arg(long)]
+    rough: bool,
+    /// Each link of the survey is out by a normal draw with this deviation
+    #[arg(long, value_name = "DB")]
+    survey_error: Option<f32>,
+    /// The steward has map positions, and no survey
+    #[arg(long, conflicts_with = "survey_error")]
+    positions_only: bool,
+    /// Every handset is restarted on the last morning
+    #[arg(long)]
+    restarts: bool,
 }
 
 #[derive(clap::Args)]
@@ -43,11 +63,12 @@ struct Small {
     faults: usize,
 }
 
-pub fn run(Args { scenario, seed, day, corpus, small }: Args) -> anyhow::Result<()> {
-    let draft = match day {
+pub fn run(Args { scenario, seed, day, corpus, hardships, small }: Args) -> anyhow::Result<()> {
+    let mut draft = match day {
         Some(day) => day.draw(seed, &Vec::from_iter(read_corpus(corpus.as_deref())?.lines()))?,
         None => small.recipe()?.draw(seed),
     };
+    hardships.inflict(&mut draft)?;
     draft.write(&scenario)?;
     println!("drawn; play it with `harrow sim {} --out RUN`", scenario.display());
     Ok(())
@@ -62,6 +83,26 @@ pub fn read_corpus(file: Option<&Path>) -> anyhow::Result<String> {
 fn day_parser() -> impl TypedValueParser<Value = Day> {
     PossibleValuesParser::new(Day::ALL.map(|day| day.name))
         .try_map(|name| Day::named(&name).ok_or("no such day"))
+}
+
+impl Hardships {
+    fn inflict(self, draft: &mut Draft) -> anyhow::Result<()> {
+        if self.rough {
+            draft.roughen();
+        }
+        if let Some(deviation_db) = self.survey_error {
+            ensure!((0.0..100.0).contains(&deviation_db), "set --survey-error from 0 to 100");
+            draft.misjudge_links(deviation_db);
+        }
+        if self.positions_only {
+            draft.survey = Some(Vec::new());
+        }
+        ensure!(
+            !self.restarts || draft.restart_handsets(),
+            "--restarts needs a --day that starts at midnight"
+        );
+        Ok(())
+    }
 }
 
 impl Small {

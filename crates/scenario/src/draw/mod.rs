@@ -2,6 +2,7 @@
 
 mod faults;
 mod full;
+mod hardships;
 mod small;
 mod storm;
 

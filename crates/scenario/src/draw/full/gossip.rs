@@ -48,7 +48,7 @@ impl Drawer {
         let (talkers, favourites) =
             (self.uneven(contacts.len(), 0.9), weighted((1..=CONTACTS).map(|rank| 1.0 / rank as f64)));
         let hours = weighted(
-            BY_HOUR.into_iter().skip(day.start_hour as usize).take(day.hours as usize).map(f64::from),
+            BY_HOUR.into_iter().cycle().skip(day.start_hour as usize).take(day.hours as usize).map(f64::from),
         );
         let occasion = |drawer: &mut Self| {
             let (hour, member) = (drawer.dice.sample(&hours), drawer.dice.sample(&talkers));
@@ -83,8 +83,14 @@ impl Drawer {
                 t += 10.0 + PAUSE_S * self.dice.sample::<f64, _>(Exp1);
             }
         }
+        let before_s = 24.0 * HOUR_S * f64::from(day.days_before);
         for number in 0..day.payments_from_home {
             let (t, payer, payee) = occasion(self);
+            let t = if day.days_before > 0 && t >= before_s {
+                t - 24.0 * HOUR_S * f64::from(self.dice.random_range(1..=day.days_before))
+            } else {
+                t
+            };
             self.pay(t, format!("home{number}"), payer, payee);
         }
     }

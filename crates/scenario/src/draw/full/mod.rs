@@ -39,6 +39,8 @@ pub struct Day {
     size: Size,
     channels: u8,
     start_hour: u32,
+    /// Ordinary days before the market's. They count in `hours` and `texts`, and have the payments from home.
+    days_before: u32,
     hours: u32,
     catch_up_hours: u32,
     texts: usize,
@@ -53,6 +55,7 @@ const MARKET_DAY: Day = Day {
     size: VALLEY,
     channels: 8,
     start_hour: 0,
+    days_before: 0,
     hours: 24,
     catch_up_hours: 12,
     texts: 100_000,
@@ -62,10 +65,19 @@ const MARKET_DAY: Day = Day {
 };
 
 impl Day {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         MARKET_DAY,
         Self { name: "market-day-storm", faults: 360, ..MARKET_DAY },
         Self { name: "market-day-one-channel", channels: 1, ..MARKET_DAY },
+        Self { name: "market-day-twice-the-texts", texts: 200_000, ..MARKET_DAY },
+        Self {
+            name: "market-on-the-third-day",
+            days_before: 2,
+            hours: 72,
+            texts: 300_000,
+            payments_from_home: 1200,
+            ..MARKET_DAY
+        },
         Self { name: "ordinary-day", market: None, payments_from_home: 600, ..MARKET_DAY },
         Self {
             name: "market-hour",
@@ -100,7 +112,7 @@ impl Day {
         let mut drawer = Drawer::blank(seed, self.start_hour.into(), self.channels);
         drawer.draft.settings.end_s = HOUR_S * f64::from(self.hours + self.catch_up_hours);
         let people = drawer.draw_valley(self.size);
-        let opens = HOUR_S * f64::from(OPENING_HOUR - self.start_hour);
+        let opens = HOUR_S * f64::from(24 * self.days_before + OPENING_HOUR - self.start_hour);
         if let Some(market) = self.market {
             drawer.hold_market(market, opens, &people);
         }
