@@ -2,9 +2,9 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
+use harrow_base::{Dice, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
 
@@ -17,6 +17,9 @@ use crate::pace::{Apart, Pace};
 use crate::seal::Seal;
 use crate::store::Pair;
 use crate::wire::{Context, Message, Unreadable};
+
+/// Follows an enclosed parcel, since a body loses the zeros at its end.
+const END_MARK: u8 = 0x80;
 
 pub struct Conversation {
     pub outgoing: Outgoing,
@@ -34,6 +37,8 @@ pub enum Heard {
     /// Parcels that could not be read before are worth another try.
     Proof,
     Challenge(u32),
+    /// A challenge, and the parcel that it enclosed.
+    Enclosing(u32, Vec<u8>),
 }
 
 struct Envelope {
@@ -49,6 +54,11 @@ impl Envelope {
         message.emit(&mut out);
         self.saying.close(message, body, &mut out);
         Parcel { to: self.to, urgency, purpose, bytes: out.finish() }
+    }
+
+    /// Makes a parcel the body of a challenge, so that the two travel as one.
+    fn enclose(&self, challenge: &Message, parcel: Parcel) -> Parcel {
+        self.parcel(challenge, &[&parcel.bytes[..], &[END_MARK]].concat(), parcel.urgency, parcel.purpose)
     }
 }
 
@@ -134,7 +144,12 @@ impl Conversation {
             Message::Report { ack, wanted } => {
                 self.outgoing.handle_report(now, ack.position, wanted, effects)
             }
-            Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
+            Message::Challenge { nonce } => {
+                let end = body.iter().rposition(|&byte| byte != 0);
+                return Ok(
+                    end.map_or(Heard::Challenge(nonce), |end| Heard::Enclosing(nonce, body[..end].into()))
+                );
+            }
             Message::Proof { lineage, unacked, .. } => {
                 self.incoming.handle_proof(now, lineage, unacked, effects);
                 return Ok(Heard::Proof);
@@ -143,12 +158,16 @@ impl Conversation {
         Ok(Heard::Nothing)
     }
 
-    /// Sends a challenge or a proof. A text is waiting on either.
-    pub fn say(&self, message: &Message, effects: &mut Effects) {
-        effects.parcels.push(self.envelope.parcel(message, &[], Urgency::Text, Purpose::Upkeep));
+    /// Sends a challenge, a proof, or both in one parcel. A text is waiting on either.
+    pub fn say(&self, challenge: Option<Message>, proof: Option<Message>, effects: &mut Effects) {
+        let alone = |message| self.envelope.parcel(&message, &[], Urgency::Text, Purpose::Upkeep);
+        effects.parcels.extend(match (challenge, proof.map(alone)) {
+            (Some(challenge), Some(proof)) => Some(self.envelope.enclose(&challenge, proof)),
+            (challenge, proof) => proof.or(challenge.map(alone)),
+        });
     }
 
-    pub fn send_what_is_due(&mut self, now: Time, effects: &mut Effects) {
+    pub fn send_what_is_due(&mut self, now: Time, dice: &mut Dice, effects: &mut Effects) {
         while let Some(text) = self.outgoing.poll_departure(now) {
             // An ack for a life that has ended makes its text unreadable, so a second try carries none.
             let (ack, purpose) = if text.is_first {
@@ -157,7 +176,11 @@ impl Conversation {
                 (None, Purpose::Retries)
             };
             let message = Message::Text { at: text.at, ack };
-            let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
+            let mut parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
+            // A handshake is coming in any case, and this lets it serve the reply as well.
+            if !self.incoming.is_listening() && self.incoming.may_challenge(now, true) {
+                parcel = self.envelope.enclose(&self.incoming.challenge(now, dice), parcel);
+            }
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }

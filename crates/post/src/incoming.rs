@@ -16,7 +16,7 @@ use rand::Rng;
 
 use crate::Effects;
 use crate::lineage::{Lineage, Reached};
-use crate::pace::{Pace, REORDER_WAIT, REPEAT_GAP};
+use crate::pace::{PROBE_WAIT_MAX, Pace, REORDER_WAIT, REPEAT_GAP};
 use crate::store::{Pair, REACHED};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 
@@ -27,7 +27,7 @@ pub struct Incoming {
     pub reached: Reached,
     listening: Option<Listening>,
     nonce: Option<u32>,
-    next_challenge: Time,
+    challenged_at: Option<Time>,
     next_report: Time,
     pub pace: Pace,
 }
@@ -91,7 +91,7 @@ impl Incoming {
             reached: Reached::default(),
             listening: is_founding.then(|| Listening::new(Lineage::FOUNDING)),
             nonce: None,
-            next_challenge: Time::ZERO,
+            challenged_at: None,
             next_report: Time::ZERO,
             pace,
         }
@@ -110,13 +110,19 @@ impl Incoming {
         self.listening.as_ref().is_some_and(|listening| listening.lineage.run_at(listening.next).is_some())
     }
 
-    pub fn may_challenge(&self, now: Time) -> bool {
-        self.next_challenge <= now
+    pub fn is_listening(&self) -> bool {
+        self.listening.is_some()
+    }
+
+    /// Texts come in bursts, and one challenge serves them all. If it is lost, the sender's probe draws the next.
+    pub fn may_challenge(&self, now: Time, is_for_text: bool) -> bool {
+        let gap = if is_for_text && self.nonce.is_some() { PROBE_WAIT_MAX } else { REPEAT_GAP };
+        self.challenged_at.is_none_or(|at| now.since(at) >= gap)
     }
 
     /// The nonce stays the same until it is answered, so that a slow proof still counts.
     pub fn challenge(&mut self, now: Time, dice: &mut Dice) -> Message {
-        self.next_challenge = now + REPEAT_GAP;
+        self.challenged_at = Some(now);
         Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) }
     }
 
@@ -129,13 +135,21 @@ impl Incoming {
         self.handle_probe(now, unacked, false, effects);
     }
 
+    /// The texts that waited for a proof have been read. If they were all that was missing, an ordinary ack will do.
+    pub fn handle_released(&mut self) {
+        if let Some(listening) = self.listening.as_mut().filter(|it| it.wanted() == 0 && it.ack_due.is_some())
+        {
+            listening.report_due = None;
+        }
+    }
+
     pub fn handle_probe(&mut self, now: Time, unacked: Unacked, pressing: bool, effects: &mut Effects) {
         let Some(listening) = &mut self.listening else { return };
         listening.next = listening.next.max(unacked.first);
         listening.sent = listening.sent.max(unacked.first + unacked.count);
         listening.pressed |= pressing;
         self.store_in_order(now, effects);
-        let Some(listening) = &mut self.listening else { return };
+        let Some(listening) = self.listening.as_mut().filter(|_| unacked.count > 0) else { return };
         let due = if listening.wanted() == 0 { now } else { now + REORDER_WAIT };
         listening.report_by(due.max(self.next_report));
     }

@@ -31,6 +31,8 @@ pub struct Outgoing {
     probes: u32,
     /// How often the next probe has been put off.
     put_offs: u32,
+    /// The last enclosing challenge that was answered.
+    answered: Option<u32>,
 }
 
 #[derive(Default)]
@@ -64,6 +66,7 @@ impl Outgoing {
             busy_probe_due: Time::ZERO,
             probes: 0,
             put_offs: 0,
+            answered: None,
         }
     }
 
@@ -146,8 +149,19 @@ impl Outgoing {
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
         self.probe_soon(now);
+        Some(self.proof(nonce, unacked))
+    }
+
+    /// The proof for a challenge that came with something else. Its sender need not be missing anything, so this
+    /// is no probe. Each nonce is answered once: if the proof is lost, a probe draws a challenge of the other kind.
+    pub fn handle_enclosing_challenge(&mut self, nonce: u32) -> Option<Message> {
+        let is_new = self.answered.replace(nonce) != Some(nonce);
+        is_new.then(|| self.proof(nonce, Unacked { first: self.acked, count: 0 }))
+    }
+
+    fn proof(&self, nonce: u32, unacked: Unacked) -> Message {
         let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
-        Some(Message::Proof { nonce, lineage, unacked })
+        Message::Proof { nonce, lineage, unacked }
     }
 
     pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {

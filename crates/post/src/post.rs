@@ -13,7 +13,7 @@ use crate::inbox::Inbox;
 use crate::lineage::Life;
 use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, Written};
 use crate::strangers::Strangers;
-use crate::wire::Unreadable;
+use crate::wire::{Message, Unreadable};
 use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
 
 /// The texts of one household.
@@ -144,31 +144,31 @@ impl Post {
         self.conversation(pair);
         let Some(conversation) = self.conversations.get_mut(&pair) else { return };
         let names = 8 * bytes.len() - input.bits_left();
-        match conversation.handle(now, input, &mut self.effects) {
-            Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
-            Ok(Heard::Challenge(nonce)) => {
-                if let Some(proof) = conversation.outgoing.handle_challenge(now, nonce)
-                    && self.strangers.may_answer(now)
-                {
-                    conversation.say(&proof, &mut self.effects);
-                }
-            }
+        let (mut bytes, mut proof, mut must_challenge) = (Vec::from(bytes), None, false);
+        let mut heard = conversation.handle(now, input, &mut self.effects);
+        if let Ok(Heard::Enclosing(nonce, enclosed)) = heard {
+            (bytes, proof) = (enclosed, conversation.outgoing.handle_enclosing_challenge(nonce));
+            heard = conversation.handle(now, past_names(&bytes, names), &mut self.effects);
+        }
+        match heard {
+            Ok(Heard::Nothing | Heard::Enclosing(..)) | Err(Unreadable::Useless) => {}
+            Ok(Heard::Challenge(nonce)) => proof = conversation.outgoing.handle_challenge(now, nonce),
             Ok(Heard::Proof) => {
                 for held in self.strangers.release(pair) {
-                    let mut input = Reader::new(&held);
                     // What is still unreadable was stale, or will be reported missing.
-                    if input.fixed(names as u32).is_ok() {
-                        conversation.handle(now, input, &mut self.effects).ok();
-                    }
+                    conversation.handle(now, past_names(&held, names), &mut self.effects).ok();
                 }
+                conversation.incoming.handle_released();
             }
             Err(Unreadable::Unproven) => {
-                self.strangers.hold(pair, bytes);
-                if conversation.incoming.may_challenge(now) && self.strangers.may_answer(now) {
-                    let challenge = conversation.incoming.challenge(now, &mut self.dice);
-                    conversation.say(&challenge, &mut self.effects);
-                }
+                self.strangers.hold(pair, &bytes);
+                let is_text = Message::is_text(past_names(&bytes, names));
+                must_challenge = proof.is_some() || conversation.incoming.may_challenge(now, is_text);
             }
+        }
+        if (must_challenge || proof.is_some()) && self.strangers.may_answer(now) {
+            let challenge = must_challenge.then(|| conversation.incoming.challenge(now, &mut self.dice));
+            conversation.say(challenge, proof, &mut self.effects);
         }
         for body in conversation.incoming.arrived.drain(..) {
             self.inbox.store(now, pair, body, &mut self.effects);
@@ -195,7 +195,7 @@ impl Post {
 
     pub fn handle_timeout(&mut self, now: Time) {
         for conversation in self.conversations.values_mut() {
-            conversation.send_what_is_due(now, &mut self.effects);
+            conversation.send_what_is_due(now, &mut self.dice, &mut self.effects);
         }
         self.find_timeout();
     }
@@ -284,4 +284,10 @@ fn interleave<T>(conversations: impl Iterator<Item = impl Iterator<Item = (Time,
     }
     all.sort_by_key(|(at, _)| *at);
     all.into_iter().map(|(_, entry)| entry).collect()
+}
+
+/// The message in a parcel whose names take `names` bits. There is none in one that is too short.
+fn past_names(parcel: &[u8], names: usize) -> Reader<'_> {
+    let mut input = Reader::new(parcel);
+    if input.fixed(names as u32).is_ok() { input } else { Reader::new(&[]) }
 }

@@ -40,9 +40,9 @@ pub enum Message {
     Probe { life: Life, unacked: Unacked, pressing: bool },
     /// An ack, and a bit for each text from there on that should be sent again, lowest first.
     Report { ack: Mark, wanted: u8 },
-    /// "I cannot read you. Which life are you in?"
+    /// "I cannot read you. Which life are you in?" It may enclose a text or a proof as its body.
     Challenge { nonce: u32 },
-    /// The answer to a challenge, and a probe as well.
+    /// The answer to a challenge, and a probe as well unless it counts no texts.
     Proof { nonce: u32, lineage: Lineage, unacked: Unacked },
 }
 
@@ -138,6 +138,11 @@ impl Message {
         })
     }
 
+    /// Whether the message that comes next is a text. That can be told without reading it.
+    pub fn is_text(mut input: Reader) -> bool {
+        input.flag() == Ok(false)
+    }
+
     /// What to make of it when its tag is wrong.
     pub fn unreadable(&self) -> Unreadable {
         match self {
@@ -150,12 +155,12 @@ impl Message {
 impl Unacked {
     fn emit(self, out: &mut Writer) {
         out.number(self.first, NUMBER_ORDER);
-        out.number(self.count - 1, 0);
+        out.number(self.count.checked_sub(1).unwrap_or(WINDOW), 0);
     }
 
     fn parse(input: &mut Reader) -> Result<Self, Malformed> {
         let (first, count) = (parse_position(input)?, input.number(0)? + 1);
-        if count <= WINDOW { Ok(Self { first, count }) } else { Err(Malformed) }
+        if count <= WINDOW + 1 { Ok(Self { first, count: count % (WINDOW + 1) }) } else { Err(Malformed) }
     }
 }
 

@@ -150,6 +150,32 @@ fn after_a_restart_a_text_costs_one_challenge_and_one_proof() {
 }
 
 #[test]
+fn the_ack_for_a_text_that_waited_for_a_proof_still_rides_on_the_reply() {
+    let mut valley = Valley::new(0);
+    valley.restart(BOB);
+    valley.post(BOB).handle_scarcity(1.0);
+    valley.write(ANN, BOB, "Hello");
+    assert_eq!(purposes(&valley.run(120)), [Purpose::Texts, Purpose::Upkeep, Purpose::Upkeep]);
+}
+
+#[test]
+fn when_both_have_restarted_one_handshake_serves_a_burst_each_way() {
+    for is_crossing in [false, true] {
+        let mut valley = Valley::new(0);
+        [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
+        let mut carried = Vec::new();
+        for (sender, recipient) in [(ANN, BOB), (BOB, ANN)] {
+            ["one", "two", "three"].into_iter().for_each(|body| valley.write(sender, recipient, body));
+            carried.extend(if is_crossing { Vec::new() } else { valley.run(0) });
+        }
+        carried.extend(valley.run(HOUR));
+        let count = |purpose| purposes(&carried).into_iter().filter(|it| *it == purpose).count();
+        assert_eq!([Purpose::Texts, Purpose::Upkeep, Purpose::Retries].map(count), [6, 2, 0]);
+        valley.assert_nothing_is_lost();
+    }
+}
+
+#[test]
 fn a_restored_sender_can_say_the_same_thing_again() {
     let mut valley = Valley::new(0);
     valley.back_up(ANN);
