@@ -3,6 +3,7 @@
 mod comparing;
 mod fields;
 mod market;
+mod summary;
 mod touring;
 
 use alloc::vec::Vec;
@@ -15,6 +16,7 @@ use harrow_charter::{Address, Charter, MemberId, WardId};
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
+pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
 use crate::papers::{
     Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder, Stamp,
@@ -113,6 +115,17 @@ messages! {
     41 Paper Retries { submission: Submission }
     /// A witness to a member's own handset: this number needs its attention.
     15 Nudge Upkeep { payer: MemberId, seq: Seq }
+
+    // Summaries, after a handset has started.
+
+    /// A handset to one of its witnesses.
+    50 AskSummary Upkeep { member: MemberId, nonce: Nonce }
+    /// That witness to the seat with the same number in another ward: what have you paid these members?
+    51 AskPaid Upkeep { ward: WardId, asker: WardId, nonce: Nonce, members: Vec<MemberId> }
+    /// The answer to `AskPaid`.
+    52 Paid Upkeep { ward: WardId, payer: WardId, nonce: Nonce, paid: Vec<Checksum> }
+    /// The answer to `AskSummary`.
+    53 Summary Upkeep { member: MemberId, nonce: Nonce, summary: Summary }
 
     // Statements.
 

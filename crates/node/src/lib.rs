@@ -24,7 +24,7 @@ use harrow_charter::signature::Verifier;
 pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
-    LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, mark_as_restored,
+    LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, mark_as_restored, open_account,
 };
 pub use harrow_mesh::Atlas;
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};

@@ -14,7 +14,8 @@ use harrow_charter::{
     Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
-    Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Ticket, Trip, Want,
+    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Summary,
+    Ticket, Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -167,6 +168,14 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
+        Message::AskSummary { member, nonce: tag },
+        Message::AskPaid { ward, asker: ward, nonce: tag, members: vec![member] },
+        Message::Paid { ward, payer: ward, nonce: tag, paid: vec![Checksum::of(-1)] },
+        Message::Summary {
+            member,
+            nonce: tag,
+            summary: Summary { used: seq, paid: vec![Some(Checksum::of(-1))] },
+        },
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
         Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },

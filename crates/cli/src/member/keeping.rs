@@ -37,6 +37,9 @@ pub enum Command {
         /// A backup to start from. The last of the household gives it
         #[arg(long, value_name = "FILE")]
         backup: Option<PathBuf>,
+        /// This is the household's first handset, so there is nothing to recover. The last of them says so
+        #[arg(long, conflicts_with = "backup")]
+        first: bool,
         /// Today's charter, for a member who has just been admitted or moved to a new key
         #[arg(long, value_name = "FILE")]
         charter: Option<PathBuf>,
@@ -66,7 +69,7 @@ pub async fn run(command: Command) -> Result<()> {
             write_durably(&file, &handset.visit(async |visit| visit.download("/v1/backup").await).await?)?;
             handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
-        Command::Recover { backup, charter, handset } => {
+        Command::Recover { backup, first, charter, handset } => {
             let read = |file: PathBuf| std::fs::read(&file).reading(&file, "check its name");
             let (backup, visit) = (backup.map(read).transpose()?, handset.door());
             let mut door: Door = visit.get("/v1/household").await?;
@@ -76,7 +79,8 @@ pub async fn run(command: Command) -> Result<()> {
             }
             door = visit.post("/v1/recovery/words", &Claim { words: words()?, new_pin: new_pin()? }).await?;
             if door.members.iter().all(|own| own.has_pin) {
-                door = visit.upload("/v1/recovery/finish", backup.unwrap_or_default()).await?;
+                let path = format!("/v1/recovery/finish?first={first}");
+                door = visit.upload(&path, backup.unwrap_or_default()).await?;
                 // The blank handset's pages give way to the member's, and only those can serve the next command.
                 for _ in 0..START_POLLS {
                     match visit.get::<serde_json::Value>("/v1/status").await {

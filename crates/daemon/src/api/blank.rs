@@ -10,14 +10,15 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use axum::body::Bytes;
-use axum::extract::rejection::{BytesRejection, JsonRejection};
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_charter::keys::Words;
 use harrow_charter::stewardship::{Move, Slip};
 use harrow_charter::{Charter, MemberId};
+use harrow_node::open_account;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Notify;
@@ -42,6 +43,14 @@ pub struct Claim {
 #[serde(deny_unknown_fields)]
 struct Proof {
     words: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Finish {
+    /// The household has never had a handset, so there is no past to read before it pays.
+    #[serde(default)]
+    first: bool,
 }
 
 struct Blank {
@@ -159,14 +168,19 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
     Ok(Json(blank.door()))
 }
 
-async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
-    let (file, blank) = (file?, hold(&blank));
+async fn finish(
+    blank: Shared,
+    form: Result<Query<Finish>, QueryRejection>,
+    file: Result<Bytes, BytesRejection>,
+) -> Reply<Door> {
+    let (Query(Finish { first }), file, blank) = (form?, file?, hold(&blank));
     if blank.seeds.is_empty() || blank.seeds.len() < blank.household().len() {
         return Err(Problem::invalid(
             "everyone who shared the handset must enter their recovery words first",
         ));
     }
     let keys = blank.keys(blank.seeds.len());
+    let mut rows = Writes::default();
     if !file.is_empty() {
         // It may be from before the last of them joined.
         let earlier =
@@ -175,7 +189,11 @@ async fn finish(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Doo
         let mut disk = disk.map_err(|error| Problem::invalid(format!("backup: {error}")))?;
         harrow_node::mark_as_restored(&mut disk)
             .map_err(|error| Problem::invalid(format!("backup: {error}")))?;
-        let rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());
+        rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());
+    } else if first {
+        blank.seeds.keys().for_each(|&member| open_account(member, &mut rows));
+    }
+    if first || !file.is_empty() {
         let path = blank.folder.database();
         if path.exists() {
             Store::set_aside(&path).map_err(anyhow::Error::from)?;

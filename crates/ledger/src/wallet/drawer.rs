@@ -35,6 +35,8 @@ pub struct Drawer {
     pub statement: Option<Statement>,
     /// The most that can have been forgotten. `None` until a statement has come since the start.
     pub ceiling: Option<i128>,
+    /// Summaries have said that nothing was forgotten. It stands in for a ceiling while there is no question.
+    pub seems_current: bool,
     pub question: Option<Question>,
     /// Statements that have come in a row without ending the doubt.
     pub inexact: u32,
@@ -70,7 +72,8 @@ impl Drawer {
     }
 
     pub fn at_most(&self) -> Option<i128> {
-        self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling)
+        let by_hearsay = || (self.seems_current && self.question.is_none()).then(|| self.at_least());
+        self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling).or_else(by_hearsay)
     }
 
     /// Where nothing is forgotten, a certificate that is not held is new, whatever its clerk's clock says. Otherwise it

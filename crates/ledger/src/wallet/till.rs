@@ -1,8 +1,8 @@
 //! What one member has been paid.
 //!
 //! The till holds the certificates that reached this device. After a restart it cannot know whether it
-//! has forgotten some, so it asks every ward for a statement. Until one comes that is exact, it has only
-//! bounds: it spends by the lower and refuses by the upper.
+//! has forgotten some. Until a ward's statement comes that is exact, it has only bounds: it spends by the
+//! lower and refuses by the upper.
 
 use alloc::vec::Vec;
 
@@ -28,8 +28,6 @@ const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
-/// Between wards a question can queue for hours at relays that neither end hears, and each that is asked is answered.
-const ASK_AGAIN_AFAR: Backoff = Backoff::secs(1200, 5 * 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
 /// How often a question that no payment waits for is put off because relays are queueing.
 const PUT_OFFS_MAX: u32 = 30;
@@ -75,9 +73,6 @@ impl Till {
         {
             drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
         }
-        if is_restart && !is_guest {
-            drawers.iter_mut().for_each(|drawer| _ = drawer.doubt(turn, FIRST_ASK));
-        }
         let (links, started_at) = (Links::load(member, disk)?, turn.now);
         Ok(Self {
             member,
@@ -117,6 +112,13 @@ impl Till {
     /// Certificates go to the member's own handset, so a guest's upper bound is good for one request only.
     pub fn forget_ceilings(&mut self) {
         self.drawers.iter_mut().for_each(|drawer| (drawer.ceiling, drawer.question) = (None, None));
+    }
+
+    /// Asks for this ward's statement at leisure, unless one has come since the start.
+    pub fn prove(&mut self, turn: &mut Turn, ward: WardId) {
+        if let Some(drawer) = self.drawers.get_mut(ward.index()).filter(|drawer| drawer.ceiling.is_none()) {
+            drawer.doubt(turn, FIRST_ASK);
+        }
     }
 
     /// A payment is waiting for this ward's statement.
@@ -328,9 +330,8 @@ impl Till {
             // The nearest seat may be the trouble, so later tries go to one picked by chance.
             let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
             let to = if is_first { Address::Ward(ward) } else { Address::Relay(any_seat) };
-            let again = if turn.charter.wards.len() > 1 { ASK_AGAIN_AFAR } else { ASK_AGAIN };
             let (urgency, again) =
-                if is_urgent { (Urgency::Payment, ASK_AGAIN_URGENTLY) } else { (Urgency::Text, again) };
+                if is_urgent { (Urgency::Payment, ASK_AGAIN_URGENTLY) } else { (Urgency::Text, ASK_AGAIN) };
             turn.send(
                 to,
                 urgency,

@@ -16,6 +16,7 @@ mod means;
 mod nudges;
 pub(crate) mod position;
 mod statements;
+mod summaries;
 mod supplies;
 mod telling;
 mod terms;
@@ -39,6 +40,7 @@ use self::lobby::Lobby;
 use self::locks::{Locks, Paper};
 use self::means::Means;
 use self::nudges::Nudges;
+use self::summaries::Summaries;
 use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
@@ -69,6 +71,7 @@ pub struct Witness {
     closer: Closer,
     copyist: Option<Copyist>,
     nudges: Nudges,
+    summaries: Summaries,
     allowances: Allowances,
     payers_allowances: Allowances,
     #[cfg(feature = "lying")]
@@ -105,6 +108,7 @@ impl Witness {
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
             nudges: Nudges::default(),
+            summaries: Summaries::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
             #[cfg(feature = "lying")]
@@ -153,6 +157,7 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
+        self.handle_counterpart(turn, from, message);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
@@ -178,6 +183,7 @@ impl Witness {
                     turn.send(from, Urgency::Payment, &Message::Paper { submission });
                 }
             }
+            Message::AskSummary { member, nonce } => self.gather_question(turn, member, from, nonce),
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
@@ -284,6 +290,7 @@ impl Witness {
         self.tend_closing(turn);
         self.tend_copying(turn);
         self.send_nudges(turn);
+        self.tend_summaries(turn);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -296,6 +303,7 @@ impl Witness {
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
+            self.summaries.due(),
         ])
     }
 
@@ -305,6 +313,8 @@ impl Witness {
             Message::Tour { ward, .. }
             | Message::Seal { ward, .. }
             | Message::AskStatement { ward, .. }
+            | Message::AskPaid { ward, .. }
+            | Message::Paid { ward, .. }
             | Message::Want { ward, .. }
             | Message::Closed { ward, .. }
             | Message::WantTotals { ward, .. }
@@ -317,6 +327,7 @@ impl Witness {
             Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
                 turn.charter.member(*payer).ward
             }
+            Message::AskSummary { member, .. } => turn.charter.member(*member).ward,
             Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward

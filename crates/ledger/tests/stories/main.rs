@@ -16,6 +16,7 @@ mod old_takings;
 mod overload;
 mod paying;
 mod refunds;
+mod restarting_handsets;
 mod restarting_relays;
 mod sale_links;
 mod stewards_word;

@@ -70,14 +70,14 @@ function askWords(members) {
     !members.length && back());
 }
 
-async function boot(backup) {
-  await post("/v1/recovery/finish", backup);
+async function boot(backup, first = false) {
+  await post(`/v1/recovery/finish?first=${first}`, backup);
   const isUp = () => get("/v1/household").then((household) => !household.blank, () => false);
   while (!(await isUp())) await new Promise((resolve) => setTimeout(resolve, START_WAIT_MS));
 }
 
-async function start(backup) {
-  await boot(backup);
+async function start(backup, first) {
+  await boot(backup, first);
   history.replaceState(null, "", link("recovering"));
   location.reload();
 }
@@ -85,7 +85,7 @@ async function start(backup) {
 /** A newcomer has no backup. Founding members may share a handset, and then the others enter their words. */
 async function startAsNewcomer(door, pin) {
   if (door.members.length > 1) return carryOn(door);
-  await boot(new Blob());
+  await boot(new Blob(), true);
   await enter("/v1/unlock", { member: door.members[0].member, pin }, link("home"));
 }
 
@@ -94,7 +94,8 @@ function askBackup(members) {
     h("p", {}, "Welcome, ", theirs(members.map((own) => own.member).join(" and ")), ". Your money does not depend on one. It brings back old texts, notes and receipts."),
     form(({ backup }) => start(chosen("backup", backup)),
       field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "An old one is safe to use."), h("button", {}, "Restore it")),
-    action("Go on without a backup", () => start(new Blob()), ".plain"));
+    action("Go on without a backup", () => start(new Blob()), ".plain"),
+    action("This is my first handset", () => start(new Blob(), true), ".plain"));
 }
 
 const carryOn = ({ members }) => (members.length && members.every((own) => own.has_pin) ? askBackup : askWords)(members);

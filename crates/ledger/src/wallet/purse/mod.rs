@@ -9,9 +9,10 @@
 //!   opens a round and hears five reports. Its own order in the first round could split the witnesses.
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
 //!   mark. So a backup that brings the request back also finds out what became of it.
-//! - After every start it settles one number with a mark made since, a *fence* if there is nothing to pay.
-//!   Nothing that it signed before and has forgotten can be certified after that.
+//! - After every start it marks its orders until one of them is settled. Nothing that it signed before and has
+//!   forgotten can be certified after that. With nothing to pay, it signs a *fence* once `freshness.rs` says so.
 
+mod checking;
 mod refunds;
 pub(super) mod restoring;
 mod settling;
@@ -19,13 +20,14 @@ mod signing;
 
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Amount, MemberId, Urgency, WardId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use self::checking::Check;
 use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
@@ -71,6 +73,12 @@ pub struct Account {
     pub round: Round,
 }
 
+/// Sets up the first handset of a member who has never had one. It is then like a backup from the day that the
+/// account was opened, and is trusted no further. Without this a handset is blank, and reads before it writes.
+pub fn open_account(member: MemberId, writes: &mut Writes) {
+    ACCOUNTS.put(writes, &member, &Account::default());
+}
+
 pub struct Purse {
     pub member: MemberId,
     pub(super) ward: WardId,
@@ -87,7 +95,11 @@ pub struct Purse {
     pub(super) evidence: Evidence,
     /// A blank device asks its ward where to resume, rather than walk from the first number.
     is_blank: bool,
-    /// When to put up a fence, unless the device is sure of its place.
+    /// No order that was marked since the start has been settled.
+    is_unfenced: bool,
+    /// Until proof that the disk is current has been sent for.
+    check: Option<Check>,
+    /// When to put up a fence, if there is cause for one.
     fence_at: Option<Time>,
     fence_mark: u32,
     /// The place of the first payment keyed in since the start.
@@ -115,25 +127,33 @@ impl Purse {
         let payments = Payments::load(member, disk)?;
         let is_restart = start == Start::Restart || is_guest;
         let is_blank = is_restart && saved.is_none() && payments.first_in_line().is_none();
+        let mut till = Till::load(turn, member, is_guest, disk, is_restart)?;
+        let account = saved
+            .map_or(Account { must_read_first: is_restart, ..Account::default() }, |(_, account)| account);
+        // The disk is blank, or was marked as restored, or has met an order that it did not know.
+        let is_known_stale = is_restart && !is_guest && account.must_read_first;
+        if is_known_stale {
+            (0..turn.charter.wards.len()).for_each(|ward| till.prove(turn, WardId::at(ward)));
+        }
+        let credit_left = i128::from(turn.charter.member(member).credit_limit) - account.spent;
         Ok(Self {
             member,
             ward,
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
-            account: saved
-                .map_or(Account { must_read_first: is_restart, ..Account::default() }, |(_, account)| {
-                    account
-                }),
+            account,
             first_fresh: payments.count(),
             payments,
             attempt: None,
             handover: None,
             deliveries: Deliveries::load(turn, member, &secret, disk)?,
-            till: Till::load(turn, member, is_guest, disk, is_restart)?,
+            till,
             evidence: Evidence::default(),
             secret,
             is_blank,
-            fence_at: (is_restart && !is_guest).then(|| turn.after_about(FENCE_DELAY)),
+            is_unfenced: is_restart,
+            check: (is_restart && !is_guest && !is_known_stale).then(|| Check::new(turn, ward, credit_left)),
+            fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
             fence_mark: turn.dice.random(),
             nudged_at: None,
             forgotten_before: refunds::load_forgotten_before(member, disk)?,
@@ -166,7 +186,12 @@ impl Purse {
             self.till.forget_ceilings();
         }
         let is_refused = self.is_surely_refused(turn, purchase.payee, purchase.amount.into());
-        self.payments.key_in(turn, request, purchase, self.is_guest || self.fence_at.is_some());
+        self.payments.key_in(
+            turn,
+            request,
+            purchase,
+            self.is_guest || self.is_unfenced || self.fence_at.is_some(),
+        );
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {
             self.payments.move_to(turn, request, Stage::Done(Outcome::Refused));
@@ -183,6 +208,7 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.review_hold(turn, bustle);
+        self.tend_check(turn);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
@@ -202,17 +228,27 @@ impl Purse {
         let is_free =
             !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
         let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
-        earliest([self.fence_at.filter(|_| is_free), attempt, self.deliveries.due(), self.till.due()])
+        earliest([
+            self.fence_at.filter(|_| is_free),
+            self.check.as_ref().map(Check::due),
+            attempt,
+            self.deliveries.due(),
+            self.till.due(),
+        ])
     }
 
     /// Takings go to the member's own handset, so a guest's balance never is.
     pub fn is_checked(&self) -> bool {
-        !self.is_guest && !self.is_blank && self.fence_at.is_none() && self.till.is_certain()
+        !self.is_guest && !self.is_blank && !self.is_in_doubt()
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.awaits_summaries() || self.fence_at.is_some() || !self.till.is_certain()
     }
 
     pub fn is_settled(&self) -> bool {
         let is_idle = self.payments.first_in_line().is_none() && self.account.signed.is_none();
-        is_idle && self.fence_at.is_none() && self.deliveries.is_empty() && self.till.is_certain()
+        is_idle && self.deliveries.is_empty() && !self.is_in_doubt()
     }
 
     /// Says whether the message was for this member.
@@ -235,6 +271,9 @@ impl Purse {
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
+            Message::Summary { member, nonce, summary } if *member == self.member => {
+                self.hear_summary(turn, from, *nonce, summary);
+            }
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
             Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
                 self.hear_statement(turn, statement);

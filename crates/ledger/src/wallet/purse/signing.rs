@@ -103,7 +103,7 @@ impl Purse {
         } else if self.is_surely_refused(turn, payee, amount.into()) {
             Some(Deed::Void(Reason::Refused))
         } else if from_takings > self.till.at_least() {
-            self.till.hurry_uncertain(turn);
+            self.seek_takings(turn);
             None
         } else {
             self.evidence

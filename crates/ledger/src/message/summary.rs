@@ -1,0 +1,55 @@
+//! One witness's unsigned word on an account, which a handset holds against its own disk after a start.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::Charter;
+
+use crate::papers::Wire;
+use crate::rules::Seq;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// How many of the account's numbers are settled or have a lock on them.
+    pub used: Seq,
+    /// For each ward, all that it has paid the member or has voted to. `None` if that ward did not answer.
+    pub paid: Vec<Option<Checksum>>,
+}
+
+/// Stands for a total, in one bit if that is zero and otherwise in three bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checksum(u32);
+
+impl Checksum {
+    const BITS: u32 = 23;
+    /// The largest prime that fits, so that no round sum is a multiple of it.
+    const MODULUS: i128 = 8_388_593;
+
+    pub fn of(total: i128) -> Self {
+        Self(total.rem_euclid(Self::MODULUS) as u32)
+    }
+}
+
+impl Wire for Checksum {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.flag(self.0 != 0);
+        if self.0 != 0 {
+            to.fixed(self.0.into(), Self::BITS);
+        }
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        Ok(Self(if from.flag()? { from.fixed(Self::BITS)? as u32 } else { 0 }))
+    }
+}
+
+impl Wire for Summary {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.used.emit(to, charter);
+        self.paid.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { used: Wire::parse(from, charter)?, paid: Wire::parse(from, charter)? })
+    }
+}

@@ -1,0 +1,74 @@
+//! Whether the disk that a handset started from is current. It may be an old backup, and cannot tell.
+//!
+//! Proof takes a fence and a statement from every ward, which is far too dear to fetch after every start. So the
+//! handset asks two of its witnesses for a short summary, and fetches proof at once only of what differs.
+//!
+//! A summary is unsigned hearsay, and no rule of safety rests on it: orders stay marked until one is settled, and only
+//! proven takings are spent. Two that agree are enough to refuse a payment that the disk cannot cover, which moves no
+//! money. Witnesses may lie or lag, so proof is fetched in the end all the same, as a scrub reads a disk with no errors.
+//!
+//! This file only decides. `purse/checking.rs` says when.
+
+use alloc::vec::Vec;
+
+use harrow_charter::{SEATS, WardId};
+
+use crate::message::Summary;
+use crate::papers::{Seat, Seats};
+
+/// So that one lying witness cannot put the proof off by itself.
+const OPINIONS: usize = 2;
+
+pub struct Freshness {
+    /// For each ward, the seats whose summaries have covered it.
+    heard: Vec<Seats>,
+    last_asked: Seat,
+}
+
+/// What a summary gives cause to fetch proof of.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Doubts {
+    /// The witness knows of an order beyond all that this device has signed.
+    pub is_account_behind: bool,
+    /// The wards whose payments to the member add up to something else.
+    pub takings: Vec<WardId>,
+}
+
+impl Freshness {
+    /// The seats are asked in turn, from the one after `seat`.
+    pub fn new(wards: usize, seat: Seat) -> Self {
+        Self { heard: alloc::vec![Seats::default(); wards], last_asked: seat }
+    }
+
+    pub fn has_heard_enough(&self) -> bool {
+        self.heard.iter().all(|seats| seats.count() >= OPINIONS)
+    }
+
+    /// Whether enough witnesses have spoken of this ward. Any that differed has prompted a proof.
+    pub fn has_heard_of(&self, ward: WardId) -> bool {
+        self.heard.get(ward.index()).is_some_and(|seats| seats.count() >= OPINIONS)
+    }
+
+    /// The next seats that can add an opinion, as many as are still wanted.
+    pub fn next_to_ask(&mut self) -> Vec<Seat> {
+        let wanted =
+            OPINIONS.saturating_sub(self.heard.iter().map(|it| it.count()).min().unwrap_or(OPINIONS));
+        let can_add = |&seat: &Seat| self.heard.iter().any(|it| it.count() < OPINIONS && !it.contains(seat));
+        let in_turn = (1..=SEATS).map(|step| (self.last_asked + step) % SEATS);
+        let seats: Vec<_> = in_turn.filter(can_add).take(wanted).collect();
+        self.last_asked = seats.last().copied().unwrap_or(self.last_asked);
+        seats
+    }
+
+    /// Holds a seat's summary against the one that the handset makes of its own disk.
+    pub fn weigh(&mut self, seat: Seat, theirs: &Summary, own: &Summary) -> Doubts {
+        let mut takings = Vec::new();
+        for (ward, (heard, paid)) in self.heard.iter_mut().zip(&theirs.paid).enumerate() {
+            if paid.is_some() {
+                *heard = heard.with(seat);
+                takings.extend((own.paid.get(ward) != Some(paid)).then_some(WardId::at(ward)));
+            }
+        }
+        Doubts { is_account_behind: theirs.used > own.used, takings }
+    }
+}

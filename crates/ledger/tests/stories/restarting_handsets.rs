@@ -1,0 +1,137 @@
+//! What a start costs a handset whose disk is current, and how one whose disk is old finds that out.
+
+use harrow_base::disk::{Disk, Writes};
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::message::{Checksum, Message, Summary};
+use harrow_ledger::wallet::Outcome::{Completed, Refused};
+use harrow_ledger::wallet::open_account;
+
+use crate::exchange::*;
+
+/// Ann's ward is so large that an unprompted proof is days away, and summaries come within hours.
+const NEIGHBOURS: u32 = 150;
+const SUMMARIES_S: u64 = 2 * 3600;
+const SCRUB_S: u64 = 5 * 86_400;
+
+fn first_disk(member: MemberId) -> Disk {
+    let (mut writes, mut disk) = (Writes::default(), Disk::new());
+    open_account(member, &mut writes);
+    writes.apply_to(&mut disk);
+    disk
+}
+
+fn proofs(exchange: &Exchange) -> usize {
+    let is_proof = |(from, _, message): &&(Address, _, Message)| {
+        *from == handset(ANN) && matches!(message, Message::AskStatement { .. } | Message::Submit { .. })
+    };
+    exchange.said.iter().filter(is_proof).count()
+}
+
+/// Ann is paid 700 from the other ward, and 50 from her own. She pays 20.
+fn after_trade() -> Exchange {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    for (payer, payee, sum) in [(CAT, VENDOR, 700), (VENDOR, ANN, 700), (BEN, ANN, 50), (ANN, DAN, 20)] {
+        exchange.pay(payer, payee, sum);
+        exchange.wait_s(300);
+    }
+    assert_eq!(exchange.balance(ANN), 730);
+    exchange.said.clear();
+    exchange
+}
+
+#[test]
+fn a_restart_with_a_current_disk_costs_two_summaries_and_no_proof() {
+    let mut exchange = after_trade();
+    exchange.switch_on(handset(ANN));
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.wait_s(SUMMARIES_S);
+    let questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskSummary { .. }));
+    assert_eq!((questions.count(), proofs(&exchange)), (2, 0));
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn a_payment_beyond_the_disks_funds_is_refused_on_two_summaries_and_until_then_only_on_proof() {
+    let mut exchange = after_trade();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(SUMMARIES_S);
+    let request = exchange.pay(ANN, BEN, LIMIT + 731);
+    assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Refused), 0));
+
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, LIMIT + 730);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn in_a_market_such_a_payment_first_waits_and_costs_the_relays_nothing() {
+    let mut exchange = after_trade();
+    exchange.market = Some(0.0);
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, BEN, LIMIT + 731);
+    exchange.wait_s(3600);
+    assert_eq!((exchange.outcome(request), proofs(&exchange)), (None, 0));
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!(exchange.outcome(request), Some(Refused));
+}
+
+#[test]
+fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(60);
+    assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Completed), 1));
+
+    exchange.market = Some(0.0);
+    exchange.wait_s(SUMMARIES_S);
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskSummary { .. })));
+}
+
+#[test]
+fn an_old_backup_is_found_out_whichever_one_witness_lies() {
+    for liar in 0..7 {
+        let mut exchange = after_trade();
+        exchange.start_lying(exchange.witnesses(ANN)[liar]);
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.wait_s(2 * SUMMARIES_S);
+        assert_eq!(exchange.balance(ANN), 730);
+    }
+}
+
+#[test]
+fn an_old_backup_is_found_out_in_the_end_with_no_summary_at_all() {
+    let mut exchange = after_trade();
+    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(SCRUB_S);
+    assert_eq!(exchange.balance(ANN), 730);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn false_summaries_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
+    let mut exchange = after_trade();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(SUMMARIES_S);
+    let asked = exchange.said.iter().find_map(|(.., message)| match *message {
+        Message::AskSummary { nonce, .. } => Some(nonce),
+        _ => None,
+    });
+    let nothing = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
+    for witness in witnesses {
+        let forgery = Message::Summary { member: ANN, nonce: asked.unwrap(), summary: nothing.clone() };
+        exchange.say(witness, handset(ANN), forgery);
+    }
+    exchange.wait_s(60);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 0);
+
+    let requests = [(DAN, 20), (BEN, LIMIT + 711)].map(|(to, sum)| exchange.pay(ANN, to, sum));
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Completed, Refused].map(Some));
+    assert_eq!(exchange.balance(DAN), 40);
+}
