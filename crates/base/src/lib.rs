@@ -23,7 +23,8 @@ pub struct RequestId(pub u64);
 /// What a node knows of its own past when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// The first start of a node whose keys have never been used. It has sent and promised nothing.
+    /// The first start of a node whose keys have never been used. It has sent and promised nothing. Real set-up
+    /// never gives this. It spares the demo and some tests the wait for a duty budget and for catching up.
     Founding,
     /// Any other start. The disk may be current, old or empty, and the node cannot tell which.
     Restart,

@@ -77,7 +77,7 @@ impl Keeper {
         };
         if keeper.script.power(played) == Power::On {
             if played == 0 && !keeper.client.0.exists() {
-                keeper.stage.furnish(node, Start::Founding)?;
+                keeper.stage.set_up(node)?;
             }
             keeper.wake(not_before).await?;
             keeper.call(|client| async move { client.status().await }).await?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use harrow_base::Start;
 use harrow_base::radio::TURNAROUND;
 use harrow_daemon::settings::{HandsetSettings, RelaySettings, Settings};
-use harrow_daemon::{Folder, Keys, sync_parent, write_charter, write_durably};
+use harrow_daemon::{Folder, Keys, Store, sync_parent, write_charter, write_durably};
 use harrow_radio::kiss::Port;
 use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 
@@ -87,6 +87,12 @@ impl Stage {
         let (folder, clock) = (self.folder(node), self.layout.node_clock(clock));
         let settings = folder.settings()?;
         if settings.clock == clock { Ok(()) } else { folder.set_settings(&Settings { clock, ..settings }) }
+    }
+
+    /// Leaves a node as real set-up does, ready for its first start.
+    pub fn set_up(&self, node: NodeId) -> Result<()> {
+        self.furnish(node, Start::Restart)?;
+        Ok(Store::open(&self.folder(node).database())?.keep(&self.scenario.set_up(node))?)
     }
 
     /// Gives a node its settings and its keys.

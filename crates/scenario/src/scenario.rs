@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use harrow_base::disk::Writes;
 use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::{
     Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
 };
-use harrow_node::Owner;
+use harrow_node::{Owner, open_account};
 
 use crate::draft::{Draft, HANDSETS, LINKS, LinkRow, MEMBERS, SETTINGS, SITES, SURVEY, Settings, SiteKind};
 use crate::error::{Placed, ScenarioError, demand};
@@ -153,6 +154,19 @@ impl Scenario {
 
     pub fn relay_seed(&self, relay: RelayId) -> [u8; 32] {
         derive(self.seed, "relay", self.charter.relay_name(relay))
+    }
+
+    /// What set-up writes on a node's disk, before its first start.
+    pub fn set_up(&self, node: NodeId) -> Writes {
+        let mut writes = Writes::default();
+        if let Part::Handset(handset) = self.node(node).part {
+            self.charter
+                .handset(handset)
+                .members
+                .iter()
+                .for_each(|&member| open_account(member, &mut writes));
+        }
+        writes
     }
 
     /// Whose handset this node is, or `None` if it is a relay.

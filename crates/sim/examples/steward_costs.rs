@@ -42,7 +42,7 @@ fn start(scenario: &Scenario, tasks: Vec<(Time, Task)>) -> Simulation<'_, ()> {
     let pranks =
         tasks.iter().zip(0..).map(|((at, _), place)| (*at, desk(scenario), Prank::Task(place))).collect();
     let tasks = tasks.into_iter().map(|(_, task)| task).collect();
-    Simulation::new(scenario, Mischief { pranks, tasks, ..Mischief::default() }, ())
+    Simulation::new(scenario, Mischief { pranks, tasks, is_warm: true, ..Mischief::default() }, ())
 }
 
 fn play_until(simulation: &mut Simulation<()>, until: Time) {

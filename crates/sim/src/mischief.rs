@@ -26,6 +26,9 @@ pub struct Mischief {
     pub tasks: Vec<Task>,
     /// A handset that holds a key to which the stewardship may be handed, and that key's seed.
     pub heir: Option<(NodeId, [u8; 32])>,
+    /// Nodes start with a full duty budget and nothing to catch up on, as no real one does. It is for tests in
+    /// which the steward goes to work in the first minute.
+    pub is_warm: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

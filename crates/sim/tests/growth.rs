@@ -34,7 +34,7 @@ fn found(draft: &Draft, vacancies_per_spot: usize) -> Scenario {
 }
 
 fn amendments(scenario: &Scenario, changes: impl IntoIterator<Item = (u64, Change)>) -> Mischief {
-    let mut mischief = Mischief::default();
+    let mut mischief = Mischief { is_warm: true, ..Mischief::default() };
     for (at, change) in changes {
         mischief.pranks.push((
             Time::from_secs(at),

@@ -34,7 +34,8 @@ fn play<'a>(scenario: &'a Scenario, tasks: &[(u64, Task)], until_s: u64) -> Simu
     };
     let (pranks, tasks) =
         (tasks.iter().enumerate().map(prank).collect(), tasks.iter().map(|it| it.1.clone()).collect());
-    let mut simulation = Simulation::new(scenario, Mischief { pranks, tasks, ..Mischief::default() }, ());
+    let mut simulation =
+        Simulation::new(scenario, Mischief { pranks, tasks, is_warm: true, ..Mischief::default() }, ());
     while simulation.now() < Time::from_secs(until_s) {
         simulation.advance();
     }

@@ -55,7 +55,9 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
     assert_eq!([h3(&["inbox"]), h3(&["inbox", "--archived"])], ["nothing yet\n"; 2]);
 
     let json = |command: &mut Command| serde_json::from_str::<Value>(&succeeds(command)).unwrap();
-    assert_eq!(json(&mut valley.on("h2", &["balance", "--json"]))[0]["amount"], 320);
+    let balance = || json(&mut valley.on("h2", &["balance", "--json"]))[0]["amount"].clone();
+    eventually("the witnesses have borne the balance out", || !balance().is_null());
+    assert_eq!(balance(), 320);
     eventually("the audit has the payment", || {
         let folders = std::fs::read_dir(valley.folder("")).unwrap().map(|entry| entry.unwrap().path());
         let audit = json(harrow(&["audit", "--json"]).args(folders));

@@ -93,8 +93,10 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             record: Record::default(),
             troubles: Troubles::default(),
         };
+        let start = if simulation.mischief.is_warm { Start::Founding } else { Start::Restart };
         for id in scenario.node_ids().filter(|&id| !matches!(scenario.node(id).part, Part::Clone(_))) {
-            simulation.switch_on(id, Start::Founding);
+            scenario.set_up(id).apply_to(&mut simulation.stations[id.index()].disk);
+            simulation.switch_on(id, start);
         }
         simulation
     }
