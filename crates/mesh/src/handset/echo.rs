@@ -6,7 +6,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::radio::{Answer, Command, Frame, Purpose, SpreadingFactor, TURNAROUND, Tuning};
-use harrow_base::{Duration, Start, Time};
+use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, Urgency};
 use rand::Rng;
 
@@ -76,9 +76,9 @@ pub struct Echoes {
 }
 
 impl Echoes {
-    pub fn new(forwards: bool, start: Start, now: Time) -> Self {
-        let saved = if start == Start::Founding { GIFT_SAVED_MAX } else { Duration::ZERO };
-        Self { gift: forwards.then_some((now, saved)), task: None }
+    /// It starts with full savings. They spare a battery and are no legal limit, and to earn them takes over a day.
+    pub fn new(forwards: bool, now: Time) -> Self {
+        Self { gift: forwards.then_some((now, GIFT_SAVED_MAX)), task: None }
     }
 
     /// Whether its owner lets it send for others.

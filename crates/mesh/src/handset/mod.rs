@@ -92,7 +92,7 @@ impl Handset {
             // Relays may be keeping pieces for it, and it may have been moved while it was off.
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
-        let echoes = Echoes::new(forwards, start, now);
+        let echoes = Echoes::new(forwards, now);
         Self { day: MarketDay::new(start), ..Self::new(core, Name::Household(id), secret, locator, echoes) }
     }
 
@@ -100,7 +100,7 @@ impl Handset {
         let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
         locator.lose_way(now);
         let name = Name::Guest(member, core.dice.random());
-        Self::new(core, name, secret, locator, Echoes::new(false, Start::Restart, now))
+        Self::new(core, name, secret, locator, Echoes::new(false, now))
     }
 
     fn new(core: Core, name: Name, secret: Secret, locator: Locator, echoes: Echoes) -> Self {
