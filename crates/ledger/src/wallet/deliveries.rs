@@ -138,7 +138,7 @@ impl Delivery {
         self.link.as_ref().filter(|_| self.request.is_none()).map(|(_, link)| link)
     }
 
-    /// No money waits for a link. So in a throng it is only said in earshot, and it goes by relays only when they have no queue.
+    /// No money waits for a link. So in a throng it is only said in earshot, and it goes by relays only when they are at rest.
     fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
         let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
         let is_thronged = bustle.is_thronged(turn);
@@ -147,7 +147,7 @@ impl Delivery {
             turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
             self.tries += 1;
             return AGAIN.after(self.tries);
-        } else if is_thronged || turn.is_queueing() {
+        } else if is_thronged || turn.carrier.scarcity() >= AT_REST {
             return SLOW_AGAIN;
         }
         turn.send(
