@@ -29,6 +29,8 @@ const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
+/// How often a question that no payment waits for is asked as a text.
+const PATIENT_TRIES: u32 = 2;
 /// How often a question that no payment waits for is put off because relays are queueing.
 const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
@@ -330,8 +332,10 @@ impl Till {
             // The nearest seat may be the trouble, so later tries go to one picked by chance.
             let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
             let to = if is_first { Address::Ward(ward) } else { Address::Relay(any_seat) };
-            let (urgency, again) =
-                if is_urgent { (Urgency::Payment, ASK_AGAIN_URGENTLY) } else { (Urgency::Text, ASK_AGAIN) };
+            let again = if is_urgent { ASK_AGAIN_URGENTLY } else { ASK_AGAIN };
+            // A draft that travels as a text can wait for hours on a dead seat. An urgent one is sent round it.
+            let is_urgent = is_urgent || tries >= PATIENT_TRIES && !turn.is_queueing();
+            let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
             turn.send(
                 to,
                 urgency,
