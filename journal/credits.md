@@ -17,5 +17,5 @@ a ward's payments count as the greater of the two, which is why nothing can coun
 
 **A restored handset** cannot tell that it was restored, so every start is treated as one. It puts a random mark in its next order, so that an
 old certificate for the same sum cannot pass for a new purchase, and settles one number before it trusts its books.
-The price is a tour and five statements for each start. A blank handset's first payment took 294 to 509 s in three runs of the demo, against
+The price was a tour and five statements for each start, until [restarts.md](restarts.md). A blank handset's first payment took 294 to 509 s in three runs of the demo, against
 a target of 300. Most of that is the radio earning back airtime that it must assume it has spent.

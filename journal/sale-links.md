@@ -49,3 +49,5 @@ loses two in five already, the second row put half as many frames again on it, a
 In the chosen run, 46% of links were there before the certificate, 79% within a minute of it and 87% within ten minutes. The other 13% came later, most of them
 after the market, and **until then such a payment shows as paid with no sale, and its sale as not paid.** The texts' waits doubled. Both need a channel
 on which payer and payee can meet, which this transport does not have.
+
+Since [restarts.md](restarts.md), a link goes by relays only when they are at rest. From a real start, the texts need that airtime.
