@@ -41,6 +41,8 @@ Each step adds to the one above. They were run on working copies while this was 
 | | every handset restarted that morning | 68 / 24,628 | 2,662 | 55,901 | 13 texts |
 | **sale links by relay only at rest** | | **64 / 573** | 2,452 | 44,221 | nothing that is promised; 985 handsets unsettled |
 | | half off | 65 / 813 | 2,521 | 49,185 | nothing that is promised; 1,455 handsets unsettled |
+| | restarted before | 62 / 393 | 2,069 | 51,957 in 84 hours | nothing that is promised; 888 handsets unsettled |
+| | every handset restarted that morning | 73 / 23,865 | 2,953 | 52,699 | nothing that is promised; 1,892 handsets unsettled |
 
 An unsettled handset still owes a sale link or awaits a summary. The runs do not say which.
 
