@@ -31,8 +31,10 @@ The member's own ward cannot say that the balance is zero, since any ward can ce
 - Six equal totals are too weak as well: each of five honest witnesses could lack a different payment of the same amount. They compare a digest of the payments.
 - The check is the desk's, and other nodes take the second amendment on the steward's word. It takes no money and can be undone, and every audit checks it.
 
-One corner is open. A witness that restarts takes up a vote that two peers show it. With the seventh witness behind and another lying, that makes a third vote, and a payment
-could reach a member who has left. An audit then names them, and the steward lets them come back.
+A witness that restarted used to take up any vote that two peers showed it. With the seventh witness behind and another lying, that made a third vote, and a payment
+could reach a member who had left. Two liars could beat a freeze in the same way. `a_restart_adds_no_third_vote…` showed it, and a curbed order now takes three peers' word.
+The price is that a wiped witness which hears only two of a curbed order's voters, and cannot reach the others, does not take it up. It then counts as having forgotten,
+as the fault envelope already says. Asking all seven before a member leaves was the other option: it would not have mended the freeze, and one dead relay would stop all leaving.
 
 ## What the swarm found
 

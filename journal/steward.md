@@ -26,7 +26,7 @@ and can leave it waiting for all seven. And a thief can outbid the steward's rou
   their ward's replacements. It costs no bytes, but the ward pauses until five know of it.
 
 A witness that wakes takes up its peers' locks, and those may be under a key since moved. Taking them on one peer's word lets a liar
-plant a thief's order, so it takes two. That was first counted by batch, which misses an order that peers voted for in different batches (mended in 838749c).
+plant a thief's order, so it took two, and now [takes three](growing-the-exchange.md#leaving). That was first counted by batch, which misses an order that peers voted for in different batches (mended in 838749c).
 
 ## Carrying amendments
 

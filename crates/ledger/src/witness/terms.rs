@@ -18,9 +18,9 @@ use crate::rules::{Objection, Standing, Thresholds};
 pub enum Footing {
     /// The account's key has signed it.
     Signed,
-    /// The witness is waking, and two peers have voted for it. So it may have too, before any curb or move.
+    /// The witness is waking, and three peers have voted for it. So it may have too, before any curb or move.
     Recalled,
-    /// One peer has, under a key since moved. That peer may be a liar, in league with the thief.
+    /// One or two have, under a key since moved. They may be liars, in league with the thief.
     Hearsay,
 }
 
@@ -36,6 +36,14 @@ impl Submission {
 }
 
 impl Books {
+    /// Whether the steward has said anything that may stand in the way of this payment, unless it is under way.
+    pub fn is_curbed(&self, order: &Order, charter: &Charter) -> bool {
+        let binding = charter.binding_limit(order.payer, self.account(order.payer).heeded);
+        order.payment().is_some_and(|(payee, _)| {
+            charter.bars(order.payer, payee) || charter.member(order.payer).credit_limit < binding
+        })
+    }
+
     /// Asked before every vote, in every round. `chain` is what the witness has just voted for at the
     /// numbers from the account's next up to this one.
     pub fn admits(

@@ -272,3 +272,48 @@ fn a_payment_that_its_payees_leaving_catches_half_done_is_finished_or_released()
         assert_eq!(exchange.outcome(request), Some(outcome), "with {voters} votes");
     }
 }
+
+/// Two votes are what a witness that lags and one that lies can cast, or two that lie.
+#[test]
+fn a_restart_adds_no_third_vote_to_a_payment_that_is_curbed() {
+    for curb in [ben_leaves(), freeze(true), limit(0)] {
+        let mut exchange = exchange();
+        let witnesses = exchange.witnesses(ANN);
+        amend(&mut exchange, curb.clone(), &[handset(ANN), witnesses[0], witnesses[1]]);
+        half_done(&mut exchange, 2, 800);
+        let payer = exchange.pause(handset(ANN));
+        exchange.heal();
+        exchange.adopt(exchange.charter.clone(), &[]);
+        exchange.switch_on(witnesses[2]);
+        exchange.wait_s(600);
+        assert!(exchange.is_awake(witnesses[2]));
+        exchange.resume(payer);
+        exchange.settle();
+        assert_eq!(exchange.audit().payments, 0, "{curb:?}");
+    }
+}
+
+#[test]
+fn a_wiped_witness_takes_up_a_curbed_payment_that_three_peers_voted_for() {
+    for voters in [[0, 1, 2, 3], [0, 4, 5, 6], [0, 1, 5, 6]] {
+        let mut exchange = exchange();
+        let witnesses = exchange.witnesses(ANN);
+        exchange.switch_off(handset(ANN));
+        exchange.lose(|from, _, _| from != GUEST);
+        for voter in voters {
+            let submission = submission(&exchange, pays_ben(0, 800), &secret(ANN));
+            exchange.say(GUEST, witnesses[voter], Message::Submit { submission });
+        }
+        exchange.wait_s(3600);
+        amend(&mut exchange, freeze(true), &[]);
+        exchange.heal();
+        exchange.restart_from(witnesses[0], Disk::new());
+        exchange.wait_s(600);
+        assert!(exchange.is_awake(witnesses[0]));
+        assert_eq!(
+            open_votes(&exchange.disks[&witnesses[0]]).unwrap(),
+            [(0, pays_ben(0, 800))],
+            "{voters:?}"
+        );
+    }
+}

@@ -9,7 +9,7 @@ use harrow_charter::SEATS;
 
 use super::answers::PAPERS_NAMED_MAX;
 use crate::papers::{Certificate, Order, Record, RecordKey, Reference, Seats};
-use crate::rules::Seq;
+use crate::rules::{Seq, Thresholds};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::locks::{Paper, vote_name};
@@ -20,6 +20,8 @@ const RECENT_RECORDS: usize = 200;
 /// And its votes so many numbers back: a whole chain.
 const RECENT_NUMBERS: Seq = 4;
 const PAPERS_MAX: usize = PAPERS_NAMED_MAX * SEATS;
+/// So many peers' votes make an order under way already. On fewer, a waking witness could be the one that makes it so.
+const RECALLERS_MIN: usize = Thresholds::USUAL.backers;
 
 impl Witness {
     pub(in crate::witness) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
@@ -92,12 +94,13 @@ impl Witness {
         voters
     }
 
-    /// Whether some order under a key since moved has only one peer's word for it. Others may bear it out.
+    /// Whether some order that is curbed, or under a key since moved, has too few peers' word for it. Others may bear it out.
     pub(super) fn is_in_doubt(&self, turn: &Turn) -> bool {
         let voters = self.voters();
+        let is_curbed = |order: &Order| self.books.is_curbed(order, turn.charter);
         self.catch_up.papers.values().any(|paper| {
-            paper.orders().iter().any(|order| voters[order].count() == 1)
-                && !paper.is_genuine(turn.charter, turn.verifier)
+            let few = || paper.orders().iter().filter(|it| (1..RECALLERS_MIN).contains(&voters[it].count()));
+            few().any(is_curbed) || few().next().is_some() && !paper.is_genuine(turn.charter, turn.verifier)
         })
     }
 
@@ -114,7 +117,9 @@ impl Witness {
             } else {
                 Footing::Hearsay
             };
-            let footing = |order: &Order| if voters[order].count() > 1 { Footing::Recalled } else { alone };
+            let footing = |order: &Order| {
+                if voters[order].count() >= RECALLERS_MIN { Footing::Recalled } else { alone }
+            };
             match paper {
                 Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
                 Paper::Submission(it) => {
