@@ -5,6 +5,7 @@ Each forgery changes a fresh copy of the history in place.
 
 import keeping
 import money
+import selling
 from history import History, purchase
 
 
@@ -70,6 +71,27 @@ def cook_the_audit(history):
     next(row["audit"] for row in history.rows if row.get("final"))["balances"]["m0"] += 1
 
 
+def pay_the_wrong_sale(history):
+    sale = next(sale for look in history.changes("/v1/till") for sale in selling.paid_sales(look))
+    sale["number"] ^= 1
+
+
+def swell_a_till(history):
+    history.changes("/v1/till")[-1]["answer"]["total"] += 1
+
+
+def refund_twice(history):
+    refund = next(request for request in history.payments.values() if "refund_of" in request.sent)
+    history.paid.update({(refund.sent["payer"], -number): refund.purchase for number in (1, 2)})
+
+
+def leave_a_sale_waiting(history):
+    history.losses.clear()
+    for (_, path), looks in history.looks.items():
+        if path == "/v1/till":
+            looks[-1]["answer"]["waiting"] += selling.paid_sales(looks[-1])
+
+
 FORGERIES = {
     money.a_taking_has_five_true_signatures: flip_a_bit,
     money.completed_means_that_the_payee_holds_it: hide_a_taking,
@@ -89,6 +111,10 @@ FORGERIES = {
     keeping.in_the_end_every_text_is_delivered: take_back_an_ack,
     keeping.what_was_confirmed_stays_on_the_disk: forget_an_inbox,
     keeping.no_node_dies_or_turns_down_a_sound_request: lambda history: history.rows.append({"fault": "died"}),
+    selling.a_sale_is_paid_only_by_the_payment_that_named_it: pay_the_wrong_sale,
+    selling.a_till_counts_a_payment_once: swell_a_till,
+    selling.a_taking_is_refunded_once: refund_twice,
+    selling.in_the_end_a_sale_that_was_paid_says_so: leave_a_sale_waiting,
 }
 
 

@@ -34,11 +34,14 @@ class History:
         self.setup, self.verifier, last = first["setup"], verifier, {}
         self.limits, self.homes = self.setup["limits"], self.setup["homes"]
         self.names = [member["name"] for member in self.setup["directory"]["members"]]
-        self.payments, self.texts, self.takings = {}, {}, {}
+        self.payments, self.texts, self.takings, self.sales = {}, {}, {}, {}
+        # For each handset, when the refund of each taking was first asked of its present disk.
+        self.refunds_asked = defaultdict(dict)
         self.looks, self.losses = defaultdict(list), defaultdict(list)
         for row in self.rows:
             if row.get("fault") in ("wipe", "restore"):
                 self.losses[row["node"]].append(row["t"])
+                self.refunds_asked[row["node"]].clear()
             elif "sent" in row:
                 self.read_request(row)
             elif row.get("status") == 200:
@@ -57,17 +60,32 @@ class History:
             if request := self.payments.get(int(row["path"].split("/")[3])):
                 request.release_asked = True
             return
-        requests = self.payments if row["path"] == "/v1/payments" else self.texts
+        if row["path"] == "/v1/refunds":
+            self.refunds_asked[row["node"]].setdefault((row["sent"]["payer"], row["sent"]["seq"]), row["began"])
+            return
+        requests = {"/v1/payments": self.payments, "/v1/texts": self.texts, "/v1/sales": self.sales}[row["path"]]
         requests.setdefault(row["sent"]["id"], Request(row["node"], row["sent"], row["began"]))
 
     def read_list(self, row):
         for item in row["answer"]:
-            if row["path"] == "/v1/payments" and item["state"] != "pending" and item["id"] in self.payments:
+            if row["path"] == "/v1/payments" and item.get("refund_of") is not None:
+                self.read_refund(row, item)
+            elif row["path"] == "/v1/payments" and item["state"] != "pending" and item["id"] in self.payments:
                 self.payments[item["id"]].outcomes.setdefault(item["state"], row["t"])
             elif row["path"] == "/v1/texts" and item["delivered"] and item["id"] in self.texts:
                 self.texts[item["id"]].outcomes.setdefault("delivered", row["t"])
             elif row["path"] == "/v1/takings":
                 self.takings.setdefault((item["seq"], purchase(item), item["certificate"], *item["signers"]), (item, row["t"]))
+
+    def read_refund(self, row, item):
+        """The handset picks a refund's id, and picks the same one on another disk. So its time tells two apart."""
+        key, node = (item["id"], item["keyed_s"]), row["node"]
+        began = self.refunds_asked[node].get((item["payee"], item["refund_of"]))
+        if key not in self.payments and began is not None:
+            # A handset that has forgotten its payments releases a refund by itself.
+            self.payments[key] = Request(node, item, began, release_asked=bool(self.losses[node]))
+        if key in self.payments and item["state"] != "pending":
+            self.payments[key].outcomes.setdefault(item["state"], row["t"])
 
     def changes(self, path):
         return [row for row in self.rows if row.get("is_new") and row["path"] == path]

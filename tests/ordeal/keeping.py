@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+LISTED_IN = {"/v1/sales": "/v1/till", "/v1/refunds": "/v1/payments"}
+
 
 def words(text):
     return text["sender"], text["recipient"], text["body"]
@@ -38,6 +40,8 @@ def facts(path, item):
         return {(item["id"], item["payee"], item["amount"], state) for state in {"pending", item["state"]}}
     if path == "/v1/texts":
         return {(item["id"], *words(item), delivered) for delivered in {False, item["delivered"]}}
+    if path == "/v1/till":
+        return {(item["id"], item["number"], item["amount"], *paid) for paid in {(), (item["customer"], item["seq"]) if item["state"] == "paid" else ()}}
     return {words(item)} if path == "/v1/inbox" else {(item["payer"], item["seq"], item["amount"])}
 
 
@@ -45,17 +49,20 @@ def what_was_confirmed_stays_on_the_disk(history):
     """A restored disk must hold all that was confirmed before its backup."""
     known, backups = defaultdict(dict), {}
     for row in history.rows:
-        node, path, fault = row.get("node"), row.get("path"), row.get("fault")
+        node, path, fault = row.get("node"), LISTED_IN.get(row.get("path"), row.get("path")), row.get("fault")
         if fault == "backup":
             backups[node] = dict(known[node])
         elif fault in ("restore", "wipe"):
             known[node] = dict(backups[node]) if fault == "restore" else {}
-        elif row.get("status") == 200 and path in ("/v1/payments", "/v1/texts", "/v1/inbox", "/v1/takings"):
+        elif row.get("status") == 200 and path in ("/v1/payments", "/v1/texts", "/v1/inbox", "/v1/takings", "/v1/till"):
             before = known[node].get(path, set())
             if "sent" in row:
                 known[node][path] = before | facts(path, row["answer"])
                 continue
-            known[node][path] = set().union(*(facts(path, item) for item in row["answer"]))
+            items = row["answer"]
+            if path == "/v1/till":
+                items = [sale for sale in items["waiting"] + items["paid"] if sale["id"] is not None]
+            known[node][path] = set().union(*(facts(path, item) for item in items))
             if lost := before - known[node][path]:
                 yield f"{node} at {row['t']:.0f} s has lost {lost}"
 
@@ -63,7 +70,8 @@ def what_was_confirmed_stays_on_the_disk(history):
 def no_node_dies_or_turns_down_a_sound_request(history):
     for row in history.rows:
         is_forgotten_release = row.get("status") == 404 and row["path"].endswith("/release")
-        if row.get("fault") == "died" or (row.get("status") not in (None, 200, 401) and not is_forgotten_release):
+        is_doubtful_refund = row.get("status") in (400, 404, 422) and row["path"] == "/v1/refunds" and history.lost_disk(row["node"], 0, row["t"])
+        if row.get("fault") == "died" or (row.get("status") not in (None, 200, 401) and not is_forgotten_release and not is_doubtful_refund):
             yield str(row)
 
 

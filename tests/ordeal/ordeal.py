@@ -16,6 +16,7 @@ from pathlib import Path
 import forgeries
 import keeping
 import money
+import selling
 import storm
 from history import History, Verifier
 from valley import Valley
@@ -31,13 +32,18 @@ def play(options):
     options.run.mkdir(parents=True)
     valley = Valley(options.programs / "harrow", options.run, dice, options)
     requests, faults = storm.plan_requests(valley, dice, options), storm.plan_faults(valley, dice, options)
+    # These are drawn last, so that a seed's other requests and faults are the same with sales and without.
+    sales = selling.plan_sales(valley, dice, options, requests)
+    for _, sale, _, _ in sales:
+        valley.nodes[valley.homes[sale["seller"]]].sellers.add(sale["seller"])
     valley.note(setup={name: getattr(valley, name) for name in ("directory", "homes", "limits", "cuts")})
-    threads = ThreadPoolExecutor(2 * len(valley.nodes))
+    threads = ThreadPoolExecutor(2 * len(valley.nodes) + len(sales))
     try:
         for node in valley.nodes.values():
             node.start()
         clients = [threads.submit(storm.be_a_client, valley.nodes[name], plan, is_over) for name, plan in requests.items()]
         troubles = [threads.submit(storm.befall, valley.nodes[name], plan) for name, plan in faults.items()]
+        troubles += [threads.submit(selling.sell, valley, plan, options.minutes * 60 + 600, is_over) for plan in sales]
         while wait(troubles, AUDIT_EVERY_S / options.speed).not_done or any(requests.values()):
             valley.audit()
         healed = valley.now()
@@ -67,11 +73,12 @@ def check(options):
     verifier = Verifier(options.programs / "harrow-verifier", options.run / "directory.json")
     history = History(lines, verifier)
     summarise(history)
-    broken = {promise.__name__: list(promise(history)) for promise in PROMISES}
+    promises = PROMISES + (selling.PROMISES if history.sales else [])
+    broken = {promise.__name__: list(promise(history)) for promise in promises}
     for name, breaches in broken.items():
         print(f"{f'BROKEN {len(breaches)} times' if breaches else 'kept'}: {name}", *breaches[:5], sep="\n    ")
-    missed = forgeries.missed(lines, verifier, PROMISES, broken)
-    print(f"the checker caught {len(PROMISES) - len(missed)} of {len(PROMISES)} forged breaches", *missed, sep="\n    missed: ")
+    missed = forgeries.missed(lines, verifier, promises, broken)
+    print(f"the checker caught {len(promises) - len(missed)} of {len(promises)} forged breaches", *missed, sep="\n    missed: ")
     return not missed and not any(broken.values())
 
 
@@ -81,6 +88,11 @@ def summarise(history):
     print("faults:", dict(Counter(row["fault"] for row in history.rows if "fault" in row)), "and", len(history.setup["cuts"]), "cuts")
     for name, requests in ("payments", history.payments), ("texts", history.texts):
         print(f"{name}:", len(requests), dict(Counter(next(iter(request.outcomes), "no outcome") for request in requests.values())))
+    if history.sales:
+        paid = {sale["id"] for look in history.changes("/v1/till") for sale in selling.paid_sales(look)}
+        refunds = Counter(next(iter(request.outcomes), "no outcome") for request in history.payments.values() if "refund_of" in request.sent)
+        answers = Counter(row["status"] for row in history.rows if row.get("path") == "/v1/refunds")
+        print(f"sales: {len(history.sales)}, {len(paid)} shown as paid; refunds: {dict(refunds)}; answers to asking for one: {dict(answers)}")
     print(f"certificates: {len(certified)}, for {len(history.paid)} payments;",
           sum(len({order["payer"] for order in orders}) > 1 for orders in certified), "with several payers,",
           sum(len({order["payer"] for order in orders}) < len(orders) for orders in certified), "with a chain,",
@@ -91,7 +103,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", type=Path, help="a new folder to play in, or an old one to check again")
     parser.add_argument("--programs", type=Path, default=Path("target/release"), help="where harrow and harrow-verifier are")
-    for name, default in dict(seed=1, speed=50, relays=20, minutes=90, payments=400, texts=300, faults=60, port=18000).items():
+    for name, default in dict(seed=1, speed=50, relays=20, minutes=90, payments=400, texts=300, sales=0, faults=60, port=18000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     if not options.run.exists():

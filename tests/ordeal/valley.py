@@ -110,7 +110,7 @@ class Node:
             (folder / "keys-unused").touch()
         # Held through each request, so that the record says which disk answered it.
         self.talking = threading.RLock()
-        self.last_answers, self.disks_lost, self.cursor = {}, 0, 0
+        self.last_answers, self.disks_lost, self.cursor, self.sellers = {}, 0, 0, set()
 
     def ask(self, method, path, body=None):
         """The answer, if it was a 200. One that is the same as the last is recorded without its body."""
@@ -145,7 +145,7 @@ class Node:
             feed = self.ask("GET", f"/v1/feed?after={self.cursor}")
             if feed and feed["notices"]:
                 self.cursor = feed["notices"][-1]["number"]
-            lists = ("payments", "takings", "texts", "inbox", "balances")
+            lists = ("payments", "takings", "texts", "inbox", "balances", *(f"till?since_s=0&member={it}" for it in self.sellers))
             return feed is not None and all(self.ask("GET", f"/v1/{name}") is not None for name in lists)
 
     def did(self, fault):
