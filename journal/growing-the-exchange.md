@@ -46,9 +46,10 @@ as the fault envelope already says. Asking all seven before a member leaves was 
 | A new relay hangs from an earlier one as a leaf, and names its next hops without its own list of links | 597 | In seed 485 the heir's handset never heard of the handover. Seeds 236 and 260 did not settle |
 | The heir's handset keeps asking while its offer stands, at 0ae6adf, on seeds 1 to 1200 | 1,196 | Below |
 
-None of the four broke a rule about money, and none is mended. In seeds 260 and 622, parcels from the new relay's village never reach a handset that has gone to market.
-In 1083 the answers of the new relay and its neighbour never reach the desk. The guessed links are the suspect, and that has not been shown. In 972 a sound witness lacked one
-certificate when the audit came. `--steward` passed 600 of 600 at the same commit. The cost on a full market day, of wider fields and of a leaver's check, has not been measured.
+None of the four broke a rule about money. In seeds 260 and 622, parcels from the new relay's village never reach a handset that has gone to market.
+In 1083 the answers of the new relay and its neighbour never reach the desk. The cause was the guessed links. The new relay's neighbour heard it far more weakly than the guess,
+took the difference for weather, and so wrote off all its links: it acknowledged parcels and never sent them on. Guessed links no longer count as a measure of the weather.
+In 972 a sound witness lacked one certificate when the audit came. All four pass since that change. `--steward` passed 600 of 600 at the same commit. The cost on a full market day, of wider fields and of a leaver's check, has not been measured.
 
 On real processes, a first text from a household that had just been joined, and whose handset had just restarted, took 80 s to 25 minutes in six timed runs, and over 33 minutes in another.
 Probably a parcel was lost or unreadable, and the sender then waits up to 50 minutes before it probes past busy relays.

@@ -123,6 +123,11 @@ impl Atlas {
         (site.index() < self.charter.relays.len()).then_some(RelayId(site.0))
     }
 
+    /// An added relay's links are guesses. One that is far too good would pass for a storm that never ends.
+    pub(crate) fn was_surveyed(&self, relay: RelayId) -> bool {
+        relay.index() < self.charter.founded().relays
+    }
+
     pub(crate) fn links(&self, from: SiteId) -> &[Link] {
         &self.links[from.index()]
     }

@@ -1,6 +1,6 @@
 //! The first few hundred seeds of the swarm. `harrow swarm` plays any number.
 
-use harrow_sim::swarm::{Trial, replay_command};
+use harrow_sim::swarm::{Business, Trial, replay_command};
 use rayon::prelude::*;
 
 #[test]
@@ -45,4 +45,13 @@ fn the_promises_hold_though_witnesses_die_for_good_in_the_middle_of_a_payment() 
     };
     let failures: Vec<_> = (1..=200u64).into_par_iter().filter_map(failed).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// In these the guess at a new relay's link to its neighbour is far better than the link.
+#[test]
+fn a_wrong_guess_at_a_new_relays_links_does_not_stop_its_neighbour_forwarding() {
+    for seed in [236, 260, 622, 1083] {
+        let failures = Trial::draw_for(seed, Business::Growing, None).play(()).failures;
+        assert!(failures.is_empty(), "{failures:?}\n  replay: {} --growth", replay_command(seed));
+    }
 }

@@ -101,7 +101,8 @@ impl Relay {
                 self.reroute_all(now);
             }
             frame.body.outage.into_iter().for_each(|outage| self.hear_of_outage(now, heard, outage));
-            if let Some(link) = link.filter(|_| !is_copy) {
+            let is_surveyed = self.core.atlas.was_surveyed(id) && self.core.atlas.was_surveyed(self.id);
+            if let Some(link) = link.filter(|_| !is_copy && is_surveyed) {
                 self.core.neighbours.measure_weather(&link, heard.snr_db);
             }
             if heard.tuning.channel == COMMON {
