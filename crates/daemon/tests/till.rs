@@ -56,6 +56,7 @@ fn link(Taking { payer, seq, payee, amount, received_at, .. }: &Taking, sale: u1
 fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
     let (adas, bens, short, early) =
         (taking(30, 450, ADA), taking(40, 450, BEN), taking(30, 449, ADA), taking(15, 450, ADA));
+    let overdue = taking(9000, 450, ADA);
     let late = |linked| LinkedOrder { heard_at: Time::from_secs(50), ..linked };
     let old = |linked| LinkedOrder { certified_at: Some(Time::from_secs(STARTED_S - 1)), ..linked };
     for (story, takings, links, settled) in [
@@ -79,6 +80,7 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
         ("not with too little", vec![&short], vec![link(&short, 20)], vec![None]),
         ("not with an earlier payment", vec![&early], vec![late(link(&early, 20))], vec![None]),
         ("not with a recovered one", vec![&adas], vec![old(link(&adas, 20))], vec![None]),
+        ("even after a long outage", vec![&overdue], vec![link(&overdue, 20)], vec![Some(20)]),
         ("even after it was cancelled", vec![&adas], vec![link(&adas, 22)], vec![Some(22)]),
     ] {
         let sales = vec![sale(20), sale(21), Sale { cancelled_at: Some(Time::from_secs(23)), ..sale(22) }];

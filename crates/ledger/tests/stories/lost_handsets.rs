@@ -95,6 +95,30 @@ fn the_members_own_handset_learns_what_a_guest_spent() {
     assert_eq!(exchange.balance(ANN), -900);
 }
 
+/// The guest reads before it writes, so the votes need not split. Either way only one is paid.
+#[test]
+fn a_new_guest_races_the_members_own_handset_and_the_money_is_spent_once() {
+    for own_side in 0..=7 {
+        let mut exchange = Exchange::new();
+        let witnesses = exchange.witnesses(ANN);
+        exchange.switch_on(GUEST);
+        exchange.lose(move |from, to, _| {
+            let place = witnesses.iter().position(|&witness| witness == to);
+            place.is_some_and(|place| from != if place < own_side { handset(ANN) } else { GUEST })
+        });
+        let requests = [exchange.pay(ANN, BEN, LIMIT), exchange.pay_from(GUEST, ANN, CAT, LIMIT)];
+        exchange.wait_s(60);
+        exchange.settle();
+        let mut outcomes = requests.map(|request| exchange.outcome(request).unwrap());
+        outcomes.sort_by_key(|outcome| *outcome == Refused);
+        assert_eq!(
+            (outcomes, exchange.balance(ANN)),
+            ([Completed, Refused], -i128::from(LIMIT)),
+            "{own_side}"
+        );
+    }
+}
+
 #[test]
 fn witnesses_split_four_to_three_are_unlocked_and_the_money_is_spent_once() {
     let mut exchange = Exchange::new();
