@@ -49,7 +49,7 @@ as the fault envelope already says. Asking all seven before a member leaves was 
 None of the four broke a rule about money. In seeds 260 and 622, parcels from the new relay's village never reach a handset that has gone to market.
 In 1083 the answers of the new relay and its neighbour never reach the desk. The cause was the guessed links. The new relay's neighbour heard it far more weakly than the guess,
 took the difference for weather, and so wrote off all its links: it acknowledged parcels and never sent them on. Guessed links no longer count as a measure of the weather.
-In 972 a sound witness lacked one certificate when the audit came. All four pass since that change. `--steward` passed 600 of 600 at the same commit. The cost on a full market day, of wider fields and of a leaver's check, has not been measured.
+In 972 a sound witness had missed one certificate, and fetched it 105 minutes later, after the audit. That seed now passes only because its run differs. `--steward` passed 600 of 600 at the same commit. The cost on a full market day, of wider fields and of a leaver's check, has not been measured.
 
 On real processes, a first text from a household that had just been joined, and whose handset had just restarted, took 80 s to 25 minutes in six timed runs, and over 33 minutes in another.
 Probably a parcel was lost or unreadable, and the sender then waits up to 50 minutes before it probes past busy relays.
