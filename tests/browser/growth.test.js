@@ -32,6 +32,8 @@ test("a newcomer joins a household by a code, and pays, is paid and writes from 
   expect(await pays(valley, "Bruno", "Juno Hugosdottir", "1")).toContain("completed");
   await juno("text", "Hugo", "I live here now");
   await expect.poll(() => valley.cli("Hugo", ["inbox", "--member", "Hugo"])).toContain("I live here now");
+  await juno("text", "Bruno", "I have moved in with Hugo");
+  await expect.poll(() => valley.cli("Bruno", ["inbox"])).toContain("I have moved in with Hugo");
 });
 
 test("a member leaves only at zero, and can then not be paid", async ({ valley }) => {
