@@ -25,7 +25,9 @@ class Valley:
         self.record, self.recording = open(root / "record.jsonl", "w"), threading.Lock()
         self.draw(dice, options)
         # A rehearsal of no length furnishes every folder. Nothing was signed in it, so the keys are unused.
-        self.run("cluster", root / "scenario", "--out", root, "--until", 0, "--speed", self.speed, "--port", options.port)
+        # Its own verdict is that no handset had checked its balance, which is of no interest here.
+        self.run("cluster", root / "scenario", "--out", root, "--until", 0, "--speed", self.speed, "--port", options.port, check=False)
+        self.is_real_start = options.real_start
         self.start_unix_s = int(time.time()) + 3
         for place, (guest, member) in enumerate(self.guests.items()):
             self.furnish_guest(guest, member, options.port + options.relays + len(set(self.homes.values())) + place)
@@ -65,8 +67,8 @@ class Valley:
         (folder / "settings.toml").write_text(on_modem(settings, port))
         (folder / "keys.toml").write_text(re.search(rf"^{member} = .*\n", (home / "keys.toml").read_text(), re.M)[0])
 
-    def run(self, *arguments):
-        return subprocess.run([self.harrow, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout
+    def run(self, *arguments, check=True):
+        return subprocess.run([self.harrow, *map(str, arguments)], check=check, stdout=subprocess.PIPE, text=True).stdout
 
     def spawn(self, name, *arguments):
         with open(self.root / "logs" / name, "a") as log:
@@ -105,8 +107,8 @@ class Node:
         self.settings = re.sub(r"start_unix_s = \d+", f"start_unix_s = {valley.start_unix_s}", (folder / "settings.toml").read_text())
         self.is_relay = "[relay]" in self.settings
         (folder / "settings.toml").write_text(self.settings)
-        self.disk.unlink(missing_ok=True)
-        if self.name not in valley.guests:
+        if not valley.is_real_start and self.name not in valley.guests:
+            self.disk.unlink(missing_ok=True)
             (folder / "keys-unused").touch()
         # Held through each request, so that the record says which disk answered it.
         self.talking = threading.RLock()
