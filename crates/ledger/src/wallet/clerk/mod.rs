@@ -13,9 +13,10 @@ use harrow_charter::{Address, MemberId, WardId};
 use self::calls::Calls;
 use self::sent::Sent;
 use super::bustle::Bustle;
+use super::link_lists::send_in_earshot;
 use super::room::{Entrusted, Room};
 use crate::message::Message;
-use crate::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
+use crate::papers::{Certificate, Order, Record, SaleLink, SignedOrder, Stamp, Submission};
 use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
@@ -105,6 +106,16 @@ impl Clerk {
         }
     }
 
+    /// Sends the link of an order that has just been signed: with the order at a market, and otherwise once and directly.
+    /// If that is not heard, the link comes with the delivery.
+    pub fn take_link(&mut self, turn: &mut Turn, order: Order, link: SaleLink, bustle: &Bustle) {
+        if bustle.is_thronged(turn) && !link.has_note() {
+            self.room.links.add(order, &link);
+        } else {
+            send_in_earshot(turn, order, link);
+        }
+    }
+
     /// Takes back an order that has not left this handset yet, and forgets one that has.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.entrusted.retain(|entrusted| entrusted.payer != payer);
@@ -120,8 +131,9 @@ impl Clerk {
         bustle: &Bustle,
     ) -> bool {
         match message {
-            Message::Offer { order, is_reluctant, can_wait_s } => {
-                self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()))
+            Message::Offer { order, is_reluctant, can_wait_s, links } => {
+                self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()));
+                self.room.hear_links(order, links);
             }
             Message::Roll { call } => {
                 for entrusted in self.room.hear_roll_call(turn, from, call) {
@@ -182,6 +194,6 @@ impl Clerk {
             self.dispatch_orders(turn, orders);
         }
         self.send_due(turn, bustle);
-        self.calls.handle_timeout(turn, bustle);
+        self.calls.handle_timeout(turn, bustle, &self.room.links);
     }
 }
