@@ -51,3 +51,42 @@ after the market, and **until then such a payment shows as paid with no sale, an
 on which payer and payee can meet, which this transport does not have.
 
 Since [restarts.md](restarts.md), a link goes by relays only when they are at rest. From a real start, the texts need that airtime.
+
+## Links that ride with the batch
+
+Only 46% of links were heard from their payers, and most of the rest were never acknowledged at the market. So they went home and crossed the valley one by one,
+each with its own receipt, in the hours when the texts' backlog drains. That was the 6,600 s of relays' airtime, and the 13% that came late.
+
+Now a link is piggybacked on its order's offer, and the clerk broadcasts one list for the batch (`wallet/link_lists.rs`). A payer whose receipt still lacks it says it
+up to eight times in earshot, and the till always answers. One run each, nodes started as founders, on working copies of `c1b2b33`. *Relayed* counts links that went by relays on their own.
+
+| draw | how the link is sent | payments p50 / p99 | rush p99 | told p99 | texts p50 / p90 | relay seconds | within 10 minutes | relayed |
+|---|---|---|---|---|---|---|---|---|
+| 1 | not at all | 61 / 221 | 342 | 410 | 267 / 7,644 | 31,377 | | |
+| 1 | a list as the batch leaves, and one after the first call | 60 / 193 | 311 | 714 | 416 / 9,172 | 31,746 | 99.4% | 109 |
+| 1 | that, and directly on signing too | 59 / 167 | 322 | 824 | 576 / 9,459 | 31,863 | 99.4% | 119 |
+| 1 | two lists as it leaves, and one after the first call | 61 / 209 | 400 | 589 | 482 / 8,514 | 30,897 | 99.7% | 52 |
+| 1 | **chosen:** a list after each of the first two calls | 60 / 178 | 297 | 561 | 392 / 8,779 | 31,624 | 99.8% | 42 |
+| 2 | not at all (`e160578`) | 54 / 157 | 293 | 399 | 245 / 9,031 | 32,563 | | |
+| 2 | chosen | 58 / 368 | 864 | 644 | 294 / 9,129 | 31,786 | 99.8% | 54 |
+| 3 | not at all (`e160578`) | 57 / 146 | 292 | 455 | 252 / 8,512 | 34,140 | | |
+| 3 | chosen | 60 / 582 | 598 | 814 | 496 / 9,885 | 35,515 | 99.3% | 112 |
+
+The same three draws from a real start, on `e39ac47`. The row for the first draw before the change is from [restarts.md](restarts.md).
+
+| draw | how the link is sent | payments p50 / p99 | rush p99 | told p99 | texts p50 / p90 | relay seconds | within 10 minutes |
+|---|---|---|---|---|---|---|---|
+| 1 | not at all | 65 / 588 | 981 | 722 | 1,261 / 16,286 | 40,126 | |
+| 1 | directly | 64 / 573 | | | 2,452 | 44,221 | |
+| 1 | **in lists** | 69 / 989 | 1,008 | 3,411 | 2,529 / 20,380 | 42,514 | 99.7% |
+| 2 | directly | 60 / 1,097 | 2,632 | 1,342 | 2,135 / 19,934 | 47,415 | |
+| 2 | **in lists** | 63 / 1,112 | 1,585 | 1,166 | 1,460 / 19,360 | 43,223 | 99.7% |
+| 3 | directly | 60 / 203 | 393 | 994 | 2,173 / 20,406 | 49,289 | |
+| 3 | **in lists** | 62 / 450 | 1,063 | 815 | 2,016 / 19,782 | 45,773 | 99.3% |
+
+Links now arrive, and cost the relays next to nothing. **The slowest payments are no better, and in most pairs of runs worse.** The rush is near collapse, so one run says little,
+but longer offers and two more frames for each batch do load its channels. At a market the till also no longer shows an order in hand, since the list follows the certificate.
+
+**Tried and dropped.** One list alone left 22% of payers to send their own link. Sending no links in a rush did not mend the tail (p99 336 and 576 s on draws 2 and 3, as founders, up to
+about 10:40) and made 5% of links late. Letting the last links go by relays whenever they have no queue, and not only at rest, left nodes unsettled in three of the swarm's seeds.
+From a real start its p99 was 736 and 1,130 s, and the third draw collapsed and ended with 2,789 texts undelivered. So few links can hardly have caused that, and any run may be as close to it.
