@@ -6,11 +6,12 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use harrow_charter::{Address, Urgency};
+use harrow_base::Time;
+use harrow_charter::{Address, MemberId, Urgency};
 
 use crate::message::{LinkList, Message, Ticket};
 use crate::papers::{Batch, Order, SaleLink};
-use crate::turn::Turn;
+use crate::turn::{Backoff, Turn};
 
 /// A link with no note, and its share of a list's header.
 const LINK_BYTES: usize = 7;
@@ -32,6 +33,39 @@ pub fn send_in_earshot(turn: &mut Turn, order: Order, link: SaleLink) {
     if let Some((payee, _)) = order.payment() {
         let payee = Address::InEarshot(turn.charter.member(payee).handset);
         turn.send(payee, Urgency::Payment, &Message::Link { order, link, wants_receipt: false });
+    }
+}
+
+/// The links of orders that are pending away from a market. Nothing acknowledges them, and a payment that is slow is
+/// the one for which the till most needs to show an order in hand, so each is said again a few times.
+#[derive(Default)]
+pub struct PendingLinks(Vec<(Order, SaleLink, u32, Time)>);
+
+impl PendingLinks {
+    const AGAIN: Backoff = Backoff::secs(15, 120);
+    const REPEATS: u32 = 4;
+
+    pub fn send(&mut self, turn: &mut Turn, order: Order, link: SaleLink) {
+        send_in_earshot(turn, order, link.clone());
+        self.0.push((order, link, 0, turn.after_about(Self::AGAIN.first)));
+    }
+
+    pub fn forget(&mut self, payer: MemberId) {
+        self.0.retain(|(order, ..)| order.payer != payer);
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.0.iter().map(|&(.., due)| due).min()
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        for (order, link, repeats, due) in self.0.iter_mut().filter(|(.., due)| *due <= now) {
+            send_in_earshot(turn, *order, link.clone());
+            *repeats += 1;
+            *due = turn.after_about(Self::AGAIN.after(*repeats));
+        }
+        self.0.retain(|&(_, _, repeats, _)| repeats < Self::REPEATS);
     }
 }
 

@@ -72,3 +72,17 @@ fn a_link_rides_on_the_certificate_to_a_payee_who_was_away() {
     assert!(are_completed(&exchange, &[request]));
     assert_eq!(linked(&mut exchange), [ANN]);
 }
+
+#[test]
+fn a_till_that_missed_a_link_still_shows_the_order_in_hand_while_the_ward_is_out_of_reach() {
+    let mut exchange = Exchange::new();
+    let mut links = 0;
+    exchange.lose(move |_, _, message| {
+        links += u32::from(matches!(message, Message::Link { .. }));
+        links == 1 || !matches!(message, Message::Link { .. })
+    });
+    buy(&mut exchange, ANN);
+    exchange.wait_s(60);
+    let in_hand = exchange.wallet(VENDOR).linked_orders(VENDOR);
+    assert!(matches!(&in_hand[..], [it] if it.order.payer == ANN && it.certified_at.is_none()));
+}

@@ -13,7 +13,7 @@ use harrow_charter::{Address, MemberId, WardId};
 use self::calls::Calls;
 use self::sent::Sent;
 use super::bustle::Bustle;
-use super::link_lists::send_in_earshot;
+use super::link_lists::{PendingLinks, send_in_earshot};
 use super::room::{Entrusted, Room};
 use crate::message::Message;
 use crate::papers::{Certificate, Order, Record, SaleLink, SignedOrder, Stamp, Submission};
@@ -48,17 +48,32 @@ pub struct Clerk {
     entrusted: Vec<Entrusted>,
     sent: Vec<Sent>,
     calls: Calls,
+    pending_links: PendingLinks,
     pub assurances: Vec<Assurance>,
 }
 
 impl Clerk {
     pub fn new(ward: WardId) -> Self {
-        let (entrusted, sent, calls, assurances) = Default::default();
-        Self { ward, room: Room::new(ward), is_first_try: true, entrusted, sent, calls, assurances }
+        let (entrusted, sent, calls, pending_links, assurances) = Default::default();
+        Self {
+            ward,
+            room: Room::new(ward),
+            is_first_try: true,
+            entrusted,
+            sent,
+            calls,
+            pending_links,
+            assurances,
+        }
     }
 
     pub fn due(&self) -> Option<Time> {
-        earliest([self.room.due(), self.sent.iter().map(Sent::due).min(), self.calls.due()])
+        earliest([
+            self.room.due(),
+            self.sent.iter().map(Sent::due).min(),
+            self.calls.due(),
+            self.pending_links.due(),
+        ])
     }
 
     /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
@@ -106,10 +121,12 @@ impl Clerk {
         }
     }
 
-    /// Sends the link of an order that has just been signed: with the order at a market, and otherwise once and directly.
+    /// Sends the link of an order that has just been signed: with the order at a market, and otherwise directly.
     /// If that is not heard, the link comes with the delivery.
     pub fn take_link(&mut self, turn: &mut Turn, order: Order, link: SaleLink, bustle: &Bustle) {
-        if bustle.is_thronged(turn) && !link.has_note() {
+        if !bustle.is_thronged(turn) {
+            self.pending_links.send(turn, order, link);
+        } else if !link.has_note() {
             self.room.links.add(order, &link);
         } else {
             send_in_earshot(turn, order, link);
@@ -119,6 +136,7 @@ impl Clerk {
     /// Takes back an order that has not left this handset yet, and forgets one that has.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.entrusted.retain(|entrusted| entrusted.payer != payer);
+        self.pending_links.forget(payer);
         self.room.withdraw(payer);
     }
 
@@ -190,6 +208,7 @@ impl Clerk {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
         self.room.handle_timeout(turn);
+        self.pending_links.handle_timeout(turn);
         if let Some(orders) = self.room.closed.take() {
             self.dispatch_orders(turn, orders);
         }
