@@ -81,6 +81,7 @@ The same three draws from a real start, on `e39ac47`. The row for the first draw
 | 1 | **in lists** | 69 / 989 | 1,008 | 3,411 | 2,529 / 20,380 | 42,514 | 99.7% |
 | 2 | directly | 60 / 1,097 | 2,632 | 1,342 | 2,135 / 19,934 | 47,415 | |
 | 2 | **in lists** | 63 / 1,112 | 1,585 | 1,166 | 1,460 / 19,360 | 43,223 | 99.7% |
+| 3 | not at all | 75 / 20,355 | 1,344 | 27,681 | 1,805 / 34,332 | 51,846 | |
 | 3 | directly | 60 / 203 | 393 | 994 | 2,173 / 20,406 | 49,289 | |
 | 3 | **in lists** | 62 / 450 | 1,063 | 815 | 2,016 / 19,782 | 45,773 | 99.3% |
 
