@@ -1,23 +1,23 @@
 //! Whether the disk that a handset started from is current. It may be an old backup, and cannot tell.
 //!
 //! Proof takes a fence and a statement from every ward, which is far too dear to fetch after every start. So the
-//! handset asks two of its witnesses for a short summary, and fetches proof at once only of what differs.
+//! handset asks three of its witnesses for a short summary, and fetches proof at once only of what differs.
 //!
 //! A summary is unsigned hearsay, and no rule of safety rests on it: orders stay marked until one is settled, and only
-//! proven takings are spent. Two that agree are enough to refuse a payment that the disk cannot cover, which moves no
-//! money. Witnesses may lie or lag, so proof is fetched in the end all the same, as a scrub reads a disk with no errors.
+//! proven takings are spent. Three that agree are enough to refuse a payment that the disk cannot cover, which moves no
+//! money. A witness may lie, so proof is fetched in the end all the same, as a scrub reads a disk with no errors.
 //!
 //! This file only decides. `purse/checking.rs` says when.
 
 use alloc::vec::Vec;
 
-use harrow_charter::{SEATS, WardId};
+use harrow_charter::{QUORUM, SEATS, WardId};
 
 use crate::message::Summary;
 use crate::papers::{Seat, Seats};
 
-/// So that one lying witness cannot put the proof off by itself.
-const OPINIONS: usize = 2;
+/// Any so many include a signer of every certificate, so witnesses that only lag cannot pass an old disk as current.
+const OPINIONS: usize = SEATS - QUORUM + 1;
 
 pub struct Freshness {
     /// For each ward, the seats whose summaries have covered it.

@@ -2,7 +2,7 @@
 //!
 //! Only the payers' wards know what a member has been paid. So a witness gathers its members' questions, and asks
 //! each other ward about all of them in one message. It asks the seat with its own number, so that a handset which
-//! asks two seats hears from two relays in every ward. Nothing here is saved or repeated: the handset asks again.
+//! asks three seats hears from three relays in every ward. Nothing here is saved or repeated: the handset asks again.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;

@@ -40,18 +40,18 @@ fn after_trade() -> Exchange {
 }
 
 #[test]
-fn a_restart_with_a_current_disk_costs_two_summaries_and_no_proof() {
+fn a_restart_with_a_current_disk_costs_three_summaries_and_no_proof() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
     exchange.wait_s(SUMMARIES_S);
     let questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskSummary { .. }));
-    assert_eq!((questions.count(), proofs(&exchange)), (2, 0));
+    assert_eq!((questions.count(), proofs(&exchange)), (3, 0));
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
 #[test]
-fn a_payment_beyond_the_disks_funds_is_refused_on_two_summaries_and_until_then_only_on_proof() {
+fn a_payment_beyond_the_disks_funds_is_refused_on_three_summaries_and_until_then_only_on_proof() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     exchange.wait_s(SUMMARIES_S);
@@ -134,4 +134,29 @@ fn false_summaries_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
     exchange.wait_s(3600);
     assert_eq!(requests.map(|it| exchange.outcome(it)), [Completed, Refused].map(Some));
     assert_eq!(exchange.balance(DAN), 40);
+}
+
+#[test]
+fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let witnesses = exchange.witnesses(ANN);
+    let is_cut = move |from, to| {
+        witnesses.contains(&from)
+            && witnesses.contains(&to)
+            && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
+    };
+    exchange.lose(move |from, to, _| is_cut(from, to));
+    let taking = exchange.pay(BEN, ANN, 50);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    exchange
+        .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..5].contains(&to));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN) || exchange.balance(ANN) == 50);
+    let request = exchange.pay(ANN, CAT, LIMIT + 50);
+    exchange.heal();
+    exchange.wait_s(2 * SUMMARIES_S);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }
