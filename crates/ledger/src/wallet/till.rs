@@ -362,7 +362,9 @@ impl Till {
             );
             let queued =
                 turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)).min(ASK_AGAIN_URGENTLY.longest);
-            let wait = again.after(tries).max(queued);
+            // An urgent question is answered in minutes or not at all, so its wait does not grow to an hour.
+            let longest = if is_urgent { ASK_AGAIN_URGENTLY.longest } else { ASK_AGAIN.longest };
+            let wait = again.after(tries).min(longest).max(queued);
             let due = turn.after_about(wait);
             drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, ..question });
         }
