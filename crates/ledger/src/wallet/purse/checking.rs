@@ -23,6 +23,8 @@ const FUNDS_WAIT: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// Nothing unprompted is asked for once the relays in earshot have spent this share of their airtime.
 const IDLE_SCARCITY_MAX: f32 = 0.5;
+/// But some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
+const PUT_OFFS_MAX: u32 = 30;
 
 pub(super) struct Check {
     freshness: Freshness,
@@ -30,6 +32,7 @@ pub(super) struct Check {
     nonce: Nonce,
     ask_at: Time,
     scrub_at: Time,
+    put_offs: u32,
     /// From then on, a payment that the disk cannot cover fetches statements. `ask_at` wakes the purse for it.
     statements_at: Option<Time>,
 }
@@ -57,6 +60,7 @@ impl Check {
             nonce: Nonce(turn.dice.random()),
             ask_at: within(turn, spread(turn, ward, ASK_SPREAD).mul_f64(leisure)),
             scrub_at: within(turn, spread(turn, ward, SCRUB_SPREAD) * (wards * wards) as u32),
+            put_offs: 0,
             statements_at: None,
         }
     }
@@ -85,7 +89,9 @@ impl Purse {
     pub(super) fn tend_check(&mut self, turn: &mut Turn) {
         let Some(check) = self.check.as_mut().filter(|check| check.due() <= turn.now) else { return };
         let spread = spread(turn, self.ward, ASK_SPREAD);
-        if !is_idle(turn) {
+        let is_in_crowd = turn.carrier.is_in_crowd();
+        if !is_idle(turn) && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
+            check.put_offs += u32::from(!is_in_crowd);
             check.ask_at = within(turn, spread);
             check.scrub_at = check.scrub_at.max(check.ask_at);
         } else if check.scrub_at <= turn.now {
