@@ -176,6 +176,39 @@ New stories hold a tour that is handed back, a round-up, a certificate sent back
 | The story of asides asks what reserve is left (359258b) | Stricter in that, and it fails without the reserve. But it sent one answer for four, so the old demands are back beside the new |
 | A narrow market's story has both payers join one batch (42a3623) | Yes: only the staging changed |
 
+## Round five
+
+By a fourth reviewer, on what was added after e160578. The mends are the reviewer's own, and have had no second reader.
+The ordeal now has sales and refunds (`--sales`), with four more checks and their forgeries. C here has 60 sales and A has 30, each beside a decoy at its price.
+
+| commit | run | answers | payments certified | sales shown paid; refunds completed | checks kept | settled after the last fault |
+|---|---|---|---|---|---|---|
+| b4c582c | A | 242,792 | 249 | 11; 2 | 22 of 22 | 5.0 h |
+| b4c582c | C | 179,609 | 146 | 35; 16 | 22 of 22 | 3.3 h |
+| 229851b | A | 252,383 | 256 | 9; 5 | 22 of 22 | 5.2 h |
+| 229851b | B | 268,365 | 220 | | **17 of 18** | **not in 6 h** |
+| 229851b | C, from a real start | 198,484 | 126 | 26; 7 | 22 of 22 | 3.7 h |
+
+**B failed, and that is not mended.** Its ward was jammed for nearly five hours. One text was stored 5.7 hours after the last fault, and its ack had not come back at six.
+
+| finding | now |
+|---|---|
+| **A restart could give a curbed payment its third vote**, so that it reached a member who had left, or beat a freeze | Mended: [three peers](growing-the-exchange.md#leaving) |
+| **Two witnesses that had only been cut off passed an old backup as current.** It showed an old balance as checked | Mended: three summaries. On one run each of `market-day`, relays sent for 45,443 s against 44,221 s, and payments' p99 was 661 s against 573 s |
+| A relay beside an added one took a wrong guess at their link for weather, and forwarded nothing for good | Mended for guessed links. A founding survey that is as far out on a relay's only strong link would do the same |
+| With two dead witnesses, a statement was asked for about hourly and could take all night. A handset whose relays were never idle never checked its disk | Mended |
+| With dead relays, parcels for a handset that has moved may never reach it (`--deaths`, seeds 2545 and 3988 at 229851b). The payment stays pending | **Open** |
+
+| change to a fault test | as strict as before? |
+|---|---|
+| `witnesses_split_four_to_three` makes its split from a copied disk | Yes: it still demands an admitted split. A new guest racing the member's handset had lost its test, and has one again |
+| `model/proofs.rs` checks round by round | Stricter: that implies the old claim |
+| `a_machine_that_dies` excuses unchecked balances | Stricter: the old command succeeded whatever was broken |
+| `no_count_of_texts_holds_up` for `a_full_inbox` | Yes: the old one demanded the stall. The new passes the old limit, and checks the order |
+| A household's inbox is listed in order of arrival | Yes: as exact, and no order is promised between senders |
+| The till's table pairs by link | Yes: the old one demanded the wrong sale. Its row for a long outage is back. A cancelled or lapsed sale can now be paid |
+| A newcomer's first text, in the browser, stayed on one handset | **No**: it never went on the air. The text across the valley is back, and passed 15 runs of 15 |
+
 ## Not checked in any round
 
 A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.
