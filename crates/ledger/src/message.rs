@@ -15,7 +15,7 @@ use harrow_charter::{Address, Charter, MemberId, WardId};
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 pub use self::fields::{Nonce, is_device};
-pub use self::market::{LinkList, Paid, Queue, RollCall, Spare, Ticket};
+pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
 use crate::papers::{
@@ -73,14 +73,11 @@ messages! {
     /// A clerk to the ward's room.
     5 Roll Orders { call: RollCall }
     /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.
-    /// `links` has an entry for each order of the chain.
-    4 Offer Orders { order: SignedOrder, is_reluctant: bool, can_wait_s: u8, links: Vec<Option<SaleLink>> }
+    4 Offer Orders { order: SignedOrder, is_reluctant: bool, can_wait_s: u8 }
     /// A clerk to those nearby: a batch has left.
     6 Departed Orders { ticket: Ticket, queue: Queue }
     /// A clerk to those nearby: its batch is not back yet, and is still in hand.
     11 Delayed Orders { queue: Queue }
-    /// A clerk to those nearby: the sale links of a batch.
-    30 Links Orders { list: LinkList }
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// A witness to those of its peers that may not have heard the batch.
@@ -95,8 +92,6 @@ messages! {
     12 Spoiled Retries { batch: Reference }
     /// A certificate or a statement, from anyone to anyone who may lack it.
     7 Show Certificates { record: Record }
-    /// A payer to a payee who may not have been in earshot: the certificate, with the link of the order at `place`.
-    32 Deliver Certificates { certificate: Certificate, place: u8, link: SaleLink }
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
     /// A stallholder to the payers in earshot.

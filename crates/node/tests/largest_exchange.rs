@@ -14,8 +14,8 @@ use harrow_charter::{
     Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
-    Checksum, Holding, LOG_END, Lacks, LinkList, Message, Nonce, Paid, Question, Queue, RollCall, Spare,
-    Step, Summary, Ticket, Trip, Want,
+    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Summary,
+    Ticket, Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -145,17 +145,9 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
-        Message::Link { order: order.order, link: link.clone(), wants_receipt: true },
+        Message::Link { order: order.order, link, wants_receipt: true },
         Message::Roll { call },
-        Message::Offer { order, is_reluctant: true, can_wait_s: 60, links: vec![Some(link.clone()), None] },
-        Message::Links {
-            list: LinkList {
-                ticket: Ticket::of(&certificate.batch),
-                first_place: 63,
-                links: vec![Some(link.clone())],
-            },
-        },
-        Message::Deliver { certificate: certificate.clone(), place: 63, link },
+        Message::Offer { order, is_reluctant: true, can_wait_s: 60 },
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },

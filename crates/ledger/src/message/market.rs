@@ -7,7 +7,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId, WardId};
 
 use super::Nonce;
-use crate::papers::{Batch, SaleLink, Stamp, Wire};
+use crate::papers::{Batch, Stamp, Wire};
 
 /// A clerk's answer to offers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,38 +65,6 @@ impl Wire for Ticket {
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (ward, stamp) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         Ok(Self { ward, stamp, orders: from.index(Batch::ORDERS_MAX + 1)? as u8 })
-    }
-}
-
-/// The sale links of a run of a batch's orders.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LinkList {
-    pub ticket: Ticket,
-    pub first_place: u8,
-    pub links: Vec<Option<SaleLink>>,
-}
-
-impl LinkList {
-    pub fn link_at(&self, ticket: Ticket, place: usize) -> Option<&SaleLink> {
-        let index = place.checked_sub(self.first_place.into()).filter(|_| ticket == self.ticket)?;
-        self.links.get(index)?.as_ref()
-    }
-}
-
-impl Wire for LinkList {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.ticket.emit(to, charter);
-        self.first_place.emit(to, charter);
-        self.links.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (ticket, first_place) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        let links: Vec<_> = Wire::parse(from, charter)?;
-        if links.len() > Batch::ORDERS_MAX {
-            return Err(Malformed);
-        }
-        Ok(Self { ticket, first_place, links })
     }
 }
 

@@ -53,10 +53,6 @@ impl SaleLink {
         Some(Self { names_sale, tag, ciphertext: cipher.apply_keystream(tag, &plaintext) })
     }
 
-    pub fn has_note(&self) -> bool {
-        self.ciphertext.len() > number_bytes(self.names_sale)
-    }
-
     /// What it says, if the order's payer made it for this order and this payee.
     pub fn check(&self, order: &Order, payees_secret: &Secret, charter: &Charter) -> Option<Memo> {
         order.payment()?;

@@ -11,12 +11,11 @@ use harrow_charter::{Address, MemberId, Urgency};
 use rand::Rng;
 
 use super::bustle::Bustle;
-use super::link_lists::send_in_earshot;
 use super::narrow;
 use super::reading::Attendance;
 use super::receipts::{ReceiptTags, urgency_of_answer};
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Memo, Order, Record, SaleLink, Wire};
+use crate::papers::{Certificate, Memo, Order, Record, SaleLink};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, rest_after};
 
@@ -54,7 +53,7 @@ const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
 /// While the relays round a market are queueing, such a try waits on the handset, and looks again after this.
 const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
 /// A link that a receipt has shown to be missing is said so often in a throng, and after that goes by relays so often.
-const LINK_CALLS: u32 = 8;
+const LINK_CALLS: u32 = 3;
 const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 
 struct Delivery {
@@ -120,32 +119,18 @@ impl Delivery {
     fn search_as_text(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, only_asks: bool) {
         self.has_asked = only_asks;
         let to = Address::Handset(turn.charter.member(self.payee).handset);
-        let message = self.ask_or_show(turn, payer, seq, true);
-        turn.send(to, Urgency::Text, &message);
+        turn.send(to, Urgency::Text, &self.ask_or_show(payer, seq));
         (self.tries, self.searches) = (self.tries + 1, self.searches + 1);
     }
 
-    /// The link rides on either. `may_be_away` says that the payee may not have been in earshot when it was first sent.
-    fn ask_or_show(&self, turn: &Turn, payer: MemberId, seq: Seq, may_be_away: bool) -> Message {
+    fn ask_or_show(&self, payer: MemberId, seq: Seq) -> Message {
         match &self.link {
             Some((_, link)) if self.has_asked => {
                 Message::Link { order: self.order, link: link.clone(), wants_receipt: true }
             }
             _ if self.has_asked => Message::WantReceipt { payer, seq, payee: self.payee },
-            Some((_, link)) if may_be_away => self.show_with(turn, link).unwrap_or_else(|| self.show()),
             _ => self.show(),
         }
-    }
-
-    /// `None` if the link would take the certificate over one frame.
-    fn show_with(&self, turn: &Turn, link: &SaleLink) -> Option<Message> {
-        let (place, _) = self.certificate.order_of(self.order.payer, self.order.seq)?;
-        let message = Message::Deliver {
-            certificate: self.certificate.clone(),
-            place: place as u8,
-            link: link.clone(),
-        };
-        (message.to_bytes(turn.charter).len() <= turn.carrier.piece_bytes()).then_some(message)
     }
 
     /// The link, if that is all that the payee lacks. Only a payment that was keyed in here has one.
@@ -158,7 +143,8 @@ impl Delivery {
         let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
         let is_thronged = bustle.is_thronged(turn);
         if is_thronged && self.tries < LINK_CALLS {
-            send_in_earshot(turn, order, link);
+            let message = Message::Link { order, link, wants_receipt: false };
+            turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
             self.tries += 1;
             return AGAIN.after(self.tries);
         } else if is_thronged || turn.carrier.scarcity() >= AT_REST {
@@ -199,7 +185,7 @@ impl Delivery {
             || self.silence(turn.now) >= PROMPT_SPELL
             || turn.is_backlogged() && self.searches > 0 && !is_near;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
-        let message = self.ask_or_show(turn, payer, seq, self.tries > 0);
+        let message = self.ask_or_show(payer, seq);
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);

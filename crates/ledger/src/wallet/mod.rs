@@ -14,7 +14,6 @@ mod freshness;
 mod headway;
 mod lane;
 mod line;
-mod link_lists;
 mod links;
 mod narrow;
 mod pace;
@@ -148,9 +147,6 @@ impl Wallet {
             Message::Show { record: Record::Certificate(certificate) } => {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
-            Message::Deliver { certificate, .. } => {
-                mattered |= self.hear_certificate(turn, from, certificate)
-            }
             Message::Cry { certificate, spare } => {
                 spare.inspect(|&spare| self.bustle.hear_spare(turn.now, certificate.batch.ward, spare));
                 mattered |= self.hear_certificate(turn, Address::Nearby, certificate);
@@ -226,9 +222,6 @@ impl Wallet {
                 purse.advance(turn, &self.bustle);
                 if clerk.is_gathering(turn.now, purse.member) {
                     purse.lengthen_order(turn);
-                }
-                for (order, link) in purse.fresh_links.drain(..) {
-                    clerk.take_link(turn, order, link, &self.bustle);
                 }
                 if let Some(handover) = purse.handover.take() {
                     clerk.take(turn, handover, is_reluctant, &mut self.bustle);

@@ -13,10 +13,9 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
-use super::link_lists::CarriedLinks;
 use super::narrow;
 use crate::message::{Message, RollCall};
-use crate::papers::{Batch, SaleLink, SignedOrder, Stamp, Submission, Wire};
+use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::turn::Turn;
 
 /// The least time between two roll calls, each of which answers all the offers since the last.
@@ -94,7 +93,6 @@ pub struct Room {
     duty: Duty,
     /// The orders that this handset answers for: its members' own, and as a clerk other people's.
     tray: Vec<SignedOrder>,
-    pub links: CarriedLinks,
     /// When the batch leaves, if this handset has to be its clerk.
     leaves_at: Time,
     /// And the least that it then stays.
@@ -112,7 +110,6 @@ impl Room {
             ward,
             duty: Duty::Away,
             tray: Vec::new(),
-            links: CarriedLinks::default(),
             leaves_at: Time::ZERO,
             stay: Duration::ZERO,
             may_hurry: false,
@@ -196,7 +193,6 @@ impl Room {
                     order,
                     is_reluctant: self.is_reluctant,
                     can_wait_s: self.leaves_in_s(turn.now),
-                    links: order.chain().iter().map(|order| self.links.of(order)).collect(),
                 },
             );
         }
@@ -260,15 +256,6 @@ impl Room {
         }
         desk.taken.insert(payer, NAMINGS);
         desk.call_soon(turn);
-    }
-
-    /// Keeps the links of an offer that this handset has taken.
-    pub fn hear_links(&mut self, offer: &SignedOrder, links: &[Option<SaleLink>]) {
-        if self.tray.contains(offer) {
-            for (order, link) in offer.chain().into_iter().zip(links) {
-                link.iter().for_each(|link| self.links.add(order, link));
-            }
-        }
     }
 
     /// Returns those of this handset's orders that the caller has taken.

@@ -17,10 +17,9 @@ use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
-use super::link_lists::HeardLists;
 use super::links::{LinkedOrder, Links};
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
-use crate::message::{LinkList, Message, Nonce};
+use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, SaleLink, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
@@ -43,7 +42,6 @@ pub struct Till {
     /// One for each ward.
     pub drawers: Vec<Drawer>,
     pub links: Links,
-    link_lists: HeardLists,
     pub started_at: Time,
     receipts: Receipts,
     paid_at: Option<Time>,
@@ -83,7 +81,6 @@ impl Till {
             is_guest,
             drawers,
             links,
-            link_lists: HeardLists::default(),
             started_at,
             receipts: Receipts::default(),
             paid_at: None,
@@ -147,13 +144,7 @@ impl Till {
     }
 
     /// Stores whatever the certificate pays this member. Says whether it pays them anything.
-    pub(super) fn hear_certificate(
-        &mut self,
-        turn: &mut Turn,
-        secret: &Secret,
-        heard: &Heard,
-        bustle: &Bustle,
-    ) -> bool {
+    pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
         let (certificate, member) = (heard.certificate, self.member);
         let mut is_paid = false;
         for (place, order) in certificate.batch.orders.iter().enumerate() {
@@ -182,9 +173,6 @@ impl Till {
                 self.links.certify(turn.writes(), order, certified_at);
                 let is_recovered = certified_at < self.started_at;
                 self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at, is_recovered });
-                for link in self.link_lists.await_link(&certificate.batch, place) {
-                    self.hear_link(turn, secret, order, &link);
-                }
             }
             self.owe_receipt(turn, place, heard, is_new, bustle);
             is_paid = true;
@@ -202,17 +190,10 @@ impl Till {
         }
     }
 
-    /// Says whether the list had a link for this member.
-    pub fn hear_link_list(&mut self, turn: &mut Turn, secret: &Secret, list: &LinkList) -> bool {
-        let links = self.link_lists.hear_list(list);
-        links.iter().for_each(|(order, link)| self.hear_link(turn, secret, order, link));
-        !links.is_empty()
-    }
-
-    /// For a link that has come after its certificate.
+    /// For a link that has come after its certificate. A busy stall needs its airtime for receipts, and is asked later.
     pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
         let is_late = self.links.holds(order) && self.held(order.payer, order.seq).is_some();
-        if is_late && matches!(from, Address::InEarshot(_)) {
+        if is_late && matches!(from, Address::InEarshot(_)) && has_ample_airtime(turn) {
             self.receipts.send(turn.now, *order, from);
         }
     }

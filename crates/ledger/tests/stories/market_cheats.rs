@@ -23,11 +23,7 @@ fn forge_offer(exchange: &mut Exchange, payer: MemberId, orders: u32) {
     let chain: Vec<Order> = (0..orders).map(|seq| order(payer, seq, ANN, 0)).collect();
     let order = chain[0].sign_with(&chain[1..], &secret(DAN), &exchange.charter);
     let room = Address::Room(exchange.charter.member(ANN).ward);
-    exchange.say(
-        STRANGER,
-        room,
-        Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX, links: Vec::new() },
-    );
+    exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX });
 }
 
 #[test]

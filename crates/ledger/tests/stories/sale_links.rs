@@ -86,11 +86,7 @@ fn the_order_is_in_hand_at_once_and_certified_only_with_its_certificate() {
     assert_eq!(links(&mut exchange), [(0, 7, false)]);
     exchange.settle();
     assert_eq!((links(&mut exchange), exchange.outcome(request)), (vec![(0, 7, true)], Some(Completed)));
-    // It is said again only while the order is pending. The receipt covers it, so nothing follows.
-    let said = |exchange: &Exchange| exchange.said.iter().filter(|(.., message)| is_link(message)).count();
-    let while_pending = said(&exchange);
-    exchange.wait_s(3600);
-    assert!(while_pending <= 5 && said(&exchange) == while_pending);
+    assert_eq!(exchange.said.iter().filter(|(.., message)| is_link(message)).count(), 1);
 }
 
 #[test]

@@ -10,7 +10,6 @@ use crate::papers::Certificate;
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, FULL_ORDERS};
-use crate::wallet::link_lists::CarriedLinks;
 
 /// The pauses between the calls. One call misses about one hearer in ten, and in a rush one in three. So a full batch has
 /// a fourth, and only a rush a fifth and a sixth.
@@ -21,9 +20,6 @@ const GAPS: [Duration; 5] = [
     Duration::from_secs(15),
     Duration::from_secs(25),
 ];
-
-/// The batch's sale links follow so many of the calls. One list misses about one payee in five.
-const CALLS_WITH_LINKS: usize = 2;
 
 /// For so long it is called again if a payer asks, in case its payees missed it too,
 const MEMORY: Duration = Duration::from_secs(600);
@@ -69,7 +65,7 @@ impl Calls {
         true
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle, links: &CarriedLinks) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let now = turn.now;
         for call in self.0.iter_mut().filter(|call| call.due.is_some_and(|due| due <= now)) {
             let certificate = call.certificate.clone();
@@ -80,9 +76,6 @@ impl Calls {
             };
             let spare = call.spare.filter(|_| call.times <= GAPS.len());
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare });
-            if call.times < CALLS_WITH_LINKS {
-                links.broadcast(turn, &call.certificate.batch);
-            }
             let gaps = &GAPS[..GAPS.len() - spared];
             call.due = gaps.get(call.times).map(|&gap| turn.after_about(gap));
             (call.called_at, call.times) = (now, call.times + 1);

@@ -13,10 +13,9 @@ use harrow_charter::{Address, MemberId, WardId};
 use self::calls::Calls;
 use self::sent::Sent;
 use super::bustle::Bustle;
-use super::link_lists::{PendingLinks, send_in_earshot};
 use super::room::{Entrusted, Room};
 use crate::message::Message;
-use crate::papers::{Certificate, Order, Record, SaleLink, SignedOrder, Stamp, Submission};
+use crate::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
 use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
@@ -48,32 +47,17 @@ pub struct Clerk {
     entrusted: Vec<Entrusted>,
     sent: Vec<Sent>,
     calls: Calls,
-    pending_links: PendingLinks,
     pub assurances: Vec<Assurance>,
 }
 
 impl Clerk {
     pub fn new(ward: WardId) -> Self {
-        let (entrusted, sent, calls, pending_links, assurances) = Default::default();
-        Self {
-            ward,
-            room: Room::new(ward),
-            is_first_try: true,
-            entrusted,
-            sent,
-            calls,
-            pending_links,
-            assurances,
-        }
+        let (entrusted, sent, calls, assurances) = Default::default();
+        Self { ward, room: Room::new(ward), is_first_try: true, entrusted, sent, calls, assurances }
     }
 
     pub fn due(&self) -> Option<Time> {
-        earliest([
-            self.room.due(),
-            self.sent.iter().map(Sent::due).min(),
-            self.calls.due(),
-            self.pending_links.due(),
-        ])
+        earliest([self.room.due(), self.sent.iter().map(Sent::due).min(), self.calls.due()])
     }
 
     /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
@@ -121,22 +105,9 @@ impl Clerk {
         }
     }
 
-    /// Sends the link of an order that has just been signed: with the order at a market, and otherwise directly.
-    /// If that is not heard, the link comes with the delivery.
-    pub fn take_link(&mut self, turn: &mut Turn, order: Order, link: SaleLink, bustle: &Bustle) {
-        if !bustle.is_thronged(turn) {
-            self.pending_links.send(turn, order, link);
-        } else if !link.has_note() {
-            self.room.links.add(order, &link);
-        } else {
-            send_in_earshot(turn, order, link);
-        }
-    }
-
     /// Takes back an order that has not left this handset yet, and forgets one that has.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.entrusted.retain(|entrusted| entrusted.payer != payer);
-        self.pending_links.forget(payer);
         self.room.withdraw(payer);
     }
 
@@ -149,9 +120,8 @@ impl Clerk {
         bustle: &Bustle,
     ) -> bool {
         match message {
-            Message::Offer { order, is_reluctant, can_wait_s, links } => {
-                self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()));
-                self.room.hear_links(order, links);
+            Message::Offer { order, is_reluctant, can_wait_s } => {
+                self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()))
             }
             Message::Roll { call } => {
                 for entrusted in self.room.hear_roll_call(turn, from, call) {
@@ -208,11 +178,10 @@ impl Clerk {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
         self.room.handle_timeout(turn);
-        self.pending_links.handle_timeout(turn);
         if let Some(orders) = self.room.closed.take() {
             self.dispatch_orders(turn, orders);
         }
         self.send_due(turn, bustle);
-        self.calls.handle_timeout(turn, bustle, &self.room.links);
+        self.calls.handle_timeout(turn, bustle);
     }
 }

@@ -39,7 +39,7 @@ use super::payments::{Keyed, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, SaleLink, Statement};
+use crate::papers::{Certificate, Order, Record, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
@@ -90,8 +90,6 @@ pub struct Purse {
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
     pub(super) handover: Option<Handover>,
-    /// The links of orders that have just been signed, for the clerk to send.
-    pub(super) fresh_links: Vec<(Order, SaleLink)>,
     pub(super) deliveries: Deliveries,
     pub till: Till,
     pub(super) evidence: Evidence,
@@ -148,7 +146,6 @@ impl Purse {
             payments,
             attempt: None,
             handover: None,
-            fresh_links: Vec::new(),
             deliveries: Deliveries::load(turn, member, &secret, disk)?,
             till,
             evidence: Evidence::default(),
@@ -262,21 +259,15 @@ impl Purse {
                 let member = self.member;
                 paid.iter().filter(|it| it.payer == member).for_each(|it| self.hear_receipt(turn, it.tag));
             }
-            Message::Deliver { certificate, place, link } => {
-                let order = certificate.batch.orders.get(usize::from(*place));
-                let Some(order) = order.filter(|order| self.is_payee_of(order)) else { return false };
-                self.till.hear_link(turn, &self.secret, order, link);
-            }
-            Message::Link { order, link, wants_receipt } if self.is_payee_of(order) => {
+            Message::Link { order, link, wants_receipt }
+                if order.payment().is_some_and(|(payee, _)| payee == self.member) && !self.is_guest =>
+            {
                 self.till.hear_link(turn, &self.secret, order, link);
                 if *wants_receipt {
                     self.till.hear_want_receipt(turn, from, order.payer, order.seq);
                 } else {
                     self.till.acknowledge_link(turn, from, order);
                 }
-            }
-            Message::Links { list } if !self.is_guest => {
-                return self.till.hear_link_list(turn, &self.secret, list);
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
@@ -290,10 +281,6 @@ impl Purse {
             _ => return false,
         }
         true
-    }
-
-    fn is_payee_of(&self, order: &Order) -> bool {
-        !self.is_guest && order.payment().is_some_and(|(payee, _)| payee == self.member)
     }
 
     fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) {

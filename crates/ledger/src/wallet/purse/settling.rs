@@ -18,7 +18,7 @@ impl Purse {
         heard: &Heard,
         bustle: &Bustle,
     ) -> bool {
-        let is_paid = self.till.hear_certificate(turn, &self.secret, heard, bustle);
+        let is_paid = self.till.hear_certificate(turn, heard, bustle);
         let (certificate, mut is_payer) = (heard.certificate, false);
         while let Some((place, order)) =
             certificate.order_of(self.member, self.account.next).filter(|_| !self.is_blank)

@@ -1,9 +1,11 @@
 //! What a purse signs at its open number, and at those that follow.
 
 use harrow_base::{Duration, Time};
+use harrow_charter::{Address, Urgency};
 use rand::Rng;
 
 use super::Purse;
+use crate::message::Message;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -40,12 +42,18 @@ impl Purse {
         self.account.signed = Some(order);
         self.save(turn);
         if let Some((_, keyed)) = self.payments.first_in_line() {
-            self.fresh_links.extend(self.link_to(turn, order, &keyed.purchase));
+            self.tell_payee(turn, order, &keyed.purchase);
         }
     }
 
-    fn link_to(&self, turn: &Turn, order: Order, purchase: &Purchase) -> Option<(Order, SaleLink)> {
-        Some((order, SaleLink::make(&order, &purchase.memo()?, &self.secret, turn.charter)?))
+    /// Sends the order and its sale link, once and directly. If that is not heard, the link comes with the delivery.
+    fn tell_payee(&self, turn: &mut Turn, order: Order, purchase: &Purchase) {
+        if let Some(link) =
+            purchase.memo().and_then(|memo| SaleLink::make(&order, &memo, &self.secret, turn.charter))
+        {
+            let payee = Address::InEarshot(turn.charter.member(purchase.payee).handset);
+            turn.send(payee, Urgency::Payment, &Message::Link { order, link, wants_receipt: false });
+        }
     }
 
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
@@ -75,7 +83,7 @@ impl Purse {
             }
             let seq = first.seq + place as Seq;
             let order = Order { seq, deed: Deed::Pay { payee, amount }, mark, all_receipted: false, ..first };
-            self.fresh_links.extend(self.link_to(turn, order, &keyed.purchase));
+            self.tell_payee(turn, order, &keyed.purchase);
             self.account.ahead.push(order);
             turn.effects.notices.push(Notice::Signed { request, seq });
             self.save(turn);
