@@ -57,7 +57,7 @@ Since [restarts.md](restarts.md), a link goes by relays only when they are at re
 Only 46% of links were heard from their payers, and most of the rest were never acknowledged at the market. So they went home and crossed the valley one by one,
 each with its own receipt, in the hours when the texts' backlog drains. That was the 6,600 s of relays' airtime, and the 13% that came late.
 
-Now a link is piggybacked on its order's offer, and the clerk broadcasts one list for the batch (`wallet/link_lists.rs`). A payer whose receipt still lacks it says it
+`d3dd111` piggybacked a link on its order's offer, and had the clerk broadcast one list for the batch. A payer whose receipt still lacks it says it
 up to eight times in earshot, and the till always answers. One run each, nodes started as founders, on working copies of `c1b2b33`. *Relayed* counts links that went by relays on their own.
 
 | draw | how the link is sent | payments p50 / p99 | rush p99 | told p99 | texts p50 / p90 | relay seconds | within 10 minutes | relayed |
@@ -91,3 +91,13 @@ but longer offers and two more frames for each batch do load its channels. At a 
 **Tried and dropped.** One list alone left 22% of payers to send their own link. Sending no links in a rush did not mend the tail (p99 336 and 576 s on draws 2 and 3, as founders, up to
 about 10:40) and made 5% of links late. Letting the last links go by relays whenever they have no queue, and not only at rest, left nodes unsettled in three of the swarm's seeds.
 From a real start its p99 was 736 and 1,130 s, and the third draw collapsed and ended with 2,789 texts undelivered. So few links can hardly have caused that, and any run may be as close to it.
+
+**The lists were taken out again.** More runs settled it, all from a real start, on three draws with other seeds for the radio's luck.
+
+| how the link is sent | payments' p99 in each run, in seconds | median |
+|---|---|---|
+| directly (`e39ac47`) | 203, 436, 573, 672, 715, 826, 916, 1,051, 1,097 | 715 |
+| in lists (`825f043`, `1a76547`) | 450, 467, 540, 618, 661, 786, 989, 1,112, 1,161, 1,284, 2,832, and 27,707 with 271 texts undelivered | 887 |
+
+The medians are within the noise, but the two worst runs are not, and the wait at the stall matters more than a late link. Sending directly also lets a
+market's till show the order in hand. The price is that about one link in eight is late again.

@@ -86,7 +86,23 @@ fn the_order_is_in_hand_at_once_and_certified_only_with_its_certificate() {
     assert_eq!(links(&mut exchange), [(0, 7, false)]);
     exchange.settle();
     assert_eq!((links(&mut exchange), exchange.outcome(request)), (vec![(0, 7, true)], Some(Completed)));
-    assert_eq!(exchange.said.iter().filter(|(.., message)| is_link(message)).count(), 1);
+    // It is said again only while the order is pending. The receipt covers it, so nothing follows.
+    let said = |exchange: &Exchange| exchange.said.iter().filter(|(.., message)| is_link(message)).count();
+    let while_pending = said(&exchange);
+    exchange.wait_s(3600);
+    assert!(while_pending <= 5 && said(&exchange) == while_pending);
+}
+
+#[test]
+fn a_till_that_missed_a_link_still_shows_the_order_in_hand_while_the_ward_is_out_of_reach() {
+    let (mut exchange, mut said) = (Exchange::new(), 0);
+    exchange.lose(move |_, _, message| {
+        said += u32::from(is_link(message));
+        said == 1 || !is_link(message)
+    });
+    buy(&mut exchange, handset(ANN), 7);
+    exchange.wait_s(60);
+    assert_eq!(links(&mut exchange), [(0, 7, false)]);
 }
 
 #[test]

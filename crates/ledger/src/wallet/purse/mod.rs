@@ -17,6 +17,7 @@ mod refunds;
 pub(super) mod restoring;
 mod settling;
 mod signing;
+mod telling;
 
 use alloc::vec::Vec;
 
@@ -90,6 +91,7 @@ pub struct Purse {
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
     pub(super) handover: Option<Handover>,
+    telling: telling::Telling,
     pub(super) deliveries: Deliveries,
     pub till: Till,
     pub(super) evidence: Evidence,
@@ -157,6 +159,7 @@ impl Purse {
             fence_mark: turn.dice.random(),
             nudged_at: None,
             forgotten_before: refunds::load_forgotten_before(member, disk)?,
+            telling: telling::Telling::default(),
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
         })
@@ -220,6 +223,7 @@ impl Purse {
         if self.hold.is_none() {
             self.tend_attempt(turn, bustle);
         }
+        self.telling.handle_timeout(turn, self.account.next, bustle.is_thronged(turn));
         self.deliveries.handle_timeout(turn, bustle);
         self.till.handle_timeout(turn, &self.secret);
     }
@@ -232,6 +236,7 @@ impl Purse {
             self.fence_at.filter(|_| is_free),
             self.check.as_ref().map(Check::due),
             attempt,
+            self.telling.due(),
             self.deliveries.due(),
             self.till.due(),
         ])

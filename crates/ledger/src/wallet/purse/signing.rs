@@ -1,11 +1,9 @@
 //! What a purse signs at its open number, and at those that follow.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Urgency};
 use rand::Rng;
 
 use super::Purse;
-use crate::message::Message;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -41,19 +39,14 @@ impl Purse {
         let order = Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted };
         self.account.signed = Some(order);
         self.save(turn);
-        if let Some((_, keyed)) = self.payments.first_in_line() {
-            self.tell_payee(turn, order, &keyed.purchase);
+        let keyed = self.payments.first_in_line().map(|(_, keyed)| keyed);
+        if let Some(link) = keyed.and_then(|keyed| self.link_for(turn, &order, &keyed.purchase)) {
+            self.telling.add(turn, order, link);
         }
     }
 
-    /// Sends the order and its sale link, once and directly. If that is not heard, the link comes with the delivery.
-    fn tell_payee(&self, turn: &mut Turn, order: Order, purchase: &Purchase) {
-        if let Some(link) =
-            purchase.memo().and_then(|memo| SaleLink::make(&order, &memo, &self.secret, turn.charter))
-        {
-            let payee = Address::InEarshot(turn.charter.member(purchase.payee).handset);
-            turn.send(payee, Urgency::Payment, &Message::Link { order, link, wants_receipt: false });
-        }
+    fn link_for(&self, turn: &Turn, order: &Order, purchase: &Purchase) -> Option<SaleLink> {
+        SaleLink::make(order, &purchase.memo()?, &self.secret, turn.charter)
     }
 
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
@@ -83,7 +76,9 @@ impl Purse {
             }
             let seq = first.seq + place as Seq;
             let order = Order { seq, deed: Deed::Pay { payee, amount }, mark, all_receipted: false, ..first };
-            self.tell_payee(turn, order, &keyed.purchase);
+            if let Some(link) = self.link_for(turn, &order, &keyed.purchase) {
+                self.telling.add(turn, order, link);
+            }
             self.account.ahead.push(order);
             turn.effects.notices.push(Notice::Signed { request, seq });
             self.save(turn);
