@@ -18,7 +18,7 @@ pub mod stewardship;
 mod survey;
 pub mod wards;
 
-pub use address::{Address, Parcel, Urgency};
+pub use address::{Address, Channel, Class, Congestion, Key, Parcel};
 pub use amount::Amount;
 pub use capacity::{Counts, Numbering};
 pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};

@@ -1,0 +1,283 @@
+//! The link and network layers. They carry parcels, and know only each one's class, deadline and key.
+//!
+//! A parcel becomes one or more packets, and each is passed hop by hop by custody transfer: a node keeps it
+//! until the next has acked it. Relays and handsets run the same rules, and nothing is kept on disk. A parcel may
+//! come twice, late or out of order, and now and then not at all.
+//!
+//! To follow a packet, read `send`, `transmit` and `receive`. `route` says where it goes next, `link` when and how
+//! it may be sent, and `wire` what it looks like on the air. Every timer is in `params`. See `docs/network.md`.
+#![no_std]
+
+extern crate alloc;
+
+mod atlas;
+mod clock;
+mod fragments;
+mod link;
+mod params;
+mod queue;
+mod receive;
+mod retry;
+mod route;
+mod send;
+mod transmit;
+mod upkeep;
+pub mod wire;
+
+use alloc::collections::VecDeque;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+pub use atlas::Atlas;
+use harrow_base::radio::{SpreadingFactor, Tuning};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::{Address, Channel, Class, Congestion, HandsetId, Key, MemberId, Parcel, RelayId, SiteId};
+pub use link::duty::Duty;
+use rand::Rng;
+
+use crate::clock::Clock;
+use crate::fragments::Reassembly;
+use crate::link::access::Access;
+use crate::link::acks::Acks;
+use crate::link::airtime::Airtime;
+use crate::link::election::Election;
+use crate::link::estimator::Estimator;
+use crate::queue::{Queue, Seen};
+use crate::receive::{Arrival, CrowdDuty};
+use crate::route::directory::Directory;
+use crate::route::locator::Locator;
+use crate::route::paths::{Request, Router};
+use crate::route::view::View;
+use crate::transmit::Radio;
+use crate::upkeep::Upkeep;
+use crate::wire::{Ack, End, Load};
+
+/// Whose parcel it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Port {
+    Payments,
+    Texts,
+    /// The network's own word that a handset has moved.
+    Location,
+}
+
+/// Who this node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Relay(RelayId),
+    /// One that `forwards` does its share of its crowd's work for others.
+    Handset { id: HandsetId, forwards: bool },
+    /// Another device with a member's key.
+    Guest(MemberId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A parcel for this node. `from` is only a claim.
+    Arrived { port: Port, from: Address, congestion: Congestion, bytes: Vec<u8> },
+    /// Relays only: a parcel of the payments port that was heard on its way to someone else.
+    Overheard { from: Address, bytes: Vec<u8> },
+    /// A parcel of this node's own that no next hop took before its deadline.
+    Stranded { port: Port, parcel: Parcel },
+}
+
+/// What a node knows of its path to an address.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Path {
+    /// One way, for an expedited parcel.
+    pub delay: Duration,
+    /// The worst among the relays on it that this node has news of.
+    pub congestion: Congestion,
+}
+
+/// One node's link and network layers.
+pub struct Network {
+    atlas: Arc<Atlas>,
+    role: Role,
+    /// The relay's site, or the spot where the handset thinks that it is.
+    site: SiteId,
+    guest_number: u16,
+    dice: Dice,
+    events: VecDeque<Event>,
+
+    radio: Radio,
+    airtime: Airtime,
+    access: Access,
+    acks: Acks,
+    links: Estimator,
+    /// A handset's: the channel that its owner's business is on, and the spreading factor that relays reach it at.
+    channel: Channel,
+    listens: SpreadingFactor,
+    election: Election<CrowdDuty>,
+    /// Acks that go at once, without sensing: a recipient's, and an election winner's.
+    prompt_acks: Option<(Tuning, Vec<Ack>)>,
+    /// A relay's: what it heard as a later forwarding candidate, and when its turn comes.
+    standing_by: Vec<(Time, Arrival)>,
+
+    queue: Queue,
+    seen: Seen,
+    /// The contents of this node's latest packets, each with the serial that it last had.
+    serials: VecDeque<(u64, u8)>,
+    arriving: Reassembly,
+    overheard: Reassembly,
+    overheard_ids: VecDeque<u64>,
+
+    view: View,
+    directory: Directory,
+    locator: Locator,
+    clock: Clock,
+    upkeep: Upkeep,
+}
+
+impl Network {
+    pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, mut dice: Dice, now: Time) -> Self {
+        let site = match role {
+            Role::Relay(id) => id.into(),
+            Role::Handset { id, .. } => atlas.home(id),
+            Role::Guest(member) => atlas.home(atlas.charter().member(member).handset),
+        };
+        Self {
+            role,
+            site,
+            guest_number: dice.random(),
+            events: VecDeque::new(),
+            radio: Radio::new(now),
+            airtime: Airtime::new(atlas.band(), atlas.is_relay(site), start, now),
+            access: Access::default(),
+            acks: Acks::default(),
+            links: Estimator::default(),
+            channel: Channel::Common,
+            listens: SpreadingFactor::Sf7,
+            election: Election::default(),
+            prompt_acks: None,
+            standing_by: Vec::new(),
+            queue: Queue::default(),
+            seen: Seen::default(),
+            serials: VecDeque::new(),
+            arriving: Reassembly::default(),
+            overheard: Reassembly::default(),
+            overheard_ids: VecDeque::new(),
+            view: View::default(),
+            directory: Directory::default(),
+            locator: Locator::default(),
+            clock: Clock::default(),
+            upkeep: Upkeep::new(now, role, &mut dice),
+            atlas,
+            dice,
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Takes up an amended charter. Its lists may be longer.
+    pub fn adopt(&mut self, atlas: Arc<Atlas>) {
+        self.atlas = atlas;
+    }
+
+    /// Handsets only: where to listen. Relays can reach a handset directly only on the common channel.
+    pub fn listen(&mut self, channel: Channel) {
+        self.channel = channel;
+    }
+
+    /// Takes back the parcel with this key, if it has not left.
+    pub fn cancel(&mut self, key: Key) {
+        self.queue.cancel(key);
+    }
+
+    /// Whether the parcel with this key is still waiting to leave.
+    pub fn holds(&self, key: Key) -> bool {
+        self.queue.holds(key)
+    }
+
+    pub fn path(&self, now: Time, to: Address) -> Option<Path> {
+        let goals = self.goals(self.end_of(now, to));
+        let request = Request { goals: &goals, class: Class::Expedited, plane: 0, came_from: None };
+        let route = self.router(now).route(&request)?;
+        let delay = Duration::from_secs_f32(route.delay_s);
+        Some(Path { delay, congestion: Congestion::from_share(route.congestion) })
+    }
+
+    pub fn seems_down(&self, now: Time, relay: RelayId) -> bool {
+        self.load_of(now, relay.into()) == Some(Load::DOWN)
+    }
+
+    /// How much of their budget the relays around are using: 0 when idle, 1 when spent, and more with a backlog.
+    pub fn load(&self, now: Time) -> f32 {
+        self.view.usual_load(now).share()
+    }
+
+    /// The airtime that this node could spend at once.
+    pub fn headroom(&self, now: Time) -> Duration {
+        self.airtime.headroom(now)
+    }
+
+    /// The share of its budget that this radio has used in the last window, and how many packets wait.
+    pub fn usage(&self, now: Time) -> (f32, usize) {
+        (self.airtime.spent(now), self.queue.0.len())
+    }
+
+    /// Whether this is a handset within earshot of a market.
+    pub fn is_at_market(&self) -> bool {
+        let market = self.atlas.nearest_market(self.site);
+        !self.is_relay() && market.is_some_and(|market| self.atlas.is_in_earshot(self.site, market))
+    }
+
+    /// The time that the relays agree on, or this node's own until it has heard one.
+    pub fn time(&self, now: Time) -> Time {
+        self.clock.time(now, self.is_relay())
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.clock.is_set()
+    }
+
+    fn is_relay(&self) -> bool {
+        matches!(self.role, Role::Relay(_))
+    }
+
+    fn own_end(&self) -> End {
+        match self.role {
+            Role::Relay(id) => End::Relay(id),
+            Role::Handset { id, .. } => End::Handset(id, self.site),
+            Role::Guest(_) => End::Guest(self.guest_number, self.site),
+        }
+    }
+
+    /// The sites at which a packet for this end would have arrived.
+    fn goals(&self, end: End) -> Vec<SiteId> {
+        match end {
+            End::Relay(relay) => [relay.into()].into(),
+            End::Seats(ward, wanted) => (self.atlas.charter().ward(ward).seats.iter().enumerate())
+                .filter_map(|(seat, &relay)| (wanted >> seat & 1 == 1).then_some(relay.into()))
+                .collect(),
+            _ => end.spot().into_iter().collect(),
+        }
+    }
+
+    fn router(&self, now: Time) -> Router<'_> {
+        let (atlas, view, links) = (&*self.atlas, &self.view, &self.links);
+        Router { atlas, view, links, now, site: self.site, load: self.radio.load, listens: self.listens }
+    }
+}
+
+#[allow(clippy::too_many_arguments)]
+fn debug_sent(net: &Network, now: Time, held: &queue::Held, route: &Option<route::paths::Route>, tuning: Tuning, airtime: Duration, weight: u16, bytes: usize) {
+    let p = &held.packet;
+    let share = airtime.as_secs_f64() * (f64::from(weight) / (bytes as f64 - 6.0).max(1.0)).min(1.0);
+    if net.is_relay() {
+        let name = match (p.port, p.class, held.tries > 0) {
+            (Port::Location, ..) => "R location",
+            (Port::Texts, Class::Standard, false) => "R text",
+            (Port::Texts, Class::Standard, true) => "R text retry",
+            (Port::Texts, _, false) => "R text bulk",
+            (Port::Texts, _, true) => "R text bulk retry",
+            (_, _, false) => "R pay",
+            (_, _, true) => "R pay retry",
+        };
+        let sub = if p.port == Port::Payments { p.class as u32 * 100 + p.payload.first().map_or(0, |b| harrow_base::bits::Reader::new(&[*b, *p.payload.get(1).unwrap_or(&0)]).number(2).unwrap_or(99) as u32) * u32::from(p.fragment.is_none()) + 98 * u32::from(p.fragment.is_some()) } else { route.as_ref().map_or(2, |r| u32::from(!net.atlas.is_relay(r.candidates[0]))) };
+        harrow_base::count(name, sub, share);
+    }
+    harrow_base::trace!("{:.2} {:?}@{} tx {:06x} {:?} {:?} k{} {:?}->{:?} d{} len{} try{} ch{} {:?} via {:?} c{}", now.as_secs_f64(), net.role, net.site.0, held.id >> 40, p.port, p.class, harrow_base::bits::Reader::new(&p.payload).number(2).unwrap_or(99), p.source, p.destination, p.detours, p.payload.len(), held.tries, tuning.channel, tuning.sf, route.as_ref().map(|r| r.candidates.iter().map(|s| s.0).collect::<Vec<_>>()), p.congestion.0);
+}

@@ -1,0 +1,94 @@
+//! How a crowd picks one handset to act on a frame that many of them heard.
+//!
+//! Each waits for a slot of its own, and senses the channel meanwhile. The first finds it clear and sends an
+//! ack, which is its claim. The rest hear or sense that, and withdraw.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Dice, Duration, Time};
+use rand::Rng;
+
+use crate::params::{ELECTION_SLOTS, SLOT};
+use crate::wire::AckId;
+
+/// Shorter than any frame, so that no claim goes unsensed.
+const POLL: Duration = Duration::from_millis(36);
+/// The largest crowd that random slots can sort out.
+const CROWD_MAX: f32 = 500.0;
+const DUTIES_MAX: usize = 32;
+
+/// `T` is what the winner is to do.
+pub struct Election<T> {
+    duties: Vec<(AckId, T)>,
+    slot: u32,
+    /// When the channel was last free of other frames. Slots count from then.
+    began: Time,
+    next_sense: Time,
+    /// The channel is busy, and the frame on it has not been decoded yet.
+    is_deferring: bool,
+}
+
+impl<T> Default for Election<T> {
+    fn default() -> Self {
+        Self { duties: Vec::new(), slot: 0, began: Time::ZERO, next_sense: Time::ZERO, is_deferring: false }
+    }
+}
+
+/// Residents know their number, so each has a slot to itself. `turn` rotates them, to share the work.
+pub fn resident_slot((rank, residents): (u32, u32), turn: u32) -> Option<u32> {
+    Some((rank + turn % residents) % residents).filter(|&slot| slot < ELECTION_SLOTS)
+}
+
+/// Visitors do not, so few draw early slots and many draw late ones, as in Sift.
+pub fn visitor_slot(dice: &mut Dice) -> u32 {
+    let share = libm::logf(1.0 + CROWD_MAX * dice.random::<f32>()) / libm::logf(1.0 + CROWD_MAX);
+    (share * ELECTION_SLOTS as f32) as u32
+}
+
+impl<T> Election<T> {
+    pub fn enter(&mut self, now: Time, slot: u32, id: AckId, duty: T) {
+        if self.duties.is_empty() {
+            self.slot = slot;
+        }
+        if self.duties.len() < DUTIES_MAX && self.duties.iter().all(|(other, _)| *other != id) {
+            self.duties.push((id, duty));
+        }
+        self.restart(now);
+    }
+
+    pub fn withdraw(&mut self, id: AckId) -> Option<T> {
+        Some(self.duties.remove(self.duties.iter().position(|(other, _)| *other == id)?).1)
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.duties.is_empty()
+    }
+
+    /// After any frame that was decoded, since whatever it did not claim is still to be won.
+    pub fn restart(&mut self, now: Time) {
+        (self.began, self.is_deferring) = (now, false);
+        self.next_sense = self.slot_time().min(now + POLL);
+    }
+
+    pub fn next_sense(&self) -> Option<Time> {
+        self.is_running().then_some(self.next_sense)
+    }
+
+    /// Returns the duties if this handset has won them.
+    pub fn handle_sense(&mut self, now: Time, is_clear: bool) -> Vec<(AckId, T)> {
+        if is_clear && self.is_deferring {
+            // A frame came and went unread. It was most likely a claim.
+            self.duties.clear();
+        } else if is_clear && now >= self.slot_time() {
+            return core::mem::take(&mut self.duties);
+        }
+        self.is_deferring = !is_clear;
+        self.next_sense = if is_clear { self.slot_time().min(now + POLL) } else { now + POLL * 2 };
+        Vec::new()
+    }
+
+    /// The first slot is left to the packet's own recipient, and to the next frame of the same sender.
+    fn slot_time(&self) -> Time {
+        self.began + SLOT * (self.slot + 1)
+    }
+}

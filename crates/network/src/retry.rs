@@ -1,0 +1,92 @@
+//! What becomes of a packet whose ack does not come. A hop repairs its own loss: the packet is tried a few times,
+//! on whatever route is best by then, and rests between rounds.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Class, SiteId};
+use rand::Rng;
+
+use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, REST_GROWTH, REST_MAX, REST_MIN, SLOT, TRIES_PER_ROUND};
+use crate::queue::Held;
+use crate::route::paths::Route;
+use crate::wire::{End, Load};
+use crate::{Event, Network};
+
+/// From the end of a frame to its recipient's prompt ack.
+const PROMPT_ACK: Duration = Duration::from_millis(150);
+/// A crowd's election, and its claim.
+const ELECTION: Duration = SLOT.saturating_mul(ELECTION_SLOTS).saturating_add(PROMPT_ACK);
+/// A handset's further acks, which may queue behind the packet's own next hop at SF10.
+const SLOW_ACK: Duration = Duration::from_millis(2500);
+/// A handset that was looked for away from home for this many rounds has most likely gone back.
+const ROUNDS_AWAY: u32 = 2;
+/// And after this many rounds at home, older word of its place is worth following again.
+const ROUNDS_AT_HOME: u32 = 5;
+
+impl Network {
+    /// From the end of a frame to when its ack is overdue.
+    pub(crate) fn ack_timeout(&self, now: Time, held: &Held, route: &Route) -> Duration {
+        let (first, is_crowd) = (route.candidates[0], !self.is_relay());
+        let repeat = if is_crowd { ELECTION } else { Duration::ZERO };
+        if held.packet.destination.spot() == Some(self.site) && first == self.site {
+            PROMPT_ACK
+        } else if first == self.site {
+            ELECTION
+        } else if !self.atlas.is_relay(first) {
+            ELECTION + if is_crowd { ELECTION } else { SLOW_ACK }
+        } else if held.packet.class == Class::Expedited {
+            CANDIDATE_SLOT * (1 + route.candidates.len() as u32) + repeat
+        } else {
+            let level = self.view.load(now, first).map_or(Load::FULL / 2, |load| load.level + 1);
+            // A relay waits for the ack's second ride, since its own second try is dear.
+            (Load::new(level, 0.0).hold() + CANDIDATE_SLOT * 2) * (2 - u32::from(is_crowd)) + repeat
+        }
+    }
+
+    pub(crate) fn expire(&mut self, now: Time) {
+        for held in self.queue.0.extract_if(.., |held| held.expires <= now) {
+            harrow_base::count("expired", held.packet.class as u32, 0.0);
+            let port = held.packet.port;
+            self.events.extend(held.parcel.map(|parcel| Event::Stranded { port, parcel }));
+        }
+        // One lost frame counts once against its link, however many packets it held.
+        let mut blamed: Option<SiteId> = None;
+        for index in 0..self.queue.0.len() {
+            let held = &mut self.queue.0[index];
+            let Some(route) = (held.ready <= now).then(|| held.flight.take()).flatten() else { continue };
+            let first = route.candidates[0];
+            if first != self.site && blamed.replace(first) != Some(first) {
+                route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
+            }
+            if held.tries.is_multiple_of(TRIES_PER_ROUND) {
+                let is_last_hop = held.packet.destination.spot() == Some(first);
+                self.end_round(now, index, is_last_hop);
+            }
+        }
+    }
+
+    fn end_round(&mut self, now: Time, index: usize, is_last_hop: bool) {
+        if !is_last_hop {
+            self.upkeep.note_failure(now);
+        }
+        let held = &mut self.queue.0[index];
+        let rounds = held.tries / TRIES_PER_ROUND;
+        let rest = REST_MIN.saturating_mul(REST_GROWTH.saturating_pow(rounds - 1)).min(REST_MAX);
+        let rest = if held.packet.class == Class::Expedited { rest / 8 } else { rest };
+        held.ready = now + rest.mul_f32(self.dice.random_range(1.0..1.5));
+        let End::Handset(handset, spot) = held.packet.destination else { return };
+        let home = self.atlas.home(handset);
+        if !is_last_hop {
+        } else if held.is_guess {
+            let known = self.directory.find(now, handset).map(|(spot, _)| spot).filter(|&it| it != spot);
+            held.redirect(now, known.unwrap_or(home));
+            // Only the guess failed, and not a hop.
+            held.packet.detours = 0;
+        } else if spot != home && rounds >= ROUNDS_AWAY {
+            harrow_base::count("missed away", held.packet.class as u32, 0.0);
+            held.redirect(now, home);
+            held.packet.was_missed = true;
+        } else if rounds >= ROUNDS_AT_HOME {
+            held.packet.was_missed = false;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Where a handset is. Nobody tells it, so it holds the strength of what it hears against the survey
+//! (fingerprinting). It need not be exactly right: a spot that sounds the same is reached by the same relays.
+
+use alloc::collections::VecDeque;
+
+use harrow_base::radio::Heard;
+use harrow_base::{Duration, Time};
+use harrow_charter::SiteId;
+
+use crate::Atlas;
+
+const SAMPLES_MAX: usize = 8;
+/// How far a sample may be expected to lie from the survey, with fading and the survey's own error.
+const DEVIATION_DB: f32 = 5.5;
+/// No one sample counts against a spot by more than this, in log-likelihood.
+const PENALTY_MAX: f32 = 6.0;
+/// A sample that counts this much against the present spot starts a search.
+const SURPRISE: f32 = 2.0;
+/// Each later sample, and each such span of time, leaves this much of a sample's weight.
+const KEPT: f32 = 0.7;
+const SAMPLE_SPAN: Duration = Duration::from_secs(40);
+/// Another handset may itself be wrong about where it is.
+const HANDSET_WEIGHT: f32 = 0.6;
+/// The log-odds in favour of staying put, of being at home, and of being at a market.
+const PRIORS: (f32, f32, f32) = (1.0, 3.0, 2.5);
+/// A market sends many frames a second, and one sample in this long is enough.
+const SAMPLE_GAP: Duration = Duration::from_secs(1);
+
+struct Sample {
+    at: Time,
+    from: SiteId,
+    snr_db: f32,
+    /// It was barely heard, so the link's mean may be a good deal lower.
+    is_faint: bool,
+}
+
+#[derive(Default)]
+pub struct Locator {
+    samples: VecDeque<Sample>,
+    /// For how many more samples to search.
+    doubt: usize,
+}
+
+impl Locator {
+    /// The spot where the handset now thinks that it is.
+    pub fn note_frame(&mut self, atlas: &Atlas, now: Time, (site, home): (SiteId, SiteId), from: SiteId, heard: &Heard) -> SiteId {
+        if self.samples.front().is_some_and(|last| now.since(last.at) < SAMPLE_GAP) {
+            return site;
+        }
+        let is_faint = heard.snr_db < heard.tuning.sf.snr_floor_db() + atlas.band().fading_db;
+        let sample = Sample { at: now, from, snr_db: heard.snr_db, is_faint };
+        self.doubt = if sample.penalty(atlas, site) > SURPRISE { SAMPLES_MAX } else { self.doubt.saturating_sub(1) };
+        self.samples.truncate(SAMPLES_MAX - 1);
+        self.samples.push_front(sample);
+        if self.doubt == 0 {
+            return site;
+        }
+        let mut weights = [0.0; SAMPLES_MAX];
+        for (age, (weight, it)) in weights.iter_mut().zip(&self.samples).enumerate() {
+            let trust = if atlas.is_relay(it.from) { 1.0 } else { HANDSET_WEIGHT };
+            *weight = trust * libm::powf(KEPT, age as f32 + now.since(it.at).div_duration_f32(SAMPLE_SPAN));
+        }
+        let misfit = |spot: SiteId| {
+            let priors = [(spot == site, PRIORS.0), (spot == home, PRIORS.1), (atlas.is_market(spot), PRIORS.2)];
+            let penalty: f32 = self.samples.iter().zip(weights).map(|(it, weight)| weight * it.penalty(atlas, spot)).sum();
+            (penalty - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(), spot)
+        };
+        atlas.spots().map(misfit).min_by(|one, other| one.0.total_cmp(&other.0)).map_or(site, |(_, spot)| spot)
+    }
+}
+
+impl Sample {
+    fn penalty(&self, atlas: &Atlas, spot: SiteId) -> f32 {
+        let excess_db = self.snr_db - atlas.snr_db(self.from, spot);
+        let excess_db = if self.is_faint && excess_db > 0.0 { (excess_db - DEVIATION_DB).max(0.0) } else { excess_db };
+        (excess_db * excess_db / (2.0 * DEVIATION_DB * DEVIATION_DB)).min(PENALTY_MAX)
+    }
+}

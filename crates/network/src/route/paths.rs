@@ -1,0 +1,238 @@
+//! Shortest paths at the prices that a node has heard, and the forwarding candidates for the first hop.
+
+use alloc::collections::BinaryHeap;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+
+use harrow_base::Time;
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::{Class, SiteId};
+
+use super::view::View;
+use crate::Atlas;
+use crate::link::estimator::Estimator;
+use crate::link::hop::{Hop, Radios, TYPICAL_BYTES};
+use crate::params::{
+    CANDIDATE_SLOT, DOWN_PRICE, EXPEDITED_DELAY_PRICE, PRICE_JITTER, PRICE_STEEPNESS, STANDARD_DELAY_PRICE,
+};
+use crate::wire::{Entry, Load};
+
+/// A relay that is a packet's destination mostly answers it, with a frame of about this long.
+const ANSWER_S: f32 = 0.15;
+/// What it costs to send a packet back where it came from. That node's view differs, or it would not have sent it.
+const RETURN_COST_S: f32 = 0.6;
+/// What two copies of a packet cost before they meet again.
+const DUPLICATE_COST_S: f32 = 0.3;
+/// From a try that no candidate heard to the next.
+const RETRY_S: f32 = 2.0;
+
+/// All that a node knows of the network, for working out one route.
+pub struct Router<'a> {
+    pub atlas: &'a Atlas,
+    pub view: &'a View,
+    pub links: &'a Estimator,
+    pub now: Time,
+    pub site: SiteId,
+    /// For a relay, its own load.
+    pub load: Load,
+    /// For a handset, what it listens at.
+    pub listens: SpreadingFactor,
+}
+
+pub struct Request<'a> {
+    /// Any one of these will do.
+    pub goals: &'a [SiteId],
+    pub class: Class,
+    /// Picks the jitter on prices. Every node takes the same for one packet.
+    pub plane: u64,
+    pub came_from: Option<SiteId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Route {
+    pub candidates: Vec<SiteId>,
+    pub sf: SpreadingFactor,
+    /// That the first candidate hears a try, and is heard to.
+    pub chance: f32,
+    /// Where the path ends.
+    pub goal: SiteId,
+    /// The worst of each kind among the relays on the path.
+    pub level: u8,
+    pub congestion: f32,
+    pub delay_s: f32,
+}
+
+/// The best path from some site onwards.
+#[derive(Clone, Copy)]
+struct Onward {
+    cost: f32,
+    goal: SiteId,
+    level: u8,
+    congestion: f32,
+    delay_s: f32,
+}
+
+/// A neighbour that could be the next hop.
+struct Neighbour {
+    site: SiteId,
+    hop: Hop,
+    price: f32,
+    onward: Onward,
+    /// With the hop to it.
+    cost: f32,
+}
+
+impl Router<'_> {
+    pub fn route(&self, request: &Request) -> Option<Route> {
+        let neighbours = self.neighbours(request);
+        let best = neighbours.iter().min_by(|one, other| one.cost.total_cmp(&other.cost))?;
+        let mut chosen = (best.cost, vec![best]);
+        if request.class == Class::Expedited {
+            let relays: Vec<_> = neighbours.iter().filter(|it| self.atlas.is_relay(it.site)).collect();
+            let lists = (0..relays.len()).filter_map(|first| self.with_backups(request, &relays[first..]));
+            chosen = lists.fold(chosen, |best, list| if list.0 < best.0 { list } else { best });
+        }
+        let (first, last) = (chosen.1[0], chosen.1[chosen.1.len() - 1]);
+        let Onward { goal, level, congestion, delay_s, .. } = first.onward;
+        Some(Route {
+            candidates: chosen.1.iter().map(|it| it.site).collect(),
+            sf: last.hop.sf,
+            chance: first.hop.chance * first.hop.ack_chance,
+            goal,
+            level,
+            congestion,
+            delay_s: delay_s + first.hop.delay_s,
+        })
+    }
+
+    /// Dijkstra's search, backwards from the goals, as far as this node. Those nearest the goal come first.
+    fn neighbours(&self, request: &Request) -> Vec<Neighbour> {
+        let (atlas, usual) = (self.atlas, self.view.usual_load(self.now));
+        let delay_price = delay_price(request.class);
+        let mut prices = vec![f32::NAN; atlas.site_count()];
+        let mut price = |site: SiteId| {
+            if prices[site.index()].is_nan() {
+                prices[site.index()] = self.price(site, usual, request);
+            }
+            prices[site.index()]
+        };
+        let mut onward: Vec<Option<Onward>> = vec![None; atlas.site_count()];
+        let mut frontier = BinaryHeap::new();
+        for &goal in request.goals {
+            let cost = if atlas.is_relay(goal) { ANSWER_S * price(goal) } else { 0.0 };
+            onward[goal.index()] = Some(Onward { cost, goal, level: 0, congestion: 0.0, delay_s: 0.0 });
+            frontier.push(Reverse((cost.to_bits(), goal)));
+        }
+        let (mut neighbours, mut least) = (Vec::new(), f32::INFINITY);
+        // Costs are never negative, so their bits sort as they do.
+        while let Some(Reverse((bits, site))) = frontier.pop().filter(|it| f32::from_bits(it.0.0) < least) {
+            let Some(mut here) = onward[site.index()].filter(|it| it.cost.to_bits() == bits) else { continue };
+            if let Some(load) = self.view.load(self.now, site).filter(|&load| load != Load::DOWN) {
+                (here.level, here.congestion) = (here.level.max(load.level), here.congestion.max(load.congestion()));
+            }
+            if let Some(hop) = self.hop_to(site, None) {
+                let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 };
+                let onward = Onward { cost: here.cost + turning, ..here };
+                let cost = onward.cost
+                    + hop.cost(price(self.site), price(site), delay_price) * self.links.cost_factor(self.now, site);
+                least = least.min(cost);
+                neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
+            }
+            let weak_links = self.view.weak_links(site);
+            for (from, hop) in atlas.hops_into(site) {
+                if *from == self.site || !atlas.is_transit(*from) {
+                    continue;
+                }
+                let factor = weak_links.clone().find(|(other, _)| other == from).map_or(1.0, |(_, it)| it);
+                let cost = here.cost + factor * hop.cost(price(*from), price(site), delay_price);
+                if onward[from.index()].is_none_or(|known| cost < known.cost) {
+                    onward[from.index()] = Some(Onward { cost, delay_s: here.delay_s + hop.delay_s, ..here });
+                    frontier.push(Reverse((cost.to_bits(), *from)));
+                }
+            }
+        }
+        neighbours
+    }
+
+    /// What a second of a site's airtime is worth.
+    fn price(&self, site: SiteId, usual: Load, request: &Request) -> f32 {
+        if !self.atlas.is_relay(site) {
+            return self.atlas.radios(site, SpreadingFactor::Sf7).idle_price();
+        }
+        let load = if site == self.site { self.load } else { self.view.load(self.now, site).unwrap_or(usual) };
+        if load == Load::DOWN {
+            return DOWN_PRICE;
+        }
+        let pressure = match request.class {
+            Class::Expedited => harrow_base::knob(2, 1.3) * load.congestion() + harrow_base::knob(3, 0.2) * load.share(),
+            Class::Standard | Class::Bulk => load.share(),
+        };
+        let draw = (request.plane ^ u64::from(site.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        libm::expf(harrow_base::knob(4, PRICE_STEEPNESS) * pressure + harrow_base::knob(5, PRICE_JITTER) * (draw as f32 / 128.0 - 1.0))
+    }
+
+    /// This node's own hop to a site, as measured: at its best spreading factor, or at the one given.
+    pub fn hop_to(&self, site: SiteId, sf: Option<SpreadingFactor>) -> Option<Hop> {
+        let (atlas, bias_db) = (self.atlas, self.links.bias_db(site));
+        let (from, to) = (atlas.radios(self.site, self.listens), atlas.radios(site, self.links.listens(site)));
+        let out_db = if to == Radios::Relay { atlas.snr_db(self.site, site) } else { atlas.best_snr_db(self.site, site) };
+        let (out_db, back_db) = (out_db + bias_db, atlas.best_snr_db(site, self.site) + bias_db);
+        match sf {
+            Some(sf) => Hop::at(sf, atlas.band(), from, to, out_db, back_db),
+            None => Hop::best(atlas.band(), from, to, out_db, back_db),
+        }
+    }
+
+    /// The cheapest list of candidates that starts with the first of `relays` and has a backup, and its cost.
+    fn with_backups<'n>(&self, request: &Request, relays: &[&'n Neighbour]) -> Option<(f32, Vec<&'n Neighbour>)> {
+        let mut best: Option<(f32, Vec<&Neighbour>)> = None;
+        let mut list = vec![relays[0]];
+        while list.len() < Entry::CANDIDATES_MAX {
+            let later = relays.iter().skip_while(|it| it.site != list[list.len() - 1].site).skip(1);
+            let longer = later.map(|&backup| [&list[..], &[backup]].concat());
+            let costed = longer.map(|list| (self.anypath_cost(request, &list), list));
+            let Some(next) = costed.min_by(|one, other| one.0.total_cmp(&other.0)) else { break };
+            if best.as_ref().is_some_and(|best| best.0 <= next.0) {
+                break;
+            }
+            list.clone_from(&next.1);
+            best = Some(next);
+        }
+        best
+    }
+
+    /// The expected cost when the first of the candidates that hears the packet carries it on.
+    fn anypath_cost(&self, request: &Request, candidates: &[&Neighbour]) -> f32 {
+        let (band, sf) = (self.atlas.band(), candidates[candidates.len() - 1].hop.sf);
+        let delay_price = delay_price(request.class);
+        let hops: Vec<_> = candidates.iter().map(|it| self.hop_to(it.site, Some(sf))).collect();
+        let chance = |rank: usize| {
+            hops[rank].map_or(0.0, |hop| hop.chance / self.links.cost_factor(self.now, candidates[rank].site))
+        };
+        let (mut missed, mut acked, mut onward) = (1.0, 0.0, 0.0);
+        for (rank, it) in candidates.iter().enumerate() {
+            let (takes, mut unacked) = (missed * chance(rank), hops[rank].map_or(1.0, |hop| 1.0 - hop.ack_chance));
+            let mut cost = it.onward.cost + rank as f32 * CANDIDATE_SLOT.as_secs_f32() * delay_price;
+            for (later, backup) in candidates.iter().enumerate().skip(rank + 1) {
+                let snr_db = self.atlas.snr_db(it.site, backup.site);
+                let is_suppressed = Radios::Relay.chance(band, snr_db, SpreadingFactor::Sf7);
+                cost += chance(later) * (1.0 - is_suppressed) * DUPLICATE_COST_S * backup.price;
+                if later == candidates.len() - 1 && unacked > 1.0 - crate::receive::ACK_HELP_CHANCE {
+                    cost += chance(later) * band.time_on_air(SpreadingFactor::Sf7, 9).as_secs_f32() * backup.price;
+                    unacked *= 1.0 - chance(later) * backup.hop.ack_chance;
+                }
+            }
+            (acked, onward, missed) = (acked + takes * (1.0 - unacked), onward + takes * cost, missed - takes);
+        }
+        let frame_s = band.time_on_air(sf, TYPICAL_BYTES).as_secs_f32();
+        let own_price = self.price(self.site, self.load, request);
+        let delay_s = (frame_s + RETRY_S) / (1.0 - missed) - RETRY_S;
+        let cost = frame_s * own_price / acked + onward / (1.0 - missed) + delay_s * delay_price;
+        if cost.is_nan() { f32::INFINITY } else { cost }
+    }
+}
+
+fn delay_price(class: Class) -> f32 {
+    if class == Class::Expedited { harrow_base::knob(6, EXPEDITED_DELAY_PRICE) } else { harrow_base::knob(7, STANDARD_DELAY_PRICE) }
+}

@@ -1,0 +1,46 @@
+//! Multicast to a ward by cooperative retransmission. A relay sends once at SF7, and up to two crowds send the
+//! same packet again at spreading factors that the relay could not afford.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf9, Sf10};
+use harrow_charter::{SiteId, WardId};
+
+use super::paths::Router;
+use crate::link::hop::Radios;
+use crate::wire::Entry;
+
+/// A repeater sends one copy at each of these. The first is quick, and the second carries furthest.
+pub const COPIES: [SpreadingFactor; 2] = [Sf9, Sf10];
+/// A crowd is asked if it is expected to reach this many more seats.
+const GAIN_MIN: f32 = 0.2;
+
+impl Router<'_> {
+    /// Greedily, the crowds that reach most of the seats which would miss this node's own frame.
+    pub fn repeaters(&self, ward: WardId) -> Vec<SiteId> {
+        let (atlas, band) = (self.atlas, self.atlas.band());
+        let seats = atlas.charter().ward(ward).seats.map(SiteId::from);
+        let misses = |from, seat, bias_db, sf| 1.0 - Radios::Relay.chance(band, atlas.snr_db(from, seat) + bias_db, sf);
+        let mut missed =
+            seats.map(|it| if it == self.site { 0.0 } else { misses(self.site, it, self.links.bias_db(it), Sf7) });
+        let mut chosen = Vec::new();
+        while chosen.len() < Entry::REPEATERS_MAX {
+            let with = |crowd: SiteId| {
+                let hears = self.hop_to(crowd, None).filter(|hop| hop.sf == Sf7)?.chance;
+                let mut after = missed;
+                for (missed, &seat) in after.iter_mut().zip(&seats) {
+                    *missed *= 1.0 - hears * (1.0 - COPIES.iter().map(|&sf| misses(crowd, seat, 0.0, sf)).product::<f32>());
+                }
+                Some((after.iter().sum::<f32>(), crowd, after))
+            };
+            let crowds = atlas.spots().filter(|it| atlas.is_transit(*it) && !chosen.contains(it));
+            let best = crowds.filter_map(with).min_by(|one, other| one.0.total_cmp(&other.0));
+            let Some((_, crowd, after)) = best.filter(|best| best.0 < missed.iter().sum::<f32>() - harrow_base::knob(8, GAIN_MIN)) else {
+                break;
+            };
+            missed = after;
+            chosen.push(crowd);
+        }
+        chosen
+    }
+}

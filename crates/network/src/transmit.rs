@@ -1,0 +1,450 @@
+//! What a node's radio does next: listen, sense, or send a frame filled from its queue and the acks that it owes.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::{self, Answer, Command, Purpose, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::{Channel, Class};
+use rand::Rng;
+
+use crate::link::access::Step;
+use crate::link::channels;
+use crate::params::{BACKPRESSURE_WAIT, BULK_LEVEL_MAX, CANDIDATE_SLOT, HOP_LEVEL_MAX, STANDARD_LEVEL_MAX};
+use crate::queue::{Held, Way};
+use crate::route::paths::{Request, Route};
+use crate::wire::{AckId, Entry, Frame, Load, Speaker};
+use crate::{Network, Port};
+
+/// About what a packet's fields add to its payload.
+const PACKET_HEADER_BYTES: usize = 7;
+/// How many packets are routed in search of those that can share one frame.
+const RIDERS_TRIED_MAX: usize = 16;
+/// A handset tries its own crowd as its first hop this often, when it has to get back to another channel.
+const HANDOVER_TRIES: u32 = 2;
+
+pub struct Radio {
+    pub started_at: Time,
+    /// What a relay last said of itself.
+    pub load: Load,
+    busy_with: Option<Task>,
+    tuned_to: Option<Tuning>,
+    /// Where a handset listens for an ack, and until when.
+    ack_window: Option<(Tuning, Time)>,
+    wake: Option<Time>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Task {
+    Sending,
+    SensingForElection,
+    SensingForAccess,
+}
+
+impl Radio {
+    pub fn new(now: Time) -> Self {
+        Self { started_at: now, load: Load::default(), busy_with: None, tuned_to: None, ack_window: None, wake: Some(now) }
+    }
+
+    fn wake_by(&mut self, time: Time) {
+        self.wake = Some(self.wake.map_or(time, |wake| wake.min(time)));
+    }
+}
+
+/// A frame that is ready to go, and what it was made from.
+struct Draft {
+    frame: Frame,
+    sf: SpreadingFactor,
+    /// `None` while only relays need to hear it.
+    channel: Option<u8>,
+    /// The place in the queue of each entry, with its route unless it is a broadcast.
+    packets: Vec<(usize, Option<Route>)>,
+    bits: usize,
+    /// The class whose airtime it draws on.
+    class: Class,
+}
+
+impl Network {
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
+        match self.radio.busy_with.take() {
+            Some(Task::SensingForAccess) => self.access.handle_sense(now, answer == Answer::Clear, &mut self.dice),
+            Some(Task::SensingForElection) => {
+                for (id, duty) in self.election.handle_sense(now, answer == Answer::Clear) {
+                    self.win(now, id, duty);
+                }
+            }
+            Some(Task::Sending) | None => {}
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.take_turns(now);
+        self.expire(now);
+        self.send_location_update(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let turns = self.standing_by.iter().map(|(due, _)| *due);
+        self.radio.wake.filter(|_| self.radio.busy_with.is_none()).into_iter().chain(turns).chain(self.update_due()).min()
+    }
+
+    /// Called after the events have been dealt with, so that an answer can share a frame with an ack.
+    pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
+        if self.radio.busy_with.is_some() {
+            return None;
+        }
+        self.radio.wake = None;
+        if let Some(command) = self.prompt_frame(now).or_else(|| self.retune(now)) {
+            return Some(command);
+        }
+        if let Some(due) = self.election.next_sense() {
+            self.radio.wake_by(due);
+            return (due <= now).then(|| self.sense(self.common_tuning(), Task::SensingForElection));
+        }
+        let Some(mut draft) = self.draft(now) else {
+            self.access.reset();
+            return None;
+        };
+        let tuning = self.choose_tuning(&draft);
+        if !self.is_relay() {
+            let is_expedited = draft.frame.class().is_none_or(|class| class == Class::Expedited);
+            match self.access.step(now, tuning, is_expedited, &mut self.dice) {
+                Step::Send => {}
+                Step::Sense => return Some(self.sense(tuning, Task::SensingForAccess)),
+                Step::Wait(until) => {
+                    self.radio.wake_by(until);
+                    return None;
+                }
+            }
+        }
+        self.add_acks_and_report(now, &mut draft, tuning);
+        Some(self.commit(now, draft, tuning))
+    }
+
+    pub(crate) fn common_tuning(&self) -> Tuning {
+        Tuning { channel: channels::COMMON, sf: self.listens }
+    }
+
+    fn sense(&mut self, tuning: Tuning, task: Task) -> Command {
+        self.radio.busy_with = Some(task);
+        Command::Sense(tuning)
+    }
+
+    /// A handset listens where its owner's business is, except while it waits for an ack.
+    fn retune(&mut self, now: Time) -> Option<Command> {
+        if self.is_relay() {
+            return None;
+        }
+        let is_awaiting = self.queue.0.iter().any(|held| held.flight.is_some());
+        self.radio.ack_window.take_if(|(_, until)| *until <= now || !is_awaiting);
+        let tuning = match (self.radio.ack_window, self.channel) {
+            (Some((tuning, until)), _) => {
+                self.radio.wake_by(until);
+                tuning
+            }
+            (None, Channel::Common) => self.common_tuning(),
+            (None, channel) => Tuning { channel: channels::number(&self.atlas, channel), sf: SpreadingFactor::Sf7 },
+        };
+        (self.radio.tuned_to.replace(tuning) != Some(tuning)).then_some(Command::Listen(tuning))
+    }
+
+    fn prompt_frame(&mut self, now: Time) -> Option<Command> {
+        let (tuning, mut acks) = self.prompt_acks.take()?;
+        acks.truncate(self.atlas.payload_bytes_max / 4);
+        let mut draft = self.empty_draft(now, tuning.sf, Some(tuning.channel), Class::Expedited);
+        draft.frame.acks = acks;
+        let airtime = self.airtime_of(tuning.sf, draft.frame.bits(&self.atlas));
+        (airtime <= self.airtime.headroom(now)).then(|| self.commit(now, draft, tuning))
+    }
+
+    fn empty_draft(&mut self, now: Time, sf: SpreadingFactor, channel: Option<u8>, class: Class) -> Draft {
+        let speaker = if self.is_relay() {
+            let is_waiting = |held: &&Held| held.packet.class == Class::Standard && held.ready <= now;
+            let bytes = self.queue.0.iter().filter(is_waiting).map(|held| held.packet.payload.len() + PACKET_HEADER_BYTES);
+            self.radio.load = self.airtime.load(now, self.airtime_of(SpreadingFactor::Sf7, 8 * bytes.sum::<usize>()));
+            Speaker::Relay(self.radio.load)
+        } else {
+            Speaker::Handset { listens: self.listens, solicits: false }
+        };
+        let frame = Frame { site: self.site, speaker, report: None, acks: Vec::new(), entries: Vec::new() };
+        Draft { bits: frame.bits(&self.atlas), frame, sf, channel, packets: Vec::new(), class }
+    }
+
+    fn airtime_of(&self, sf: SpreadingFactor, bits: usize) -> Duration {
+        self.atlas.band().time_on_air(sf, bits.div_ceil(8))
+    }
+
+    /// Whether a class may spend this much now. If not, the node is woken when it might.
+    fn can_afford(&mut self, now: Time, headroom: Duration, class: Class, airtime: Duration) -> bool {
+        let short = (airtime + self.airtime.reserve(now, class)).saturating_sub(headroom);
+        if !short.is_zero() {
+            self.radio.wake_by(now + self.airtime.time_to_earn(short).clamp(CANDIDATE_SLOT, BACKPRESSURE_WAIT / 4));
+        }
+        short.is_zero()
+    }
+
+    /// The frame that this node would send now. If there is none, it has noted when to look again.
+    fn draft(&mut self, now: Time) -> Option<Draft> {
+        self.acks.expire(now);
+        let ack = self.acks.most_urgent().copied();
+        let (beacon_due, beacon_sf) = self.next_beacon();
+        let hold = if self.is_relay() { self.radio.load.hold() } else { Duration::ZERO };
+        let (mut waiting_bytes, mut is_due) = (0, false);
+        let mut wake = ack.map_or(Time::NEVER, |ack| ack.due).min(beacon_due);
+        is_due |= wake <= now;
+        wake = [ack.map(|ack| ack.due), Some(beacon_due)].into_iter().flatten().filter(|&at| at > now).min().unwrap_or(Time::NEVER);
+        let mut is_packet_due = false;
+        for held in &self.queue.0 {
+            let due = match held.packet.class {
+                Class::Expedited => held.ready,
+                Class::Standard => held.ready.max(held.since + hold),
+                Class::Bulk => held.ready.max(held.since + hold * 4),
+            };
+            waiting_bytes += if held.ready <= now { held.packet.payload.len() + PACKET_HEADER_BYTES } else { 0 };
+            is_packet_due |= due <= now && held.flight.is_none();
+            wake = wake.min(held.expires).min(if due > now || held.flight.is_some() { due } else { Time::NEVER });
+        }
+        if wake < Time::NEVER {
+            self.radio.wake_by(wake);
+        }
+        is_packet_due |= waiting_bytes > self.atlas.payload_bytes_max;
+        if !is_due && !is_packet_due {
+            return None;
+        }
+
+        let headroom = self.airtime.headroom(now);
+        let ack = ack.filter(|ack| ack.due <= now);
+        let mut draft = None;
+        // An expedited packet leads, and then an ack that is due. Packets ride on either.
+        let first = self.queue.0.iter().find(|held| held.ready <= now && held.flight.is_none());
+        if is_packet_due && (ack.is_none() || first.is_some_and(|held| held.packet.class == Class::Expedited)) {
+            self.add_packets(now, headroom, &mut draft);
+        }
+        if draft.is_none()
+            && let Some(ack) = ack
+            && self.can_afford(now, headroom, Class::Expedited, self.airtime_of(ack.sf, 8 * 16))
+        {
+            draft = Some(self.empty_draft(now, ack.sf, ack.channel, Class::Expedited));
+            draft.as_mut()?.bits += 8 * 3;
+            self.add_packets(now, headroom, &mut draft);
+        }
+        if draft.is_none()
+            && beacon_due <= now
+            && self.can_afford(now, headroom, Class::Expedited, self.airtime_of(beacon_sf, 8 * if self.is_relay() { 40 } else { 8 }))
+        {
+            let mut beacon = self.empty_draft(now, beacon_sf, Some(channels::COMMON), Class::Expedited);
+            match &mut beacon.frame.speaker {
+                Speaker::Handset { listens, solicits } => (*listens, *solicits) = (beacon_sf, true),
+                Speaker::Relay(_) => beacon.frame.report = Some(self.report(now)),
+            }
+            draft = Some(beacon);
+        }
+        draft
+    }
+
+    /// Adds the packets that fit, in the order of the queue. The first starts the draft if there is none yet.
+    fn add_packets(&mut self, now: Time, headroom: Duration, draft: &mut Option<Draft>) {
+        let (bits_max, mut tried) = (8 * self.atlas.band().max_frame_bytes, 0);
+        let acks_bits = 24 * self.acks.iter().filter(|owed| owed.sendings == 0).count().min(8);
+        for index in 0..self.queue.0.len() {
+            let held = &self.queue.0[index];
+            let (class, least_bits) = (held.packet.class, 8 * (held.packet.payload.len() + PACKET_HEADER_BYTES));
+            let bits = draft.as_ref().map_or(0, |draft| draft.bits + acks_bits);
+            // A handset that has to be on another channel soon keeps what can wait.
+            let is_engaged = matches!(self.channel, Channel::Rendezvous(_)) && held.way == Way::Routed && class != Class::Expedited;
+            if held.ready > now || held.flight.is_some() || is_engaged {
+                continue;
+            }
+            tried += usize::from(draft.is_some());
+            if bits > 0 && bits + least_bits > bits_max {
+                continue;
+            }
+            // A relay that is short of airtime saves up for a full frame, since each frame has its fixed cost.
+            let wanted = if draft.is_none() && self.is_relay() && class != Class::Expedited { bits_max } else { bits + least_bits };
+            let sf = draft.as_ref().map_or(SpreadingFactor::Sf7, |draft| draft.sf);
+            if tried > RIDERS_TRIED_MAX || !self.can_afford(now, headroom, class, self.airtime_of(sf, wanted)) {
+                return;
+            }
+            let Some((entry, route, sf, channel)) = self.next_hop(now, index) else { continue };
+            let is_first = draft.is_none();
+            let it = draft.get_or_insert_with(|| self.empty_draft(now, sf, channel, class));
+            let bits = it.bits + entry.bits(&self.atlas);
+            // What can wait does not draw an expedited packet onto the busier common channel.
+            let may_pin = class == Class::Expedited || it.frame.class() != Some(Class::Expedited);
+            let fits = sf == it.sf
+                && match (channel, it.channel) {
+                    (Some(_), None) => may_pin,
+                    (Some(wanted), Some(chosen)) => wanted == chosen,
+                    (None, chosen) => chosen.is_none_or(|chosen| chosen == channels::COMMON && self.is_relay()),
+                }
+                && it.frame.entries.iter().all(|other| other.packet != entry.packet);
+            if fits && bits <= bits_max && self.can_afford(now, headroom, class, self.airtime_of(sf, bits)) {
+                (it.bits, it.channel, it.class) = (bits, it.channel.or(channel), it.class.min(class));
+                it.frame.entries.push(entry);
+                it.packets.push((index, route));
+            } else if is_first {
+                *draft = None;
+                return;
+            }
+        }
+    }
+
+    /// How a packet is to be sent: its entry, route, spreading factor and channel. One that has no way on rests.
+    fn next_hop(&mut self, now: Time, index: usize) -> Option<(Entry, Option<Route>, SpreadingFactor, Option<u8>)> {
+        if let Some(spot) = self.better_place(now, &self.queue.0[index].packet).filter(|_| self.queue.0[index].way == Way::Routed) {
+            self.queue.0[index].redirect(now, spot);
+        }
+        let held = &self.queue.0[index];
+        let repeaters = held.copy_to.map(|ward| self.router(now).repeaters(ward)).unwrap_or_default();
+        let repeaters_channel = (!repeaters.is_empty()).then_some(channels::COMMON);
+        let mut entry = Entry { packet: held.packet.clone(), candidates: Vec::new(), repeaters };
+        entry.packet.congestion = self.mark(now, &entry.packet);
+        if let Way::Broadcast(channel, sf) = held.way {
+            return Some((entry, None, sf, channel.or(repeaters_channel)));
+        }
+        let Some(route) = self.route(now, held) else {
+            let rest = if held.packet.class == Class::Expedited { CANDIDATE_SLOT * 4 } else { BACKPRESSURE_WAIT };
+            self.queue.0[index].ready = now + rest.mul_f32(self.dice.random_range(0.5..1.5));
+            self.radio.wake_by(self.queue.0[index].ready);
+            return None;
+        };
+        let first = route.candidates[0];
+        let is_last_hop = first == self.site && held.packet.destination.spot() == Some(first);
+        let channel = match self.atlas.is_relay(first) {
+            true => repeaters_channel,
+            // At a market the recipient may be listening for certificates.
+            false if is_last_hop && self.is_at_market() && held.tries % 2 == 1 => Some(channels::number(&self.atlas, Channel::Trade)),
+            false => Some(channels::COMMON),
+        };
+        entry.candidates.clone_from(&route.candidates);
+        let sf = route.sf;
+        Some((entry, Some(route), sf, channel))
+    }
+
+    /// `None` if there is none, or if backpressure keeps the packet here for now.
+    fn route(&self, now: Time, held: &Held) -> Option<Route> {
+        let (packet, is_own) = (&held.packet, held.came_from.is_none());
+        let goals = self.goals(packet.destination);
+        let within_crowd = Route {
+            candidates: [self.site].into(),
+            sf: self.listens,
+            chance: 1.0,
+            goal: self.site,
+            level: 0,
+            congestion: 0.0,
+            delay_s: 0.0,
+        };
+        if goals.contains(&self.site) {
+            return (!self.is_relay()).then_some(within_crowd);
+        }
+        let (plane, came_from) = (held.id >> 8, held.came_from.map(|(site, _)| site));
+        let mut route = self.router(now).route(&Request { goals: &goals, class: packet.class, plane, came_from })?;
+        let first = route.candidates[0];
+        let is_held_back = match packet.class {
+            _ if packet.port == Port::Location => false,
+            Class::Expedited => false,
+            Class::Standard if is_own && route.level >= harrow_base::knob(11, STANDARD_LEVEL_MAX as f32) as u8 => true,
+            Class::Bulk if is_own && route.level >= harrow_base::knob(12, BULK_LEVEL_MAX as f32) as u8 => true,
+            _ => self.view.load(now, first).is_some_and(|load| load.level == HOP_LEVEL_MAX),
+        };
+        if is_held_back {
+            return None;
+        }
+        if is_own && self.channel != Channel::Common && held.tries < HANDOVER_TRIES {
+            return Some(within_crowd);
+        }
+        // Each second miss buys some more margin, and a handset's each miss.
+        if self.atlas.is_relay(first) {
+            let misses = held.tries % crate::params::TRIES_PER_ROUND;
+            let steps = if self.is_relay() { misses / 3 } else { misses };
+            route.sf = SpreadingFactor::from_number(route.sf as u8 + steps as u8).unwrap_or(SpreadingFactor::Sf10);
+        }
+        Some(route)
+    }
+
+    fn choose_tuning(&mut self, draft: &Draft) -> Tuning {
+        let sf = draft.sf;
+        // An ack for a handset rides if the frame can as well go on the common channel.
+        let for_ack = self.acks.iter().find(|owed| owed.sendings == 0 && owed.sf == sf && owed.channel.is_some());
+        let channel = draft.channel.or(for_ack.filter(|_| self.is_relay()).and_then(|owed| owed.channel));
+        let channel = channel.or(self.access.tuning().filter(|it| it.sf == sf && it.channel != channels::COMMON).map(|it| it.channel));
+        let channel = channel.unwrap_or_else(|| {
+            let named = draft.frame.entries.iter().find_map(|entry| entry.candidates.first().copied());
+            let to = named.or(self.acks.most_urgent().map(|owed| owed.to)).unwrap_or(self.site);
+            channels::for_relay(&self.atlas, self.site, to, sf as usize - SpreadingFactor::Sf7 as usize, &mut self.dice)
+        });
+        Tuning { channel, sf }
+    }
+
+    fn add_acks_and_report(&mut self, now: Time, draft: &mut Draft, tuning: Tuning) {
+        let (headroom, bits_max) = (self.airtime.headroom(now), 8 * self.atlas.band().max_frame_bytes);
+        let fits = |network: &Self, frame: &Frame| {
+            let bits = frame.bits(&network.atlas);
+            bits <= bits_max && network.airtime_of(tuning.sf, bits) <= headroom
+        };
+        let mut owed: Vec<_> = self.acks.iter().filter(|owed| owed.rides_on(tuning)).collect();
+        owed.sort_by_key(|owed| (owed.sendings, owed.due));
+        for owed in owed {
+            draft.frame.acks.push(owed.ack);
+            if !fits(self, &draft.frame) {
+                draft.frame.acks.pop();
+                break;
+            }
+        }
+        let is_heard_by_all = tuning == Tuning { channel: channels::COMMON, sf: SpreadingFactor::Sf7 };
+        if draft.frame.report.is_none() && is_heard_by_all && self.is_report_due(now) {
+            draft.frame.report = Some(self.report(now));
+            if !fits(self, &draft.frame) {
+                draft.frame.report = None;
+            }
+        }
+    }
+
+    /// Pays for the frame, and starts to wait for its acks.
+    fn commit(&mut self, now: Time, draft: Draft, tuning: Tuning) -> Command {
+        let Draft { frame, packets, .. } = draft;
+        let bytes = frame.seal(&self.atlas);
+        let airtime = self.atlas.band().time_on_air(tuning.sf, bytes.len());
+        let ends = now + radio::TURNAROUND + airtime;
+        let mut purposes = Vec::from([(Purpose::Acks, 2 * frame.acks.len() as u16)]);
+        let (mut expedited_bytes, mut sent_once) = (0, Vec::new());
+        for (index, route) in packets {
+            let held = &self.queue.0[index];
+            let weight = (held.packet.payload.len() + PACKET_HEADER_BYTES) as u16;
+            purposes.push((if held.tries > 0 { Purpose::Retries } else { held.purpose }, weight));
+            expedited_bytes += if held.packet.class == Class::Expedited { weight } else { 0 };
+            crate::debug_sent(self, now, held, &route, tuning, airtime, weight, bytes.len());
+            let Some(route) = route else {
+                sent_once.push(index);
+                continue;
+            };
+            let timeout = self.ack_timeout(now, held, &route);
+            let overdue = ends + timeout.mul_f32(self.dice.random_range(1.0..1.3));
+            if !self.is_relay() {
+                let listens = if self.atlas.is_relay(route.candidates[0]) { self.common_tuning() } else { tuning };
+                self.radio.ack_window = Some((listens, overdue));
+            }
+            let held = &mut self.queue.0[index];
+            let ack = AckId::of(held.id, self.site, held.packet.detours);
+            held.sent.retain(|&other| other != ack);
+            held.sent.push(ack);
+            (held.tries, held.ready, held.flight, held.copy_to) = (held.tries + 1, overdue, Some(route), None);
+        }
+        sent_once.into_iter().rev().for_each(|index| _ = self.queue.0.remove(index));
+        let next_ack = if self.is_relay() { self.radio.load.hold() } else { CANDIDATE_SLOT.mul_f32(self.dice.random()) };
+        self.acks.note_sent(tuning, &frame.acks, ends + next_ack);
+        if frame.report.is_some() {
+            purposes.push((Purpose::Upkeep, 24));
+            self.note_reported(now);
+        }
+        if let Speaker::Handset { solicits: true, .. } = frame.speaker {
+            purposes.push((Purpose::Upkeep, 8));
+            self.note_solicited(ends, tuning.sf);
+        }
+        purposes.retain(|&(_, weight)| weight > 0);
+        if frame.entries.is_empty() && self.is_relay() { harrow_base::count(if frame.acks.is_empty() { "relay beacon frames" } else { "relay ack frames" }, tuning.sf as u32, airtime.as_secs_f64()); }
+        let weights: u16 = purposes.iter().map(|&(_, weight)| weight).sum();
+        self.airtime.spend(now, airtime, f32::from(expedited_bytes) / f32::from(weights.max(1)));
+        self.radio.busy_with = Some(Task::Sending);
+        Command::Send(radio::Frame { tuning, bytes, purposes })
+    }
+}
