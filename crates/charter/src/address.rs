@@ -86,6 +86,15 @@ impl Congestion {
     }
 }
 
+/// What a node knows of its path to an address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Path {
+    /// One way, for an expedited parcel.
+    pub delay: Duration,
+    /// The worst among the relays on it that this node has news of.
+    pub congestion: Congestion,
+}
+
 /// Names a parcel while it is still in its sender's queue. It never goes on the air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(pub u64);

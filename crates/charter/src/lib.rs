@@ -18,7 +18,7 @@ pub mod stewardship;
 mod survey;
 pub mod wards;
 
-pub use address::{Address, Channel, Class, Congestion, Key, Parcel};
+pub use address::{Address, Channel, Class, Congestion, Key, Parcel, Path};
 pub use amount::Amount;
 pub use capacity::{Counts, Numbering};
 pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};

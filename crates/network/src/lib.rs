@@ -31,7 +31,7 @@ use alloc::vec::Vec;
 pub use atlas::Atlas;
 use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_charter::{Address, Channel, Class, Congestion, HandsetId, Key, MemberId, Parcel, RelayId, SiteId};
+use harrow_charter::{Address, Channel, Class, Congestion, HandsetId, Key, MemberId, Parcel, Path, RelayId, SiteId};
 pub use link::duty::Duty;
 use rand::Rng;
 
@@ -74,20 +74,13 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A parcel for this node. `from` is only a claim.
-    Arrived { port: Port, from: Address, congestion: Congestion, bytes: Vec<u8> },
+    Arrived { port: Port, from: Address, class: Class, congestion: Congestion, bytes: Vec<u8> },
     /// Relays only: a parcel of the payments port that was heard on its way to someone else.
     Overheard { from: Address, bytes: Vec<u8> },
+    /// A broadcast with this key has gone on the air.
+    Sent(Key),
     /// A parcel of this node's own that no next hop took before its deadline.
     Stranded { port: Port, parcel: Parcel },
-}
-
-/// What a node knows of its path to an address.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Path {
-    /// One way, for an expedited parcel.
-    pub delay: Duration,
-    /// The worst among the relays on it that this node has news of.
-    pub congestion: Congestion,
 }
 
 /// One node's link and network layers.
@@ -208,9 +201,9 @@ impl Network {
         self.view.usual_load(now).share()
     }
 
-    /// The airtime that this node could spend at once.
-    pub fn headroom(&self, now: Time) -> Duration {
-        self.airtime.headroom(now)
+    /// How long it takes this node to earn back all that it could spend at once.
+    pub fn airtime_debt(&self, now: Time) -> Duration {
+        self.airtime.debt(now)
     }
 
     /// The share of its budget that this radio has used in the last window, and how many packets wait.

@@ -180,7 +180,7 @@ impl Network {
         };
         self.events.push_back(match self.is_relay() {
             true => Event::Overheard { from, bytes },
-            false => Event::Arrived { port: packet.port, from, congestion: packet.congestion, bytes },
+            false => Event::Arrived { port: packet.port, from, class: packet.class, congestion: packet.congestion, bytes },
         });
         true
     }
@@ -234,7 +234,7 @@ impl Network {
             self.directory.learn(now, handset, spot);
         }
         let (port, from, congestion) = (packet.port, address_of(packet.source), self.mark(now, packet));
-        self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived { port, from, congestion, bytes }));
+        self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived { port, from, class: packet.class, congestion, bytes }));
     }
 
     /// Explicit congestion notification: a relay raises the mark to its own level.

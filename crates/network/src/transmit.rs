@@ -415,6 +415,7 @@ impl Network {
             crate::debug_sent(self, now, held, &route, tuning, airtime, weight, bytes.len());
             let Some(route) = route else {
                 sent_once.push(index);
+                self.events.extend(held.key.map(crate::Event::Sent));
                 continue;
             };
             let timeout = self.ack_timeout(now, held, &route);

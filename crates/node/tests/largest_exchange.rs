@@ -11,7 +11,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{
     Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Relay, RelayId,
-    Site, SiteId, Survey, Urgency, Ward, WardId,
+    Site, SiteId, Survey, Class, Ward, WardId,
 };
 use harrow_ledger::message::{
     Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Ticket, Trip, Want,
@@ -22,9 +22,9 @@ use harrow_ledger::papers::{
 };
 use harrow_ledger::proposal::Report;
 use harrow_ledger::rules::Lock;
-use harrow_mesh::airtime::Scarcity;
-use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
-use harrow_mesh::{Atlas, Port};
+use harrow_network::airtime::Scarcity;
+use harrow_network::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
+use harrow_network::{Atlas, Port};
 
 /// Beyond sixteen bits, and each with a handset of their own.
 const MEMBERS: usize = 66_000;
@@ -219,7 +219,7 @@ fn every_kind_of_speaker_can_send_a_frame_between_the_last_of_every_kind_of_end(
     for (speaker, hop) in speakers.into_iter().flat_map(|speaker| hops.map(|hop| (speaker, hop))) {
         for (from, to) in senders.into_iter().chain(others).flat_map(|to| senders.map(|from| (from, to))) {
             let piece =
-                Piece { avoid: vec![RELAY], ..Piece::new(Port::Post, Urgency::Text, from, to, vec![7; 160]) };
+                Piece { avoid: vec![RELAY], ..Piece::new(Port::Post, Class::Standard, from, to, vec![7; 160]) };
             let body = Body { pieces: vec![(hop, piece)], ..Body::default() };
             let (bytes, _) = wire::seal(&atlas, NOW, speaker, &body);
             let opened = wire::open(&atlas, NOW, &bytes).unwrap();

@@ -6,7 +6,7 @@ use harrow_base::Time;
 use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
+use harrow_charter::{Address, Charter, MemberId, Parcel, Class};
 
 use crate::Effects;
 use crate::compress::{compress, expand};
@@ -44,11 +44,11 @@ struct Envelope {
 }
 
 impl Envelope {
-    fn parcel(&self, message: &Message, body: &[u8], urgency: Urgency, purpose: Purpose) -> Parcel {
+    fn parcel(&self, message: &Message, body: &[u8], class: Class, purpose: Purpose) -> Parcel {
         let mut out = self.names.clone();
         message.emit(&mut out);
         self.saying.close(message, body, &mut out);
-        Parcel { to: self.to, urgency, purpose, bytes: out.finish() }
+        Parcel::new(self.to, class, purpose, out.finish())
     }
 }
 
@@ -145,7 +145,7 @@ impl Conversation {
 
     /// Sends a challenge or a proof. A text is waiting on either.
     pub fn say(&self, message: &Message, effects: &mut Effects) {
-        effects.parcels.push(self.envelope.parcel(message, &[], Urgency::Text, Purpose::Upkeep));
+        effects.parcels.push(self.envelope.parcel(message, &[], Class::Standard, Purpose::Upkeep));
     }
 
     pub fn send_what_is_due(&mut self, now: Time, effects: &mut Effects) {
@@ -157,15 +157,15 @@ impl Conversation {
                 (None, Purpose::Retries)
             };
             let message = Message::Text { at: text.at, ack };
-            let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
+            let parcel = self.envelope.parcel(&message, &compress(text.body), Class::Standard, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }
-        if let Some((probe, urgency)) = self.outgoing.poll_probe(now) {
-            effects.parcels.push(self.envelope.parcel(&probe, &[], urgency, Purpose::Retries));
+        if let Some((probe, class)) = self.outgoing.poll_probe(now) {
+            effects.parcels.push(self.envelope.parcel(&probe, &[], class, Purpose::Retries));
         }
-        if let Some((answer, urgency)) = self.incoming.poll_message(now) {
-            effects.parcels.push(self.envelope.parcel(&answer, &[], urgency, Purpose::Acks));
+        if let Some((answer, class)) = self.incoming.poll_message(now) {
+            effects.parcels.push(self.envelope.parcel(&answer, &[], class, Purpose::Acks));
         }
     }
 

@@ -63,6 +63,10 @@ impl Airtime {
         airtime.div_f32(self.duty.even_share())
     }
 
+    pub fn debt(&self, now: Time) -> Duration {
+        self.time_to_earn(self.duty.burst().saturating_sub(self.headroom(now)))
+    }
+
     /// The share of the last window's budget that has been spent.
     pub fn spent(&self, now: Time) -> f32 {
         self.duty.pace(now, 1.0)

@@ -1,7 +1,7 @@
 //! What a purse signs at its open number, and at those that follow.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Urgency};
+use harrow_charter::{Address, Channel, Class};
 use rand::Rng;
 
 use super::Purse;
@@ -16,6 +16,9 @@ use crate::wallet::payments::Keyed;
 /// Behind a payment that is stuck, the next is often the same one again. For this long it is left unsigned, and so can
 /// surely be released.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
+
+/// A link that has not left by then is left to the delivery.
+const LINK_DEADLINE: Duration = Duration::from_secs(30);
 
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn) {
@@ -51,8 +54,11 @@ impl Purse {
         if let Some(link) =
             purchase.memo().and_then(|memo| SaleLink::make(&order, &memo, &self.secret, turn.charter))
         {
-            let payee = Address::InEarshot(turn.charter.member(purchase.payee).handset);
-            turn.send(payee, Urgency::Payment, &Message::Link { order, link, wants_receipt: false });
+            let (to, class) = match turn.carrier.is_at_market() {
+                true => (Address::Broadcast(Channel::Trade), Class::Bulk),
+                false => (Address::Handset(turn.charter.member(purchase.payee).handset), Class::Standard),
+            };
+            turn.send(to, class, &Message::Link { order, link, wants_receipt: false }).deadline = Some(LINK_DEADLINE);
         }
     }
 
