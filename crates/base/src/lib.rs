@@ -36,6 +36,7 @@ pub fn knob(index: usize, default: f32) -> f32 {
         bits => f32::from_bits(bits),
     }
 }
+pub static NOW: core::sync::atomic::AtomicU64 = core::sync::atomic::AtomicU64::new(0);
 pub static TRACE: core::sync::atomic::AtomicBool = core::sync::atomic::AtomicBool::new(false);
 pub extern crate std;
 pub static COUNTS: std::sync::Mutex<alloc::collections::BTreeMap<(&'static str, u32), (u64, f64)>> = std::sync::Mutex::new(alloc::collections::BTreeMap::new());
@@ -47,5 +48,6 @@ pub fn count(name: &'static str, sub: u32, value: f64) {
 }
 #[macro_export]
 macro_rules! trace {
-    ($($arg:tt)*) => { if $crate::TRACE.load(core::sync::atomic::Ordering::Relaxed) { $crate::std::println!($($arg)*) } };
+    ($($arg:tt)*) => { if $crate::TRACE.load(core::sync::atomic::Ordering::Relaxed) { $crate::std::print!("{:.2} ", $crate::NOW.load(core::sync::atomic::Ordering::Relaxed) as f64 / 1e6); $crate::std::println!($($arg)*) } };
 }
+pub static TAKEN: std::sync::Mutex<alloc::collections::BTreeSet<(u64, u16)>> = std::sync::Mutex::new(alloc::collections::BTreeSet::new());

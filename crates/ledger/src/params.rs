@@ -25,12 +25,12 @@ pub const RETRY_WAIT_MAX: Duration = secs(2400);
 // The batch interval, in `wallet/pacing.rs`.
 
 /// How long a lone order waits for company when the busiest relay on its path is half used by payments.
-pub const PATIENCE_AT_HALF: Duration = secs(45);
+pub const PATIENCE_AT_HALF: Duration = secs(100);
 /// It grows as this power of the congestion, up to the most.
-pub const PATIENCE_POWER: f32 = 4.0;
+pub const PATIENCE_POWER: f32 = 3.0;
 pub const PATIENCE_MAX: Duration = secs(900);
 /// The least at a market. Trade there starts faster than its congestion can be measured.
-pub const MARKET_PATIENCE_MIN: Duration = secs(30);
+pub const MARKET_PATIENCE_MIN: Duration = secs(120);
 /// With less patience than this it is not worth looking for an aggregator.
 pub const PATIENCE_USEFUL: Duration = secs(4);
 /// The weight of each reply's congestion mark, and how long what was learnt takes to fade.
@@ -68,7 +68,5 @@ pub const ASK_NEARBY: Backoff = Backoff::secs(4, 60);
 pub const ASKS_NEARBY: u32 = 6;
 /// From an objection, or an order's lease running out, to the next try.
 pub const REORDER: Backoff = Backoff::secs(2, 900);
-/// A handset leaves the trade channel when it has heard no trade for this long.
-pub const TRADE_SILENCE: Duration = secs(45);
 /// One that has been paid at a market is taken to be a stall for this long.
 pub const STALL_MEMORY: Duration = secs(3 * 3600);

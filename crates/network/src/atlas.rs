@@ -4,7 +4,9 @@
 //! It hears a faint frame far more often than one handset would, because each has its own luck with fading,
 //! and its airtime is plentiful.
 
+use alloc::collections::BinaryHeap;
 use alloc::sync::Arc;
+use core::cmp::Reverse;
 use alloc::vec;
 use alloc::vec::Vec;
 
@@ -12,7 +14,7 @@ use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::{Charter, HandsetId, RelayId, SiteId};
 
 use crate::link::hop::{Hop, Radios};
-use crate::params::REPORTED_RELAYS;
+use crate::params::{EXPEDITED_DELAY_PRICE, REPORTED_RELAYS};
 use crate::wire::{self, FrameKey};
 
 /// What a link that the survey did not find counts as.
@@ -26,12 +28,18 @@ const MARKET_LISTENERS: f32 = 30.0;
 /// A smaller crowd is too often away to be routed through.
 const TRANSIT_LISTENERS_MIN: f32 = 4.0;
 
+/// A long link that happens to be good would put its near end below all its neighbours, with no other way down. So
+/// rank falls at least this much for each kilometre.
+const DISTANCE_PER_KM: f32 = 0.12;
+
 /// What every node works out from the charter alone. Nodes in one process can share it.
 pub struct Atlas {
     charter: Arc<Charter>,
     sites: Vec<Site>,
     /// The surveyed SNR of each link, by sender and then receiver.
     snr_db: Vec<f32>,
+    /// What it costs an idle network to get from each site to each, by goal and then start.
+    distances: Vec<f32>,
     /// For each handset, its place among the residents of its spot.
     ranks: Vec<u32>,
     pub(crate) key: FrameKey,
@@ -57,6 +65,7 @@ impl Atlas {
         let mut atlas = Self {
             sites: (0..count).map(|it| Site { merged: vec![SiteId::at(it)], ..Site::default() }).collect(),
             snr_db: vec![UNHEARD_DB; count * count],
+            distances: Vec::new(),
             ranks: Vec::new(),
             key: FrameKey::new(&charter.network_key),
             payload_bytes_max: wire::payload_bytes_max(&charter),
@@ -90,7 +99,37 @@ impl Atlas {
             let entry = &mut atlas.sites[site.index()];
             (entry.hops_in, entry.reported, entry.nearest_market) = (hops_in, reported, nearest_market);
         }
+        atlas.distances = (0..count).flat_map(|goal| atlas.distances_to(SiteId::at(goal))).collect();
         atlas
+    }
+
+    fn distances_to(&self, goal: SiteId) -> Vec<f32> {
+        let price = |site| self.radios(site, SpreadingFactor::Sf7).idle_price();
+        let mut distances = vec![f32::MAX; self.sites.len()];
+        distances[goal.index()] = 0.0;
+        let mut frontier = BinaryHeap::from([Reverse((0, goal))]);
+        while let Some(Reverse((bits, site))) = frontier.pop() {
+            if f32::from_bits(bits) > distances[site.index()] || site != goal && !self.is_transit(site) {
+                continue;
+            }
+            for (from, hop) in self.hops_into(site) {
+                let km = self.km(*from, site);
+                let cost = hop.cost(price(*from), price(site), EXPEDITED_DELAY_PRICE).max(harrow_base::knob(15, DISTANCE_PER_KM) * km);
+                let distance = f32::from_bits(bits) + cost;
+                if distance < distances[from.index()] {
+                    distances[from.index()] = distance;
+                    frontier.push(Reverse((distance.to_bits(), *from)));
+                }
+            }
+        }
+        distances
+    }
+
+    /// A site's routing rank for these goals. It comes from the survey alone, so all nodes agree on it, and a
+    /// packet that only moves to lower ranks cannot loop.
+    pub(crate) fn rank_for(&self, site: SiteId, goals: &[SiteId]) -> f32 {
+        let distance = |goal: &SiteId| self.distances[goal.index() * self.sites.len() + site.index()];
+        goals.iter().map(distance).fold(f32::MAX, f32::min)
     }
 
     pub fn charter(&self) -> &Arc<Charter> {

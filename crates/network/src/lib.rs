@@ -98,8 +98,12 @@ pub struct Network {
     access: Access,
     acks: Acks,
     links: Estimator,
-    /// A handset's: the channel that its owner's business is on, and the spreading factor that relays reach it at.
+    /// A handset's: the channel that its owner's business is on, if any, and the one that it listens on.
+    wanted: Option<Channel>,
     channel: Channel,
+    /// When a frame from a market was last heard.
+    market_heard_at: Option<Time>,
+    /// The spreading factor that relays reach a handset at.
     listens: SpreadingFactor,
     election: Election<CrowdDuty>,
     /// Acks that go at once, without sensing: a recipient's, and an election winner's.
@@ -139,7 +143,9 @@ impl Network {
             access: Access::default(),
             acks: Acks::default(),
             links: Estimator::default(),
+            wanted: None,
             channel: Channel::Common,
+            market_heard_at: None,
             listens: SpreadingFactor::Sf7,
             election: Election::default(),
             prompt_acks: None,
@@ -169,9 +175,9 @@ impl Network {
         self.atlas = atlas;
     }
 
-    /// Handsets only: where to listen. Relays can reach a handset directly only on the common channel.
-    pub fn listen(&mut self, channel: Channel) {
-        self.channel = channel;
+    /// Handsets only: where its owner's business is. With `None` it listens wherever it is most use.
+    pub fn listen(&mut self, channel: Option<Channel>) {
+        self.wanted = channel;
     }
 
     /// Takes back the parcel with this key, if it has not left.
@@ -256,7 +262,7 @@ impl Network {
 }
 
 #[allow(clippy::too_many_arguments)]
-fn debug_sent(net: &Network, now: Time, held: &queue::Held, route: &Option<route::paths::Route>, tuning: Tuning, airtime: Duration, weight: u16, bytes: usize) {
+fn debug_sent(net: &Network, _now: Time, held: &queue::Held, route: &Option<route::paths::Route>, tuning: Tuning, airtime: Duration, weight: u16, bytes: usize) {
     let p = &held.packet;
     let share = airtime.as_secs_f64() * (f64::from(weight) / (bytes as f64 - 6.0).max(1.0)).min(1.0);
     if net.is_relay() {
@@ -271,6 +277,21 @@ fn debug_sent(net: &Network, now: Time, held: &queue::Held, route: &Option<route
         };
         let sub = if p.port == Port::Payments { p.class as u32 * 100 + p.payload.first().map_or(0, |b| harrow_base::bits::Reader::new(&[*b, *p.payload.get(1).unwrap_or(&0)]).number(2).unwrap_or(99) as u32) * u32::from(p.fragment.is_none()) + 98 * u32::from(p.fragment.is_some()) } else { route.as_ref().map_or(2, |r| u32::from(!net.atlas.is_relay(r.candidates[0]))) };
         harrow_base::count(name, sub, share);
+        if let (Class::Expedited, Some(r)) = (p.class, route) { harrow_base::count("X try by taker(0 crowd,n relays)", held.tries.min(4) + 10 * if net.atlas.is_relay(r.candidates[0]) { r.candidates.len() as u32 } else { 0 }, share); }
     }
-    harrow_base::trace!("{:.2} {:?}@{} tx {:06x} {:?} {:?} k{} {:?}->{:?} d{} len{} try{} ch{} {:?} via {:?} c{}", now.as_secs_f64(), net.role, net.site.0, held.id >> 40, p.port, p.class, harrow_base::bits::Reader::new(&p.payload).number(2).unwrap_or(99), p.source, p.destination, p.detours, p.payload.len(), held.tries, tuning.channel, tuning.sf, route.as_ref().map(|r| r.candidates.iter().map(|s| s.0).collect::<Vec<_>>()), p.congestion.0);
+    harrow_base::trace!("{:?}@{} tx {:06x} {:?} {:?} k{} {:?}->{:?} d{} len{} try{} ch{} {:?} via {:?} c{}", net.role, net.site.0, held.id >> 40, p.port, p.class, harrow_base::bits::Reader::new(&p.payload).number(2).unwrap_or(99), p.source, p.destination, p.detours, p.payload.len(), held.tries, tuning.channel, tuning.sf, route.as_ref().map(|r| r.candidates.iter().map(|s| s.0).collect::<Vec<_>>()), p.congestion.0);
+}
+
+fn debug_hop(atlas: &Atlas, own: SiteId, held: &queue::Held, route: &route::paths::Route, is_acked: bool) {
+    let was_taken = harrow_base::TAKEN.lock().unwrap().remove(&(held.id, own.0));
+    if held.tries != 1 { return; }
+    let to = route.candidates[0];
+    let is_last = held.packet.destination.spot() == Some(to);
+    let names = if held.packet.class == Class::Expedited {
+        ["H E r>r", "H E r>c", "H E r>market", "H E r>last", "H E c>r", "H E market>r", "H E c>c", "H E local"] } else {
+        ["H S r>r", "H S r>c", "H S r>market", "H S r>last", "H S c>r", "H S market>r", "H S c>c", "H S local"] };
+    let name = match (atlas.is_relay(own), atlas.is_relay(to)) {
+        (true, true) => 0, (true, false) if atlas.is_market(to) => 2, (true, false) if is_last => 3, (true, false) => 1,
+        (false, true) if atlas.is_market(own) => 5, (false, true) => 4, _ if own == to => 7, _ => 6 };
+    harrow_base::count(names[name], if is_acked { 0 } else if was_taken { 1 } else { 2 }, route.chance.into());
 }

@@ -27,6 +27,9 @@ pub const WINDOW_GROWTH: f32 = 1.4;
 /// How many slots a crowd's election has.
 pub const ELECTION_SLOTS: u32 = 48;
 
+/// A handset leaves the trade channel when it has heard no market for this long. That is how it finds that it has gone home.
+pub const MARKET_SILENCE: Duration = secs(40);
+
 // Acknowledgements and retries on one hop.
 
 /// How long each forwarding candidate has to be heard before the next takes over: a full frame, and a little.
@@ -34,14 +37,15 @@ pub const CANDIDATE_SLOT: Duration = millis(450);
 /// How long an idle and a fully loaded relay hold an ack or a standard packet, so that it shares a frame.
 pub const HOLD_MIN: Duration = millis(200);
 pub const HOLD_MAX: Duration = secs(30);
-/// A packet is tried this often in quick succession. After each such round it rests.
-pub const TRIES_PER_ROUND: u32 = 4;
-/// The first rest. Each is `REST_GROWTH` times the last.
-pub const REST_MIN: Duration = secs(15);
+/// A packet is tried this often in quick succession. After that it rests before each try, twice as long each time.
+pub const QUICK_TRIES: u32 = 4;
+pub const REST_MIN: Duration = secs(10);
 pub const REST_MAX: Duration = minutes(30);
-pub const REST_GROWTH: u32 = 3;
 /// How long one node keeps an expedited packet. Its sender has tried again by then.
 pub const EXPEDITED_LIFETIME: Duration = secs(90);
+/// An expedited packet that wanders, or is not acked, is given up. Copies of it would cost more than a retry.
+pub const EXPEDITED_DETOURS_MAX: u8 = 5;
+pub const EXPEDITED_TRIES_MAX: u32 = 6;
 /// How long one node keeps any other packet.
 pub const CUSTODY_LIFETIME: Duration = minutes(12 * 60);
 /// How long a node knows a packet again, which outlasts the last hop's retries.
@@ -51,6 +55,8 @@ pub const BACKPRESSURE_WAIT: Duration = secs(60);
 
 // Sharing a relay's airtime.
 
+/// What only acks may spend. A relay that cannot ack has its neighbours send everything again.
+pub const ACK_RESERVE: Duration = millis(400);
 /// What only expedited packets may spend: the least, and the most once they use `RESERVE_FULL_PACE` of the budget.
 pub const RESERVE_MIN: Duration = secs(2);
 pub const RESERVE_MAX: Duration = secs(8);

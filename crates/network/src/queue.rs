@@ -37,6 +37,7 @@ pub struct Held {
     pub sent: Vec<AckId>,
     /// The latest try, while its ack is awaited.
     pub flight: Option<Route>,
+    pub last_route: Option<Route>,
     /// Its destination is only its sender's first guess.
     pub is_guess: bool,
 }
@@ -66,6 +67,7 @@ impl Held {
             tries: 0,
             sent: Vec::new(),
             flight: None,
+            last_route: None,
             is_guess: false,
         }
     }

@@ -22,7 +22,8 @@ const ACK_REPEAT_CHANCE: f32 = 0.8;
 const RELAY_TOLERANCE: f32 = 0.6;
 const HANDSET_TOLERANCE: f32 = 0.1;
 /// With less airtime than this a node leaves a packet to other candidates.
-const HEADROOM_MIN: Duration = Duration::from_millis(400);
+const HEADROOM_MIN: Duration = Duration::from_millis(800);
+const ACK_HEADROOM: Duration = Duration::from_millis(90);
 const CROWD_HEADROOM_MIN: Duration = Duration::from_secs(5);
 const OVERHEARD_REMEMBERED: usize = 64;
 
@@ -64,6 +65,9 @@ impl Network {
             return false;
         }
         let mut is_stirred = self.learn_from(now, &frame, &heard) || self.election.is_running();
+        if self.election.is_running() {
+            self.election.note_frame(now, now - self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len()));
+        }
         let listens = match frame.speaker {
             Speaker::Relay(_) => None,
             Speaker::Handset { .. } if !self.is_relay() => Some(heard.tuning),
@@ -76,7 +80,6 @@ impl Network {
         for entry in frame.entries {
             is_stirred |= self.hear_entry(now, from, entry, heard.tuning);
         }
-        self.election.restart(now);
         is_stirred
     }
 
@@ -99,6 +102,7 @@ impl Network {
         let is_goal = |end| speaker != own && (end == End::Relay(harrow_charter::RelayId(speaker.0)) || End::spot(end) == Some(speaker));
         let mut is_any = false;
         for held in self.queue.0.extract_if(.., |it| it.way == Way::Routed && has_it(it, is_goal(it.packet.destination))) {
+            if let Some(route) = &held.flight { crate::debug_hop(&self.atlas, own, &held, route, true); }
             if let Some(route) = held.flight.filter(|route| route.candidates[0] != own) {
                 // An ack from elsewhere means that a later candidate took it, unless the first's needed help.
                 let is_first = speaker == route.candidates[0] || speaker == own;
@@ -203,8 +207,7 @@ impl Network {
 
     fn is_nearer(&self, one: SiteId, other: SiteId, destination: End) -> bool {
         let goals = self.goals(destination);
-        let km = |site| goals.iter().map(|&goal| self.atlas.km(site, goal)).fold(f32::MAX, f32::min);
-        km(one) < km(other)
+        self.atlas.rank_for(one, &goals) < self.atlas.rank_for(other, &goals)
     }
 
     fn overhear(&mut self, Arrival { packet, id, .. }: &Arrival) -> bool {
@@ -220,6 +223,7 @@ impl Network {
 
     /// The packet has arrived.
     fn receive(&mut self, now: Time, arrival: &Arrival, needs_ack: bool, tuning: Tuning) {
+        harrow_base::TAKEN.lock().unwrap().insert((arrival.id, arrival.from.site.0));
         if needs_ack && self.is_relay() {
             self.owe_ack(now, arrival, 1.0);
         } else if needs_ack {
@@ -272,6 +276,7 @@ impl Network {
         };
         let is_able = || {
             self.channel == Channel::Common
+                && self.wanted.is_none()
                 && self.queue.0.first().is_none_or(|held| held.packet.class != Class::Expedited)
                 && self.airtime.headroom(now) >= CROWD_HEADROOM_MIN
                 && self.airtime.spent(now) < FORWARDING_PACE_MAX
@@ -306,18 +311,20 @@ impl Network {
 
     /// Takes custody.
     fn take(&mut self, now: Time, arrival: Arrival) {
+        harrow_base::TAKEN.lock().unwrap().insert((arrival.id, arrival.from.site.0));
         let mut packet = self.as_taken(&arrival);
         if self.is_relay() && self.goals(packet.destination).contains(&self.site) {
             return self.receive(now, &arrival, true, self.common_tuning());
         }
-        if self.queue.0.len() >= if packet.class == Class::Expedited { 2 * PACKETS_MAX } else { PACKETS_MAX } {
+        // To take a packet without acking it would have its sender make a second copy.
+        if self.airtime.headroom(now) < ACK_HEADROOM || self.queue.0.len() >= if packet.class == Class::Expedited { 2 * PACKETS_MAX } else { PACKETS_MAX } {
             return;
         }
         if self.is_relay() {
             self.owe_ack(now, &arrival, 1.0);
         }
-        if self.is_duplicate(now, &arrival) || packet.detours > Packet::DETOURS_MAX {
-            harrow_base::count("duplicate at relay/handset", u32::from(!self.is_relay()) * 10 + packet.class as u32, 0.0);
+        if self.is_duplicate(now, &arrival) || packet.detours > if packet.class == Class::Expedited { crate::params::EXPEDITED_DETOURS_MAX } else { Packet::DETOURS_MAX } {
+            harrow_base::count("duplicate at relay/handset", u32::from(!self.is_relay()) * 10 + packet.class as u32 + 100 * u32::from(!self.atlas.is_relay(arrival.from.site)), 0.0);
             return;
         }
         let has_looped = self.seen.get(now, arrival.id).is_some_and(|(_, spot)| spot == packet.destination.spot());

@@ -5,11 +5,11 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Class, SiteId};
 use rand::Rng;
 
-use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, REST_GROWTH, REST_MAX, REST_MIN, SLOT, TRIES_PER_ROUND};
+use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, REST_MAX, REST_MIN, SLOT, QUICK_TRIES};
 use crate::queue::Held;
 use crate::route::paths::Route;
-use crate::wire::{End, Load};
-use crate::{Event, Network};
+use crate::wire::{End, Load, Packet};
+use crate::{Event, Network, Port};
 
 /// From the end of a frame to its recipient's prompt ack.
 const PROMPT_ACK: Duration = Duration::from_millis(150);
@@ -18,9 +18,9 @@ const ELECTION: Duration = SLOT.saturating_mul(ELECTION_SLOTS).saturating_add(PR
 /// A handset's further acks, which may queue behind the packet's own next hop at SF10.
 const SLOW_ACK: Duration = Duration::from_millis(2500);
 /// A handset that was looked for away from home for this many rounds has most likely gone back.
-const ROUNDS_AWAY: u32 = 2;
+const ROUNDS_AWAY: u32 = 3;
 /// And after this many rounds at home, older word of its place is worth following again.
-const ROUNDS_AT_HOME: u32 = 5;
+const ROUNDS_AT_HOME: u32 = 6;
 
 impl Network {
     /// From the end of a frame to when its ack is overdue.
@@ -46,6 +46,7 @@ impl Network {
         for held in self.queue.0.extract_if(.., |held| held.expires <= now) {
             harrow_base::count("expired", held.packet.class as u32, 0.0);
             let port = held.packet.port;
+            harrow_base::trace!("{:?}@{} EXPIRED {:06x} {:?} k{} {:?} tries {} {:?}", self.role, self.site.0, held.id >> 40, held.packet.class, harrow_base::bits::Reader::new(&held.packet.payload).number(2).unwrap_or(99), held.packet.destination, held.tries, held.last_route.as_ref().map(|r| r.candidates.clone()));
             self.events.extend(held.parcel.map(|parcel| Event::Stranded { port, parcel }));
         }
         // One lost frame counts once against its link, however many packets it held.
@@ -54,11 +55,13 @@ impl Network {
             let held = &mut self.queue.0[index];
             let Some(route) = (held.ready <= now).then(|| held.flight.take()).flatten() else { continue };
             let first = route.candidates[0];
-            if first != self.site && blamed.replace(first) != Some(first) {
+            crate::debug_hop(&self.atlas, self.site, held, &route, false);
+            // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
+            let is_last_hop = held.packet.destination.spot() == Some(first);
+            if first != self.site && (!is_last_hop || held.tries > QUICK_TRIES + 1) && blamed.replace(first) != Some(first) {
                 route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
             }
-            if held.tries.is_multiple_of(TRIES_PER_ROUND) {
-                let is_last_hop = held.packet.destination.spot() == Some(first);
+            if held.tries >= QUICK_TRIES {
                 self.end_round(now, index, is_last_hop);
             }
         }
@@ -69,11 +72,23 @@ impl Network {
             self.upkeep.note_failure(now);
         }
         let held = &mut self.queue.0[index];
-        let rounds = held.tries / TRIES_PER_ROUND;
-        let rest = REST_MIN.saturating_mul(REST_GROWTH.saturating_pow(rounds - 1)).min(REST_MAX);
+        let rounds = held.tries - QUICK_TRIES;
+        let rest = REST_MIN.saturating_mul(1 << rounds.min(16)).min(REST_MAX);
         let rest = if held.packet.class == Class::Expedited { rest / 8 } else { rest };
         held.ready = now + rest.mul_f32(self.dice.random_range(1.0..1.5));
-        let End::Handset(handset, spot) = held.packet.destination else { return };
+        if held.packet.class == Class::Expedited && held.tries >= crate::params::EXPEDITED_TRIES_MAX {
+            held.expires = now;
+            return;
+        }
+        // Whoever takes it next learns that it has been trying for a while, and is as slow.
+        held.packet.detours = (held.packet.detours + u8::from(rounds > 1)).min(Packet::DETOURS_MAX / 2).max(held.packet.detours);
+        let End::Handset(handset, spot) = held.packet.destination else {
+            // Word of a move is for those who are there.
+            if is_last_hop && rounds > 0 && held.packet.port == Port::Location {
+                held.expires = now;
+            }
+            return;
+        };
         let home = self.atlas.home(handset);
         if !is_last_hop {
         } else if held.is_guess {

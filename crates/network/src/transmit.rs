@@ -9,7 +9,7 @@ use rand::Rng;
 
 use crate::link::access::Step;
 use crate::link::channels;
-use crate::params::{BACKPRESSURE_WAIT, BULK_LEVEL_MAX, CANDIDATE_SLOT, HOP_LEVEL_MAX, STANDARD_LEVEL_MAX};
+use crate::params::{BACKPRESSURE_WAIT, BULK_LEVEL_MAX, CANDIDATE_SLOT, HOP_LEVEL_MAX, QUICK_TRIES, STANDARD_LEVEL_MAX};
 use crate::queue::{Held, Way};
 use crate::route::paths::{Request, Route};
 use crate::wire::{AckId, Entry, Frame, Load, Speaker};
@@ -30,6 +30,8 @@ pub struct Radio {
     tuned_to: Option<Tuning>,
     /// Where a handset listens for an ack, and until when.
     ack_window: Option<(Tuning, Time)>,
+    /// A radio is deaf while it sends, so it sends nothing while a prompt ack may be coming.
+    listening_until: Time,
     wake: Option<Time>,
 }
 
@@ -42,7 +44,7 @@ enum Task {
 
 impl Radio {
     pub fn new(now: Time) -> Self {
-        Self { started_at: now, load: Load::default(), busy_with: None, tuned_to: None, ack_window: None, wake: Some(now) }
+        Self { started_at: now, load: Load::default(), busy_with: None, tuned_to: None, ack_window: None, listening_until: now, wake: Some(now) }
     }
 
     fn wake_by(&mut self, time: Time) {
@@ -134,6 +136,16 @@ impl Network {
         if self.is_relay() {
             return None;
         }
+        let is_lookout = matches!(self.role, crate::Role::Handset { id, .. } if channels::is_lookout(id));
+        let is_visitor = self.atlas.is_market(self.site) && !is_lookout;
+        self.channel = match self.wanted {
+            Some(Channel::Trade) if !self.hears_market(now) => Channel::Common,
+            None if is_visitor && self.hears_market(now) => Channel::Trade,
+            wanted => wanted.unwrap_or(Channel::Common),
+        };
+        if let Some(at) = self.market_heard_at.filter(|_| self.channel == Channel::Trade) {
+            self.radio.wake_by(at + crate::params::MARKET_SILENCE);
+        }
         let is_awaiting = self.queue.0.iter().any(|held| held.flight.is_some());
         self.radio.ack_window.take_if(|(_, until)| *until <= now || !is_awaiting);
         let tuning = match (self.radio.ack_window, self.channel) {
@@ -186,7 +198,12 @@ impl Network {
     fn draft(&mut self, now: Time) -> Option<Draft> {
         self.acks.expire(now);
         let ack = self.acks.most_urgent().copied();
-        let (beacon_due, beacon_sf) = self.next_beacon();
+        let is_for_market = self.owes_market_a_report(now);
+        let (beacon_due, beacon_sf) = if is_for_market { (now, SpreadingFactor::Sf7) } else { self.next_beacon() };
+        if now < self.radio.listening_until && self.queue.0.iter().any(|held| held.flight.is_some()) {
+            self.radio.wake_by(self.radio.listening_until);
+            return None;
+        }
         let hold = if self.is_relay() { self.radio.load.hold() } else { Duration::ZERO };
         let (mut waiting_bytes, mut is_due) = (0, false);
         let mut wake = ack.map_or(Time::NEVER, |ack| ack.due).min(beacon_due);
@@ -221,7 +238,7 @@ impl Network {
         }
         if draft.is_none()
             && let Some(ack) = ack
-            && self.can_afford(now, headroom, Class::Expedited, self.airtime_of(ack.sf, 8 * 16))
+            && self.can_afford(now, headroom + self.airtime.reserve(now, Class::Expedited), Class::Expedited, self.airtime_of(ack.sf, 8 * 16))
         {
             draft = Some(self.empty_draft(now, ack.sf, ack.channel, Class::Expedited));
             draft.as_mut()?.bits += 8 * 3;
@@ -231,7 +248,8 @@ impl Network {
             && beacon_due <= now
             && self.can_afford(now, headroom, Class::Expedited, self.airtime_of(beacon_sf, 8 * if self.is_relay() { 40 } else { 8 }))
         {
-            let mut beacon = self.empty_draft(now, beacon_sf, Some(channels::COMMON), Class::Expedited);
+            let channel = channels::number(&self.atlas, if is_for_market { Channel::Trade } else { Channel::Common });
+            let mut beacon = self.empty_draft(now, beacon_sf, Some(channel), Class::Expedited);
             match &mut beacon.frame.speaker {
                 Speaker::Handset { listens, solicits } => (*listens, *solicits) = (beacon_sf, true),
                 Speaker::Relay(_) => beacon.frame.report = Some(self.report(now)),
@@ -311,8 +329,12 @@ impl Network {
         let is_last_hop = first == self.site && held.packet.destination.spot() == Some(first);
         let channel = match self.atlas.is_relay(first) {
             true => repeaters_channel,
-            // At a market the recipient may be listening for certificates.
-            false if is_last_hop && self.is_at_market() && held.tries % 2 == 1 => Some(channels::number(&self.atlas, Channel::Trade)),
+            // Lookouts and a market's neighbours are on the common channel, and the rest on the trade channel.
+            false if is_last_hop && self.atlas.is_market(first) => {
+                let is_likely_trade = !matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
+                let channel = if is_likely_trade == (held.tries % 4 != 2) { Channel::Trade } else { Channel::Common };
+                Some(channels::number(&self.atlas, channel))
+            }
             false => Some(channels::COMMON),
         };
         entry.candidates.clone_from(&route.candidates);
@@ -337,7 +359,9 @@ impl Network {
             return (!self.is_relay()).then_some(within_crowd);
         }
         let (plane, came_from) = (held.id >> 8, held.came_from.map(|(site, _)| site));
-        let mut route = self.router(now).route(&Request { goals: &goals, class: packet.class, plane, came_from })?;
+        // It may be only the ack that was lost. The same candidates know the packet again, where others would double it.
+        let last = held.last_route.clone().filter(|it| (1..QUICK_TRIES).contains(&held.tries) && it.candidates[0] != self.site);
+        let mut route = last.or_else(|| self.router(now).route(&Request { goals: &goals, class: packet.class, plane, came_from }))?;
         let first = route.candidates[0];
         let is_held_back = match packet.class {
             _ if packet.port == Port::Location => false,
@@ -349,14 +373,12 @@ impl Network {
         if is_held_back {
             return None;
         }
-        if is_own && self.channel != Channel::Common && held.tries < HANDOVER_TRIES {
+        if is_own && self.wanted.is_some() && self.channel != Channel::Common && packet.class != Class::Expedited && held.tries < HANDOVER_TRIES {
             return Some(within_crowd);
         }
-        // Each second miss buys some more margin, and a handset's each miss.
-        if self.atlas.is_relay(first) {
-            let misses = held.tries % crate::params::TRIES_PER_ROUND;
-            let steps = if self.is_relay() { misses / 3 } else { misses };
-            route.sf = SpreadingFactor::from_number(route.sf as u8 + steps as u8).unwrap_or(SpreadingFactor::Sf10);
+        // Each miss buys a handset some more margin. A relay pays more for that, and waits until the third.
+        if self.atlas.is_relay(first) && held.tries < QUICK_TRIES && held.tries >= if self.is_relay() { 3 } else { 1 } {
+            route.sf = SpreadingFactor::from_number(route.sf as u8 + 1).unwrap_or(SpreadingFactor::Sf10);
         }
         Some(route)
     }
@@ -418,6 +440,9 @@ impl Network {
                 self.events.extend(held.key.map(crate::Event::Sent));
                 continue;
             };
+            if held.packet.class == Class::Expedited || !self.is_relay() {
+                self.radio.listening_until = ends + CANDIDATE_SLOT * route.candidates.len() as u32;
+            }
             let timeout = self.ack_timeout(now, held, &route);
             let overdue = ends + timeout.mul_f32(self.dice.random_range(1.0..1.3));
             if !self.is_relay() {
@@ -428,6 +453,7 @@ impl Network {
             let ack = AckId::of(held.id, self.site, held.packet.detours);
             held.sent.retain(|&other| other != ack);
             held.sent.push(ack);
+            held.last_route = Some(route.clone());
             (held.tries, held.ready, held.flight, held.copy_to) = (held.tries + 1, overdue, Some(route), None);
         }
         sent_once.into_iter().rev().for_each(|index| _ = self.queue.0.remove(index));
@@ -435,7 +461,7 @@ impl Network {
         self.acks.note_sent(tuning, &frame.acks, ends + next_ack);
         if frame.report.is_some() {
             purposes.push((Purpose::Upkeep, 24));
-            self.note_reported(now);
+            self.note_reported(now, tuning.channel);
         }
         if let Speaker::Handset { solicits: true, .. } = frame.speaker {
             purposes.push((Purpose::Upkeep, 8));

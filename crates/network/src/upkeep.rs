@@ -32,6 +32,7 @@ const NEIGHBOURHOOD_KM: f32 = 2.0;
 pub struct Upkeep {
     /// A relay's.
     reported_at: Time,
+    reported_to_market_at: Time,
     beacon: (Time, SpreadingFactor),
     answered_at: [Option<Time>; 4],
     weak_links_told: usize,
@@ -48,6 +49,7 @@ impl Upkeep {
         let silence = if let Role::Guest(_) = role { Duration::ZERO } else { SILENCE_MAX.mul_f32(dice.random_range(1.0..1.3)) };
         Self {
             reported_at: now,
+            reported_to_market_at: now,
             beacon: (now + BEACON_GAP.mul_f32(dice.random()), Sf7),
             answered_at: [None; 4],
             weak_links_told: 0,
@@ -72,12 +74,17 @@ impl Network {
     /// Says whether that leaves the node anything to do.
     pub(crate) fn learn_from(&mut self, now: Time, frame: &Frame, heard: &Heard) -> bool {
         let mut is_stirred = false;
+        let was_hearing_market = self.hears_market(now);
         if let Some(home) = self.home() {
             let site = self.locator.note_frame(&self.atlas, now, (self.site, home), frame.site, heard);
             is_stirred = site != self.site;
             if is_stirred {
                 self.move_to(now, site);
             }
+        }
+        if self.atlas.is_market(frame.site) && self.atlas.is_in_earshot(self.site, frame.site) {
+            self.market_heard_at = Some(now);
+            is_stirred |= !was_hearing_market;
         }
         match frame.speaker {
             Speaker::Relay(load) => {
@@ -105,6 +112,10 @@ impl Network {
             Speaker::Handset { .. } => {}
         }
         is_stirred
+    }
+
+    pub(crate) fn hears_market(&self, now: Time) -> bool {
+        self.market_heard_at.is_some_and(|at| now.since(at) < crate::params::MARKET_SILENCE)
     }
 
     fn home(&self) -> Option<SiteId> {
@@ -181,10 +192,11 @@ impl Network {
         let relays = self.atlas.reported_by(self.site);
         let loads: Vec<_> = relays.iter().map(|&relay| self.load_of(now, relay.into())).collect();
         let router = self.router(now);
+        let cost = |hop: &crate::link::hop::Hop| hop.cost(1.0, 0.0, 0.0);
         let weak = |to: SiteId| {
             let surveyed = self.atlas.hop(self.site, to, 0.0, Sf7).filter(|hop| hop.chance * hop.ack_chance > 0.3)?;
-            let measured = router.hop_to(to, None).map_or(f32::MAX, |hop| hop.sender_s);
-            let doublings = libm::log2f(measured * self.links.cost_factor(now, to) / surveyed.sender_s);
+            let measured = router.hop_to(to, None).map_or(f32::MAX, |hop| cost(&hop));
+            let doublings = libm::log2f(measured / cost(&surveyed));
             (doublings >= 0.8).then_some(WeakLink { to, doublings: (doublings + 0.5).min(7.0) as u8 })
         };
         let weak: Vec<_> = self.links.neighbours().filter_map(weak).collect();
@@ -198,7 +210,18 @@ impl Network {
         Report { time_s: self.time(now).as_secs() as u32, loads, weak_links }
     }
 
-    pub(crate) fn note_reported(&mut self, now: Time) {
+    /// A relay beside a market also reports on the trade channel, since most of those there hear no other.
+    pub(crate) fn owes_market_a_report(&self, now: Time) -> bool {
+        self.is_relay() && self.hears_market(now) && now.since(self.upkeep.reported_to_market_at) >= REPORT_GAP
+    }
+
+    pub(crate) fn note_reported(&mut self, now: Time, channel: u8) {
+        if channel == channels::number(&self.atlas, Channel::Trade) {
+            self.upkeep.reported_to_market_at = now;
+        }
+        if channel != channels::COMMON {
+            return;
+        }
         self.upkeep.weak_links_told += Report::WEAK_LINKS_MAX;
         self.upkeep.reported_at = now;
         self.upkeep.beacon = (now + BEACON_GAP.mul_f32(self.dice.random_range(0.8..1.0)), Sf7);
@@ -262,7 +285,8 @@ impl Network {
     /// Says a location update to everyone in earshot, twice.
     pub(crate) fn announce(&mut self, now: Time, packet: Packet) {
         for wait in [Duration::ZERO, SOLICITATION_WAIT] {
-            let held = Held::new(now, packet.clone(), Way::Broadcast(Some(channels::COMMON), self.listens));
+            let channel = if self.atlas.is_market(self.site) { Channel::Trade } else { Channel::Common };
+            let held = Held::new(now, packet.clone(), Way::Broadcast(Some(channels::number(&self.atlas, channel)), self.listens));
             self.queue.push(Held { ready: now + wait, purpose: Purpose::Upkeep, ..held });
         }
     }

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Start, Time};
-use harrow_charter::{Address, Class, Congestion};
+use harrow_charter::{Class, Congestion};
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;

@@ -26,7 +26,7 @@ use crate::turn::Turn;
 const ASKS_NEARBY: u32 = 2;
 /// From this try on, an order now and then goes alone, so that no cheating aggregator can hold it for ever.
 const WARY_FROM_TRY: u32 = 4;
-const WARY_CHANCE: f64 = 0.2;
+const WARY_CHANCE: f64 = 0.05;
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(20);
 

@@ -121,6 +121,7 @@ impl Evidence {
         // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
         let to = self.doubter.map_or(Address::Ward(home), Address::Relay);
         for record in records {
+            harrow_base::count("evidence", self.doubts.min(3) + 10 * u32::from(matches!(record, Record::Statement(_))), 0.0);
             turn.send(to, Class::Expedited, &Message::Show { record });
         }
         true

@@ -28,7 +28,7 @@ use harrow_charter::{Address, Channel, Class, Key, MemberId};
 
 use self::aggregator::Aggregator;
 use self::pacing::Pacing;
-use crate::params::{STALL_MEMORY, TRADE_SILENCE};
+use crate::params::STALL_MEMORY;
 pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
@@ -42,11 +42,8 @@ pub struct Wallet {
     /// One for each ward that the household has a member in.
     aggregators: Vec<Aggregator>,
     pacing: Pacing,
-    /// When anybody's trade was last heard of, and when this handset was last paid at a market.
-    trade_heard_at: Option<Time>,
+    /// When this handset was last paid at a market.
     sold_at: Option<Time>,
-    /// Where it should be listening, and until when if it hears no more trade.
-    channel: (Channel, Option<Time>),
     #[cfg(feature = "lying")]
     never_reads_first: bool,
 }
@@ -85,9 +82,7 @@ impl Wallet {
             purses,
             aggregators: wards.into_iter().map(Aggregator::new).collect(),
             pacing: Pacing::default(),
-            trade_heard_at: None,
             sold_at: None,
-            channel: (Channel::Common, None),
             #[cfg(feature = "lying")]
             never_reads_first: false,
         };
@@ -130,10 +125,6 @@ impl Wallet {
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         let is_broadcast = matches!(from, Address::Broadcast(_));
         let mut mattered = false;
-        if is_broadcast {
-            mattered = self.sold_at.is_some() && self.channel.0 == Channel::Common;
-            self.trade_heard_at = Some(turn.now);
-        }
         for aggregator in &mut self.aggregators {
             mattered |= aggregator.handle_message(turn, message);
         }
@@ -186,7 +177,6 @@ impl Wallet {
             turn.send(to, Class::Expedited, &Message::Certified { certificate: certificate.clone(), congestion });
         } else if is_at_market || is_shared {
             self.aggregators[0].announce(turn, certificate, congestion);
-            self.trade_heard_at = Some(turn.now);
         }
         self.hear_certificate(turn, if is_at_market { Address::Broadcast(Channel::Trade) } else { from }, certificate, is_at_market);
     }
@@ -208,7 +198,6 @@ impl Wallet {
     /// A broadcast of this wallet's has gone on the air.
     pub fn handle_sent(&mut self, turn: &mut Turn, key: Key) {
         self.aggregators.iter_mut().for_each(|aggregator| aggregator.handle_sent(turn.now, key));
-        self.choose_channel(turn);
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
@@ -229,32 +218,15 @@ impl Wallet {
                     aggregator.withdraw(turn, purse.member);
                 }
             }
-            aggregator.handle_timeout(turn, &self.pacing);
+            aggregator.handle_timeout(turn, &mut self.pacing);
             Self::pass_leases(turn, aggregator, &mut self.purses);
         }
-        self.choose_channel(turn);
     }
 
     fn pass_leases(turn: &mut Turn, aggregator: &mut Aggregator, purses: &mut [Purse]) {
         for lease in aggregator.leases.drain(..) {
             purses.iter_mut().filter(|it| it.member == lease.payer).for_each(|it| it.hear_lease(turn, lease.until));
         }
-    }
-
-    /// A handset has one receiver. It is on the trade channel only for as long as it hears trade there, since that
-    /// is also how it notices that it has left the market.
-    fn choose_channel(&mut self, turn: &Turn) {
-        let is_trading = self.sold_at.is_some() || self.purses.iter().any(Purse::awaits_broadcast);
-        let until = self.trade_heard_at.map(|at| at + TRADE_SILENCE).filter(|&until| turn.now < until);
-        self.channel = if let Some(it) = self.aggregators.iter().find(|it| it.is_on_rendezvous()) {
-            (Channel::Rendezvous(it.ward), None)
-        } else if self.aggregators.iter().any(Aggregator::awaits_reply) {
-            (Channel::Common, None)
-        } else if is_trading && until.is_some() && turn.carrier.is_at_market() {
-            (Channel::Trade, until)
-        } else {
-            (Channel::Common, None)
-        };
     }
 
     /// The charter has changed, and with it perhaps a payee's key or a member's limit.
@@ -265,12 +237,14 @@ impl Wallet {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let aggregators = self.aggregators.iter().filter_map(Aggregator::due);
-        self.purses.iter().filter_map(Purse::due).chain(aggregators).chain(self.channel.1).min()
+        self.purses.iter().filter_map(Purse::due).chain(aggregators).min()
     }
 
-    /// Where the handset should be listening.
-    pub fn channel(&self) -> Channel {
-        self.channel.0
+    /// Where the handset has to listen, if anywhere. It has one receiver.
+    pub fn channel(&self) -> Option<Channel> {
+        let rendezvous = self.aggregators.iter().find(|it| it.is_on_rendezvous());
+        let is_trading = self.sold_at.is_some() || self.purses.iter().any(Purse::awaits_broadcast);
+        rendezvous.map(|it| Channel::Rendezvous(it.ward)).or(is_trading.then_some(Channel::Trade))
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

@@ -133,7 +133,7 @@ impl Witness {
             return;
         }
         if is_device(from) {
-            if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
+            if self.allowances.draw(turn.now, from.handset().map_or(from, Address::Handset)) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, from, message.clone());
             } else if let Message::Show { record } = message {
                 self.learn(turn, record.clone());

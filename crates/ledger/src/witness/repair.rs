@@ -71,7 +71,7 @@ impl Witness {
                 }
                 _ => Message::Show { record: record.clone() },
             };
-            turn.send(to, Class::Expedited, &message);
+            turn.send(to, turn.class, &message);
         }
     }
 }

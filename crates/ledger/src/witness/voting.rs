@@ -31,11 +31,13 @@ pub struct Waiting {
     pub until: Time,
     has_asked_for_batch: bool,
     has_asked_for_records: bool,
+    abstains: bool,
 }
 
 impl Witness {
     pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, is_repeated: bool) {
         let batch = submission.batch.reference();
+        harrow_base::trace!("arrived w{} {:?} seat {}", self.ward.0, batch, self.seat);
         if !self.hear_batch(turn, submission.clone(), aggregator) {
             turn.send(aggregator, Class::Expedited, &Message::Spoiled { batch });
         } else if self.trips.was_seen_since(batch, turn.now - DUPLICATE_WINDOW) || self.answer_settled(turn, batch) {
@@ -97,7 +99,7 @@ impl Witness {
         self.overhear_token(turn, from, &token);
         self.waiting.retain(|it| it.token.batch != token.batch || it.token.trip.lap != token.trip.lap);
         let (congestion, until) = (turn.congestion, turn.now + REPEAT_WAIT);
-        self.vote(turn, Waiting { token, from, congestion, until, has_asked_for_batch: false, has_asked_for_records: false });
+        self.vote(turn, Waiting { token, from, congestion, until, has_asked_for_batch: false, has_asked_for_records: false, abstains: false });
     }
 
     pub(super) fn overhear_token(&mut self, turn: &Turn, from: Option<Seat>, token: &Token) {
@@ -127,18 +129,22 @@ impl Witness {
             self.waiting.extend((self.waiting.len() < WAITING_MAX).then_some(waiting));
             return;
         }
-        let Waiting { mut token, congestion, .. } = waiting;
-        if let Some(submission) = &known {
+        let Waiting { mut token, congestion, abstains, .. } = waiting;
+        if let Some(submission) = known.as_ref().filter(|_| !abstains) {
             if !token.tally.votes.is_empty() && !token.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
                 token.tally = Tally::default();
             }
             self.cast_vote(turn, submission, &mut token.tally);
         } else { harrow_base::count("passed without batch", 0, 0.0); }
         token.trip = token.trip.past(self.seat);
-        token.is_from_waking = !self.is_awake() && !self.is_lying();
+        token.is_from_waking = abstains || !self.is_awake() && !self.is_lying();
         self.trips.is_ahead(turn.now, batch, token.trip, token.trip.visited.count());
         turn.congestion = turn.congestion.max(congestion);
         self.pass_token(turn, token);
+    }
+
+    fn can_be_spared(&self, turn: &Turn, token: &Token) -> bool {
+        token.tally.votes.len() + self.ready_peers(turn, token.trip.visited).count() >= QUORUM
     }
 
     fn answer_certified(&mut self, turn: &mut Turn, batch: Reference) -> bool {
@@ -171,6 +177,14 @@ impl Witness {
             Some(submission) => {
                 let want = self.lacking_for(turn, submission, &waiting.token.tally);
                 if want.accounts.is_empty() {
+                    return false;
+                } else if !waiting.has_asked_for_records && want.accounts.len() as f32 > harrow_base::knob(27, 2.0) && self.can_be_spared(turn, &waiting.token) {
+                    // It is far behind. It catches up at leisure, and tells the others to leave it out for a while.
+                    if let Some(to) = waiting.from.map(|peer| self.address_of(peer)).or(self.next_stop(turn, waiting.token.trip, 1)) {
+                        turn.send(to, Class::Standard, &Message::Want { ward: self.ward, want });
+                    }
+                    harrow_base::count("abstained", 0, 0.0);
+                    waiting.abstains = true;
                     return false;
                 } else if core::mem::replace(&mut waiting.has_asked_for_records, true) {
                     if turn.now >= waiting.until {
@@ -225,6 +239,7 @@ impl Witness {
 
     fn reply(&self, turn: &mut Turn, aggregator: Address, batch: Reference, tally: Tally) {
         let (ward, congestion) = (self.ward, turn.congestion);
+        harrow_base::trace!("voted w{} {:?} seat {} votes {}", self.ward.0, batch, self.seat, tally.votes.len());
         let parcel = turn.send(aggregator, Class::Expedited, &Message::Votes { ward, batch, tally });
         (parcel.congestion, parcel.copy_to) = (congestion, Some(ward));
     }

@@ -31,7 +31,7 @@ impl Access {
     pub fn step(&mut self, now: Time, tuning: Tuning, is_expedited: bool, dice: &mut Dice) -> Step {
         if self.wanted != Some((tuning, is_expedited)) {
             // Many handsets are prompted by the same frame, so each starts at a random time.
-            let first_wait = if is_expedited { SLOT } else { WINDOW_MIN }.mul_f32(dice.random());
+            let first_wait = if is_expedited { SENSE_GAP * 2 } else { WINDOW_MIN }.mul_f32(dice.random());
             *self = Self {
                 wanted: Some((tuning, is_expedited)),
                 next_sense: now + first_wait,

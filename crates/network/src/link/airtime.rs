@@ -8,7 +8,7 @@ use harrow_base::{Duration, Start, Time};
 use harrow_charter::Class;
 
 use super::duty::Duty;
-use crate::params::{LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
+use crate::params::{ACK_RESERVE, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
 use crate::wire::Load;
 
 /// A backlog of this long is one load level above full, and each doubling is one more.
@@ -50,8 +50,10 @@ impl Airtime {
 
     /// What a class must leave of the headroom.
     pub fn reserve(&self, now: Time, class: Class) -> Duration {
-        if class == Class::Expedited || !self.has_reserve {
+        if !self.has_reserve {
             return Duration::ZERO;
+        } else if class == Class::Expedited {
+            return ACK_RESERVE;
         }
         let share = (self.expedited_pace * self.kept(now) / RESERVE_FULL_PACE).min(1.0);
         let max = Duration::from_secs_f32(harrow_base::knob(1, RESERVE_MAX.as_secs_f32()));

@@ -14,6 +14,17 @@ const FIRST_RENDEZVOUS: u8 = 3;
 /// A frame survives a market's chatter on its channel if it is this far above it, by spreading factor.
 const CHATTER_MARGINS_DB: [f32; 4] = [12.0, -3.0, -5.0, -9.0];
 
+/// A sender that hears a market this well would disturb it, or miss its own ack.
+const CHATTER_HEARD_DB: f32 = -5.0;
+
+/// At a market this one handset in so many stays on the common channel, as a *lookout* for relays' frames. The rest
+/// talk on the trade channel, where they cannot drown those.
+const LOOKOUT_ONE_IN: u32 = 4;
+
+pub fn is_lookout(handset: harrow_charter::HandsetId) -> bool {
+    handset.0 % LOOKOUT_ONE_IN == LOOKOUT_ONE_IN - 1
+}
+
 pub fn number(atlas: &Atlas, channel: Channel) -> u8 {
     let last = atlas.band().channels - 1;
     match channel {
@@ -26,14 +37,19 @@ pub fn number(atlas: &Atlas, channel: Channel) -> u8 {
     }
 }
 
-/// A channel for a frame that only relays need to hear: any but the common and the trade channel, or the
-/// trunk where a market's chatter would drown the frame.
+/// A channel for a frame that only relays need to hear.
+///
+/// Relays keep to the trunk, and to the trade channel where no market would drown them. A handset's frames are long
+/// and are loud at the relay next to it, so they go on the rendezvous channels unless a market would drown those.
 pub fn for_relay(atlas: &Atlas, from: SiteId, to: SiteId, sf_step: usize, dice: &mut Dice) -> u8 {
     let last = atlas.band().channels - 1;
-    let trunk = TRUNK.min(last);
     let is_drowned = |market: SiteId| {
         atlas.snr_db(from, to) < atlas.snr_db(market, to) + CHATTER_MARGINS_DB[sf_step]
-            || sf_step == 0 && atlas.is_in_earshot(from, market)
+            || sf_step == 0 && atlas.snr_db(market, from) > CHATTER_HEARD_DB
     };
-    if atlas.nearest_market(to).is_some_and(is_drowned) { trunk } else { dice.random_range(trunk..=last) }
+    match atlas.nearest_market(to).is_some_and(is_drowned) {
+        true => TRUNK.min(last),
+        false if atlas.is_relay(from) => dice.random_range(TRADE..=TRUNK).min(last),
+        false => dice.random_range(FIRST_RENDEZVOUS.min(last)..=last),
+    }
 }

@@ -24,13 +24,13 @@ pub struct Election<T> {
     /// When the channel was last free of other frames. Slots count from then.
     began: Time,
     next_sense: Time,
-    /// The channel is busy, and the frame on it has not been decoded yet.
-    is_deferring: bool,
+    /// When the channel was found busy, if the frame on it has not been decoded yet.
+    busy_at: Option<Time>,
 }
 
 impl<T> Default for Election<T> {
     fn default() -> Self {
-        Self { duties: Vec::new(), slot: 0, began: Time::ZERO, next_sense: Time::ZERO, is_deferring: false }
+        Self { duties: Vec::new(), slot: 0, began: Time::ZERO, next_sense: Time::ZERO, busy_at: None }
     }
 }
 
@@ -53,7 +53,7 @@ impl<T> Election<T> {
         if self.duties.len() < DUTIES_MAX && self.duties.iter().all(|(other, _)| *other != id) {
             self.duties.push((id, duty));
         }
-        self.restart(now);
+        self.note_frame(now, Time::ZERO);
     }
 
     pub fn withdraw(&mut self, id: AckId) -> Option<T> {
@@ -65,8 +65,12 @@ impl<T> Election<T> {
     }
 
     /// After any frame that was decoded, since whatever it did not claim is still to be won.
-    pub fn restart(&mut self, now: Time) {
-        (self.began, self.is_deferring) = (now, false);
+    pub fn note_frame(&mut self, now: Time, began: Time) {
+        if self.busy_at.take().is_some_and(|at| at < began) {
+            // An earlier frame came and went unread. It was most likely a claim.
+            self.duties.clear();
+        }
+        self.began = now;
         self.next_sense = self.slot_time().min(now + POLL);
     }
 
@@ -76,13 +80,12 @@ impl<T> Election<T> {
 
     /// Returns the duties if this handset has won them.
     pub fn handle_sense(&mut self, now: Time, is_clear: bool) -> Vec<(AckId, T)> {
-        if is_clear && self.is_deferring {
-            // A frame came and went unread. It was most likely a claim.
+        if is_clear && self.busy_at.is_some() {
             self.duties.clear();
         } else if is_clear && now >= self.slot_time() {
             return core::mem::take(&mut self.duties);
         }
-        self.is_deferring = !is_clear;
+        self.busy_at = (!is_clear).then(|| self.busy_at.unwrap_or(now));
         self.next_sense = if is_clear { self.slot_time().min(now + POLL) } else { now + POLL * 2 };
         Vec::new()
     }

@@ -13,6 +13,9 @@ const RIDING_ACK_S: f32 = 0.005;
 /// From a frame that was not acknowledged to the next try, and from a frame to a crowd's claim.
 const RETRY_S: f32 = 2.0;
 const ELECTION_S: f32 = 0.3;
+/// What a packet that is doubled or lost costs the relays, and what any hop risks besides.
+const FAILURE_S: f32 = 2.0;
+const HOP_S: f32 = 0.01;
 /// A hop that is made and acknowledged less often than this is not tried.
 const CHANCE_MIN: f32 = 0.01;
 /// An ack goes at the lowest spreading factor that is heard this often.
@@ -65,6 +68,8 @@ pub struct Hop {
     pub sender_s: f32,
     pub receiver_s: f32,
     pub delay_s: f32,
+    /// What it costs others when the quick tries all fail, and a second copy sets out by another way.
+    pub risk_s: f32,
 }
 
 impl Hop {
@@ -88,8 +93,8 @@ impl Hop {
         } else {
             from.ack_sf(band, back_db)
         };
-        // A relay's ack rides on its next frame or two. A handset can afford to repeat its own.
-        let ack_times = if to == Radios::Relay { 1.3 } else { 2.0 };
+        // A handset can afford to repeat its ack.
+        let ack_times = if to == Radios::Relay { 1.0 } else { 2.0 };
         let ack_chance = 1.0 - libm::powf(1.0 - from.chance(band, back_db, ack_sf), ack_times);
         if chance * ack_chance < CHANCE_MIN {
             return None;
@@ -102,12 +107,18 @@ impl Hop {
             chance,
             ack_chance,
             sender_s: tries * seconds(sf, TYPICAL_BYTES),
+            risk_s: risk_s(chance * ack_chance),
             receiver_s: first_ack_s + (1.0 / ack_chance - 1.0) * seconds(ack_sf, ACK_BYTES),
             delay_s: election_s + (seconds(sf, TYPICAL_BYTES) + RETRY_S) / chance - RETRY_S,
         })
     }
 
     pub fn cost(&self, sender_price: f32, receiver_price: f32, delay_price: f32) -> f32 {
-        self.sender_s * sender_price + self.receiver_s * receiver_price + self.delay_s * delay_price
+        self.sender_s * sender_price + self.receiver_s * receiver_price + self.delay_s * delay_price + self.risk_s * sender_price.max(receiver_price).max(1.0)
     }
+}
+
+/// For a hop on which one try is heard and acknowledged with this chance.
+pub fn risk_s(chance: f32) -> f32 {
+    harrow_base::knob(13, FAILURE_S) * libm::powf(1.0 - chance, crate::params::QUICK_TRIES as f32) + harrow_base::knob(14, HOP_S)
 }

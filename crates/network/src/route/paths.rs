@@ -22,6 +22,8 @@ use crate::wire::{Entry, Load};
 const ANSWER_S: f32 = 0.15;
 /// What it costs to send a packet back where it came from. That node's view differs, or it would not have sent it.
 const RETURN_COST_S: f32 = 0.6;
+/// What a hop to a higher rank costs besides. Prices alone are never worth one, and only a way that is cut is.
+const UPHILL_COST_S: f32 = 5.0;
 /// What two copies of a packet cost before they meet again.
 const DUPLICATE_COST_S: f32 = 0.3;
 /// From a try that no candidate heard to the next.
@@ -117,6 +119,10 @@ impl Router<'_> {
             }
             prices[site.index()]
         };
+        let uphill = |from, to| {
+            let is_downhill = atlas.rank_for(to, request.goals) < atlas.rank_for(from, request.goals);
+            if is_downhill { 0.0 } else { harrow_base::knob(16, UPHILL_COST_S) }
+        };
         let mut onward: Vec<Option<Onward>> = vec![None; atlas.site_count()];
         let mut frontier = BinaryHeap::new();
         for &goal in request.goals {
@@ -131,8 +137,12 @@ impl Router<'_> {
             if let Some(load) = self.view.load(self.now, site).filter(|&load| load != Load::DOWN) {
                 (here.level, here.congestion) = (here.level.max(load.level), here.congestion.max(load.congestion()));
             }
-            if let Some(hop) = self.hop_to(site, None) {
-                let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 };
+            // A hop between two crowds gains little ground and costs next to nothing, so small differences of view
+            // would make loops of them. A path has one only at either end.
+            let follows_crowd = atlas.is_relay(site) || request.goals.contains(&site);
+            let may_hop = follows_crowd || atlas.is_relay(self.site) || request.came_from.is_none_or(|it| it == self.site);
+            if let Some(hop) = self.hop_to(site, None).filter(|_| may_hop) {
+                let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 } + uphill(self.site, site);
                 let onward = Onward { cost: here.cost + turning, ..here };
                 let cost = onward.cost
                     + hop.cost(price(self.site), price(site), delay_price) * self.links.cost_factor(self.now, site);
@@ -141,11 +151,11 @@ impl Router<'_> {
             }
             let weak_links = self.view.weak_links(site);
             for (from, hop) in atlas.hops_into(site) {
-                if *from == self.site || !atlas.is_transit(*from) {
+                if *from == self.site || !atlas.is_transit(*from) || !follows_crowd && !atlas.is_relay(*from) {
                     continue;
                 }
                 let factor = weak_links.clone().find(|(other, _)| other == from).map_or(1.0, |(_, it)| it);
-                let cost = here.cost + factor * hop.cost(price(*from), price(site), delay_price);
+                let cost = here.cost + uphill(*from, site) + factor * hop.cost(price(*from), price(site), delay_price);
                 if onward[from.index()].is_none_or(|known| cost < known.cost) {
                     onward[from.index()] = Some(Onward { cost, delay_s: here.delay_s + hop.delay_s, ..here });
                     frontier.push(Reverse((cost.to_bits(), *from)));
@@ -228,7 +238,8 @@ impl Router<'_> {
         let frame_s = band.time_on_air(sf, TYPICAL_BYTES).as_secs_f32();
         let own_price = self.price(self.site, self.load, request);
         let delay_s = (frame_s + RETRY_S) / (1.0 - missed) - RETRY_S;
-        let cost = frame_s * own_price / acked + onward / (1.0 - missed) + delay_s * delay_price;
+        let risk = crate::link::hop::risk_s(acked) * own_price.max(candidates[0].price);
+        let cost = frame_s * own_price / acked + onward / (1.0 - missed) + delay_s * delay_price + risk;
         if cost.is_nan() { f32::INFINITY } else { cost }
     }
 }

@@ -115,6 +115,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         let until = (self.now + STRIDE).min(self.scenario.end);
         while let Some((due, source)) = self.next_due().filter(|&(due, _)| due <= until) {
             self.now = due;
+            harrow_base::NOW.store(due.as_micros(), Relaxed);
             self.meters_now.store(due.as_micros(), Relaxed);
             match source {
                 Source::Medium => self.poll_medium(),

@@ -74,7 +74,7 @@ impl Aggregator {
         }
         let arrivals = collection.orders.iter().map(|&(_, at, _)| at);
         collection.leaves_at = collection.leaves_at.min(departure(now, arrivals, collection.patience));
-        collection.ack_due.get_or_insert(now + ACK_DELAY);
+        collection.ack_due.get_or_insert(now + ACK_DELAY.mul_f32(turn.dice.random_range(0.3..1.0)));
         self.leases.push(Lease { payer, until: collection.leaves_at + collection.trip_allowance });
         true
     }
@@ -95,7 +95,7 @@ impl Aggregator {
             turn.send(Address::Broadcast(Channel::Rendezvous(self.ward)), Class::Expedited, &Message::Taken { ack });
         }
         if let Some(Collection { orders, leaves_at, patience, .. }) = self.collection.take_if(|_| is_closed) {
-            harrow_base::trace!("{:.2} close w{} n{} patience {:.0} first {:.0}", now.as_secs_f64(), self.ward.0, orders.len(), patience.as_secs_f32(), orders.first().map_or(0.0, |o| leaves_at.since(o.1).as_secs_f32()));
+            harrow_base::trace!("close w{} n{} patience {:.0} first {:.0}", self.ward.0, orders.len(), patience.as_secs_f32(), orders.first().map_or(0.0, |o| leaves_at.since(o.1).as_secs_f32()));
             harrow_base::count("patience by ward", self.ward.0.into(), patience.as_secs_f64());
             self.close(turn, orders.into_iter().map(|(order, ..)| order).collect(), leaves_at, false);
         }

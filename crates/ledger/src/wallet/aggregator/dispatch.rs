@@ -73,19 +73,20 @@ impl Aggregator {
         self.leases.extend(batch.submission.batch.chains().map(|chain| Lease { payer: chain[0].payer, until }));
     }
 
-    pub(super) fn tend_batches(&mut self, turn: &mut Turn) {
+    pub(super) fn tend_batches(&mut self, turn: &mut Turn, pacing: &mut crate::wallet::pacing::Pacing) {
         let (now, to) = (turn.now, Address::Ward(self.ward));
         let is_given_up = |batch: &mut Batch| batch.due <= now && batch.sendings == BATCH_SENDINGS;
         for batch in Vec::from_iter(self.batches.extract_if(.., is_given_up)) {
             harrow_base::count("batch given up", self.ward.0.into(), batch.orders.len() as f64);
-            harrow_base::trace!("{:.2} giveup w{} {:?}", now.as_secs_f64(), self.ward.0, batch.reference);
+            harrow_base::trace!("giveup w{} {:?}", self.ward.0, batch.reference);
             turn.cancel(Subject::Batch(batch.reference).key());
             self.lease_all(&batch, now);
+            pacing.note_reply(now, self.ward, Congestion::MAX);
         }
         for batch in self.batches.iter_mut().filter(|batch| batch.due <= now) {
             let is_repeated = batch.is_repeated || batch.sendings > 0;
             harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
-            harrow_base::trace!("{:.2} submit w{} {:?} n{} sendings {}", now.as_secs_f64(), self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
+            harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
             turn.send(to, Class::Expedited, &Message::Submit { submission: batch.submission.clone(), is_repeated });
             (batch.due, batch.sendings) = (turn.overdue_at(to, Class::Expedited, batch.sendings), batch.sendings + 1);
         }
@@ -104,7 +105,7 @@ impl Aggregator {
         let batch = self.batches.remove(place);
         harrow_base::count("round trip", self.ward.0.into(), turn.now.since(batch.first_sent).as_secs_f64());
         harrow_base::count("mark", self.ward.0.into(), turn.congestion.share().into());
-        harrow_base::trace!("{:.2} reply w{} {:?} rtt {:.1} c{}", turn.now.as_secs_f64(), self.ward.0, batch.reference, turn.now.since(batch.first_sent).as_secs_f64(), turn.congestion.0);
+        harrow_base::trace!("reply w{} {:?} rtt {:.1} c{}", self.ward.0, batch.reference, turn.now.since(batch.first_sent).as_secs_f64(), turn.congestion.0);
         turn.cancel(Subject::Batch(reference).key());
         self.lease_all(&batch, turn.now);
         Some((certificate, batch.is_from_market))
@@ -129,13 +130,9 @@ impl Aggregator {
         has_others
     }
 
-    /// At a market, payers and stalls listen on the trade channel. One copy goes on the common channel, for a
-    /// stall's first sale, and so that the next aggregator knows the congestion.
     pub fn announce(&mut self, turn: &Turn, certificate: &Certificate, congestion: Option<Congestion>) {
         let channel = if turn.carrier.is_at_market() { Channel::Trade } else { Channel::Common };
-        let copies = ANNOUNCEMENTS.map(|wait| (wait, channel));
-        let on_common = (channel == Channel::Trade).then_some((ANNOUNCEMENTS[1] / 2, Channel::Common));
-        for (wait, channel) in copies.into_iter().chain(on_common) {
+        for wait in ANNOUNCEMENTS {
             let message = Message::Certified { certificate: certificate.clone(), congestion };
             self.announcements.push(Announcement { due: turn.now + wait, channel, message });
         }

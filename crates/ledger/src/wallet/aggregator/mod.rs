@@ -61,10 +61,11 @@ impl Aggregator {
         match handover {
             Handover::Ballot(submission) => self.dispatch(turn, Batch::of_ballot(turn.now, submission)),
             Handover::Order { order, is_alone, is_repeated } => {
+                let patience = pacing.patience(turn, self.ward);
                 if self.collection.is_some() && !is_alone {
                     self.collect(turn, order);
-                } else if is_alone || pacing.patience(turn, self.ward) < PATIENCE_USEFUL {
-                    self.close(turn, [order].into(), turn.now, is_repeated);
+                } else if is_alone || patience < PATIENCE_USEFUL {
+                    self.close(turn, [order].into(), turn.now + if is_alone { patience } else { Default::default() }, is_repeated);
                 } else {
                     self.offer(turn, order, is_stall);
                 }
@@ -84,10 +85,10 @@ impl Aggregator {
         }
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, pacing: &Pacing) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, pacing: &mut Pacing) {
         self.tend_offers(turn, pacing);
         self.tend_collection(turn, pacing);
-        self.tend_batches(turn);
+        self.tend_batches(turn, pacing);
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -101,10 +102,5 @@ impl Aggregator {
 
     pub fn is_on_rendezvous(&self) -> bool {
         self.collection.is_some() || self.offers.iter().any(Offer::is_listening)
-    }
-
-    /// Whether it must be where relays can reach it.
-    pub fn awaits_reply(&self) -> bool {
-        !self.batches.is_empty()
     }
 }
