@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Address, Charter, QUORUM, RelayId};
+use harrow_charter::{Charter, Class, Congestion, QUORUM};
 use harrow_ledger::audit::{chained_votes, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{
@@ -38,31 +38,7 @@ impl Verifier for Ideal {
     }
 }
 
-impl Carrier for Ideal {
-    fn price_of(&self, _: RelayId) -> Option<f32> {
-        Some(1.0)
-    }
-
-    fn scarcity(&self) -> f32 {
-        0.0
-    }
-
-    fn is_in_crowd(&self) -> bool {
-        false
-    }
-
-    fn reserve(&self) -> Duration {
-        Duration::from_secs(10)
-    }
-
-    fn locate(&self, device: Address) -> Address {
-        device
-    }
-
-    fn piece_bytes(&self) -> usize {
-        180
-    }
-}
+impl Carrier for Ideal {}
 
 fn order(seq: Seq, sum: u64) -> Order {
     Order {
@@ -84,6 +60,7 @@ fn requests(charter: &Charter) -> Vec<Message> {
         |round, orders| Batch { ward: charter.member(ANN).ward, stamp: Stamp::at(NOW), round, orders };
     let submit = |batch, grounds| Message::Submit {
         submission: Submission { batch, signature: Signature::NONE, grounds },
+        is_repeated: false,
     };
     let mut requests = Vec::new();
     for (first, end) in (0..=NUMBERS).tuple_combinations() {
@@ -120,7 +97,7 @@ impl State {
     fn ask(&mut self, request: &Message, charter: &Charter) -> Vec<Message> {
         let (mut effects, dice) = (Effects::default(), &mut Dice::seed_from_u64(0));
         let turn =
-            &mut Turn { now: NOW, charter, verifier: &Ideal, carrier: &Ideal, dice, effects: &mut effects };
+            &mut Turn { now: NOW, date: NOW, class: Class::Expedited, congestion: Congestion(0), charter, verifier: &Ideal, carrier: &Ideal, dice, effects: &mut effects };
         let (ward, secret) = (charter.member(ANN).ward, relay_secret(charter.witnesses(ANN)[0]));
         let mut witness = Witness::new(turn, ward, 0, secret, &self.disk, Start::Founding).unwrap();
         witness.handle_message(turn, handset(ANN), request);
@@ -135,10 +112,10 @@ impl State {
         let mut next = self.clone();
         for answer in next.ask(request, charter) {
             match (request, answer) {
-                (Message::Submit { submission }, Message::Tour { step, .. }) => {
-                    next.note_votes(&submission.batch, &step.tally)
+                (Message::Submit { submission, .. }, Message::Token { token, .. }) => {
+                    next.note_votes(&submission.batch, &token.tally)
                 }
-                (Message::Submit { submission }, Message::Seal { tally, .. }) => {
+                (Message::Submit { submission, .. }, Message::Votes { tally, .. }) => {
                     next.note_votes(&submission.batch, &tally)
                 }
                 (_, Message::Inquiry { reports: Some(reports), .. }) => next.check_report(&reports, charter),

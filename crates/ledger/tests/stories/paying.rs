@@ -24,7 +24,7 @@ fn when_trade_is_brisk_neighbours_share_one_certificate() {
     exchange.wait_s(120);
     assert!(requests.iter().all(|&request| exchange.outcome(request) == Some(Completed)));
     let takings = exchange.takings(VENDOR);
-    assert!(takings[5..].iter().all(|taking| taking.certificate == takings[4].certificate));
+    assert!(takings.iter().all(|taking| taking.certificate == takings[0].certificate));
     exchange.settle();
 }
 
@@ -114,13 +114,13 @@ fn a_payment_stays_pending_until_the_payee_has_it() {
     assert_eq!((exchange.outcome(first), exchange.takings(BEN).len()), (Some(Completed), 1));
 }
 
-/// The tour reaches only so many witnesses, and its seal nobody.
+/// The token reaches only so many witnesses, and its votes nobody.
 fn release_after(votes: usize) -> Exchange {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
     exchange.lose(move |_, to, message| match message {
-        Message::Tour { step, .. } => step.tally.votes.len() >= votes || !witnesses[..votes].contains(&to),
-        _ => matches!(message, Message::Seal { .. }),
+        Message::Token { token, .. } => token.tally.votes.len() >= votes || !witnesses[..votes].contains(&to),
+        _ => matches!(message, Message::Votes { .. }),
     });
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(5);

@@ -6,7 +6,6 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward};
 use harrow_charter::{Address, Charter, HandsetId};
 use harrow_ledger::audit::{certificates, open_votes};
-use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 
@@ -54,7 +53,7 @@ fn submission(exchange: &Exchange, order: Order, key: &Secret) -> Submission {
 /// As a cheat would, to every witness in turn.
 fn press(exchange: &mut Exchange, order: Order, key: &Secret) {
     for witness in exchange.witnesses(ANN) {
-        exchange.say(GUEST, witness, Message::Submit { submission: submission(exchange, order, key) });
+        exchange.submit(GUEST, witness, submission(exchange, order, key));
         exchange.wait_s(10);
     }
 }
