@@ -10,7 +10,7 @@ use harrow_charter::{Charter, MemberId, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Order, Seat, Seats, Wire, listed, seat_key, witness_heading};
-use crate::rules::{Objection, Seq, Thresholds};
+use crate::rules::{Objection, Seq};
 
 /// The orders that one witness turned down, by their place in the batch. It voted for all the others.
 pub type Objections = BTreeMap<u8, Objection>;
@@ -134,18 +134,10 @@ impl Certificate {
         charter.ever(self.batch.ward, &[], |then| self.tally.is_genuine(&self.batch, then, verifier))
     }
 
-    /// An order in a chain was voted for only on condition that the one before it is settled as it stands. So that
-    /// one must be certified here too, or be known to have been certified elsewhere.
+    /// An order in a chain was voted for only on condition that the one before it is certified too.
     pub fn certifies(&self, place: usize) -> bool {
         self.tally.backers(place).count() >= QUORUM
-            && (self.batch.before(place).is_none() || self.certifies(place - 1) || self.follows_settled(place))
-    }
-
-    /// Whether more of an order's backers than can be lying say that the number before it is settled. An honest
-    /// witness backs an order in a chain only if those before it are not settled by anything else.
-    fn follows_settled(&self, place: usize) -> bool {
-        let vouches = |seat: &Seat| self.tally.votes[seat].get(&(place as u8 - 1)) == Some(&Objection::Settled);
-        self.tally.backers(place).iter().filter(vouches).count() >= Thresholds::USUAL.backers
+            && (self.batch.before(place).is_none() || self.certifies(place - 1))
     }
 
     /// The certified orders, with their places in the batch.
