@@ -75,8 +75,8 @@ messages! {
     5 Taken Orders { ack: BlockAck }
     /// An aggregator to a ward. Also a witness to a waking peer that wanted this paper.
     0 Submit Orders { submission: Submission, is_repeated: bool }
-    /// The first witness to all the others.
-    1 Batch Orders { submission: Submission, aggregator: Address }
+    /// The first witness to the next, with the first vote, and to all the others. Also to one that lacks the batch.
+    1 Batch Orders { submission: Submission, aggregator: Address, token: Option<Token> }
     /// A witness to the next.
     2 Token Votes { ward: WardId, token: Token }
     /// The last witness to the aggregator, and to the other witnesses.

@@ -15,8 +15,10 @@ const fn secs(secs: u64) -> Duration {
 // The retransmission timer, in `Turn::overdue_at`.
 
 /// What a ward is given to collect its votes, and how many one-way delays the path is given besides.
-pub const ANSWER_TIME: Duration = secs(12);
+pub const ANSWER_TIME: Duration = secs(15);
 pub const ROUND_TRIP_MARGIN: f32 = 2.0;
+/// What it is given on top where a relay has no airtime left.
+pub const DRY_WAIT: Duration = secs(150);
 /// What a request that can wait is given by idle relays, and how much more by relays that have spent their budget.
 pub const IDLE_WAIT: Duration = secs(60);
 pub const LOADED_WAIT: Duration = secs(1800);
@@ -45,21 +47,24 @@ pub const ACK_DELAY: Duration = millis(350);
 pub const OFFER_WAIT: Duration = millis(700);
 /// After so many offers with no aggregator heard, a payer becomes one. A stall, which must listen for its
 /// customers' certificates, first waits a while for somebody else to.
-pub const OFFERS_UNANSWERED: u32 = 2;
+pub const OFFERS_UNANSWERED: u32 = 3;
 pub const STALL_OFFERS_UNANSWERED: u32 = 8;
 pub const STALL_OFFER_GAP: Duration = secs(2);
 /// How often an aggregator sends one batch. After that its payers offer their orders again.
 pub const BATCH_SENDINGS: u32 = 2;
 /// When a certificate is announced on the trade channel, from the moment that it is made.
-pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(2500), secs(8)];
+pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(1200), secs(9)];
 
 // Collecting votes.
 
 /// How long a witness keeps a tally waiting for a crowd to repeat the batch, and then for what it has asked for.
 pub const REPEAT_WAIT: Duration = millis(2500);
 pub const FETCH_WAIT: Duration = secs(4);
-/// A tally that no further seat has taken by then goes back as it is.
-pub const PASS_DEADLINE: Duration = secs(15);
+/// A witness starts nothing new round its ward while its own congestion, or that of the fifth best seat, is above this.
+pub const ADMISSION_CONGESTION_MAX: f32 = 0.9;
+/// What waits for that is looked at this often, and is let in after this long in any case.
+pub const ADMISSION_POLL: Duration = secs(5);
+pub const ADMISSION_WAIT_MAX: Duration = secs(150);
 
 // A payer's own retries, and receipts.
 

@@ -10,7 +10,7 @@ use rand::Rng;
 
 use crate::message::Message;
 use crate::papers::Wire;
-use crate::params::{ANSWER_TIME, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN};
+use crate::params::{ANSWER_TIME, DRY_WAIT, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN};
 use crate::wallet::Notice;
 
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
@@ -31,6 +31,11 @@ pub trait Carrier {
 
     fn seems_down(&self, _relay: RelayId) -> bool {
         false
+    }
+
+    /// As far as this node knows.
+    fn congestion_of(&self, _relay: RelayId) -> Congestion {
+        Congestion::default()
     }
 
     /// How much of their budget the relays around are using: 0 when idle, 1 when spent, and more with a backlog.
@@ -98,7 +103,10 @@ impl Turn<'_> {
     /// hops seldom lose it, so it is timed by how loaded the relays are.
     pub(crate) fn overdue_at(&mut self, to: Address, class: Class, tries: u32) -> Time {
         let first = match class {
-            Class::Expedited => ANSWER_TIME + self.carrier.path(to).delay.mul_f32(harrow_base::knob(20, ROUND_TRIP_MARGIN)),
+            Class::Expedited => {
+                let Path { delay, congestion } = self.carrier.path(to);
+                ANSWER_TIME + delay.mul_f32(harrow_base::knob(20, ROUND_TRIP_MARGIN)) + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
+            }
             Class::Standard | Class::Bulk => IDLE_WAIT + LOADED_WAIT.mul_f32(libm::powf(self.carrier.load(), 3.0)),
         };
         self.after_about(Backoff { first, longest: RETRY_WAIT_MAX }.after(tries))

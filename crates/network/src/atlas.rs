@@ -28,9 +28,11 @@ const MARKET_LISTENERS: f32 = 30.0;
 /// A smaller crowd is too often away to be routed through.
 const TRANSIT_LISTENERS_MIN: f32 = 4.0;
 
+/// A crowd that a market hears this well would drown the relays' frames to it.
+const MARKET_NEIGHBOUR_DB: f32 = -8.0;
 /// A long link that happens to be good would put its near end below all its neighbours, with no other way down. So
 /// rank falls at least this much for each kilometre.
-const DISTANCE_PER_KM: f32 = 0.12;
+const DISTANCE_PER_KM: f32 = 0.06;
 
 /// What every node works out from the charter alone. Nodes in one process can share it.
 pub struct Atlas {
@@ -52,6 +54,7 @@ struct Site {
     /// A market's spots are too close for a handset to tell apart, so the first stands for them all.
     merged: Vec<SiteId>,
     residents: u32,
+    is_transit: bool,
     /// The hops that end here, each with the site that it starts from.
     hops_in: Vec<(SiteId, Hop)>,
     /// The relays that this site's load reports cover.
@@ -96,7 +99,10 @@ impl Atlas {
                 (0..charter.founded().relays).map(RelayId::at).filter(|&it| site != it.into()).collect();
             reported.sort_by(|&a, &b| by_distance(&a.into(), &b.into()));
             reported.truncate(REPORTED_RELAYS);
+            let is_loud = nearest_market.is_some_and(|market| atlas.snr_db(site, market) > harrow_base::knob(17, MARKET_NEIGHBOUR_DB));
+            let is_transit = atlas.is_relay(site) || !is_loud && atlas.listeners(site) >= TRANSIT_LISTENERS_MIN;
             let entry = &mut atlas.sites[site.index()];
+            entry.is_transit = is_transit;
             (entry.hops_in, entry.reported, entry.nearest_market) = (hops_in, reported, nearest_market);
         }
         atlas.distances = (0..count).flat_map(|goal| atlas.distances_to(SiteId::at(goal))).collect();
@@ -165,9 +171,9 @@ impl Atlas {
         self.charter.survey.site(site).is_market
     }
 
-    /// Whether routes may pass through. A market is empty on most days.
+    /// Whether routes may pass through. A market is empty on most days, and its neighbours keep quiet for it.
     pub(crate) fn is_transit(&self, site: SiteId) -> bool {
-        self.is_relay(site) || !self.is_market(site) && self.listeners(site) >= TRANSIT_LISTENERS_MIN
+        self.sites[site.index()].is_transit
     }
 
     pub(crate) fn nearest_market(&self, site: SiteId) -> Option<SiteId> {

@@ -202,6 +202,11 @@ impl Network {
         self.load_of(now, relay.into()) == Some(Load::DOWN)
     }
 
+    pub fn congestion_of(&self, now: Time, relay: RelayId) -> Congestion {
+        let reported = || self.view.load(now, relay.into()).filter(|&it| it != Load::DOWN).map_or(0.0, Load::congestion);
+        Congestion::from_share(if self.role == Role::Relay(relay) { self.airtime.congestion(now) } else { reported() })
+    }
+
     /// How much of their budget the relays around are using: 0 when idle, 1 when spent, and more with a backlog.
     pub fn load(&self, now: Time) -> f32 {
         self.view.usual_load(now).share()

@@ -42,7 +42,7 @@ pub const QUICK_TRIES: u32 = 4;
 pub const REST_MIN: Duration = secs(10);
 pub const REST_MAX: Duration = minutes(30);
 /// How long one node keeps an expedited packet. Its sender has tried again by then.
-pub const EXPEDITED_LIFETIME: Duration = secs(90);
+pub const EXPEDITED_LIFETIME: Duration = secs(240);
 /// An expedited packet that wanders, or is not acked, is given up. Copies of it would cost more than a retry.
 pub const EXPEDITED_DETOURS_MAX: u8 = 5;
 pub const EXPEDITED_TRIES_MAX: u32 = 6;
@@ -71,7 +71,7 @@ pub const FORWARDING_PACE_MAX: f32 = 0.4;
 /// A second of a handset's airtime, in a large crowd.
 pub const HANDSET_PRICE: f32 = 0.03;
 /// A second of delay to an expedited packet, and to any other.
-pub const EXPEDITED_DELAY_PRICE: f32 = 0.03;
+pub const EXPEDITED_DELAY_PRICE: f32 = 0.015;
 pub const STANDARD_DELAY_PRICE: f32 = 0.008;
 /// A relay's price grows by `e` to this power between idle and fully loaded.
 pub const PRICE_STEEPNESS: f32 = 2.0;

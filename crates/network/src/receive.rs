@@ -89,6 +89,10 @@ impl Network {
             held.sent.contains(&ack.id) || is_goal && held.came_from.is_some_and(|it| it.1 == ack.id && it.0 != speaker)
         });
         let is_suppressed = self.suppress(now, speaker, |arrival| arrival.ack_id() == ack.id);
+        // A repeater's claim shows that a multicast needs no second try.
+        for held in self.queue.0.iter_mut().filter(|held| held.sent.contains(&AckId(ack.id.0 ^ 1))) {
+            held.copy_to = None;
+        }
         if let Some(CrowdDuty::Forward(arrival)) = self.election.withdraw(ack.id) {
             self.seen.note(now, arrival.id, &self.as_taken(&arrival));
         }
@@ -235,7 +239,8 @@ impl Network {
         }
         self.seen.note_arrived(now, arrival.id);
         if let End::Handset(handset, spot) = packet.source {
-            self.directory.learn(now, handset, spot);
+            // It may have been on its way for a while, and nobody will say when its sender leaves.
+            self.directory.learn(now - crate::params::LOCATION_MEMORY.mul_f32(0.85), handset, spot);
         }
         let (port, from, congestion) = (packet.port, address_of(packet.source), self.mark(now, packet));
         self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived { port, from, class: packet.class, congestion, bytes }));

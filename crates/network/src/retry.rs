@@ -56,10 +56,13 @@ impl Network {
             let Some(route) = (held.ready <= now).then(|| held.flight.take()).flatten() else { continue };
             let first = route.candidates[0];
             crate::debug_hop(&self.atlas, self.site, held, &route, false);
-            // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
             let is_last_hop = held.packet.destination.spot() == Some(first);
-            if first != self.site && (!is_last_hop || held.tries > QUICK_TRIES + 1) && blamed.replace(first) != Some(first) {
+            if first != self.site && blamed.replace(first) != Some(first) {
                 route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
+            }
+            // Nobody is answering at that spot, so its other packets need not find that out again.
+            if is_last_hop && first != self.site && self.links.has_stopped_answering(now, first) {
+                held.tries = held.tries.max(QUICK_TRIES + ROUNDS_AWAY);
             }
             if held.tries >= QUICK_TRIES {
                 self.end_round(now, index, is_last_hop);

@@ -312,7 +312,7 @@ impl Network {
             self.queue.0[index].redirect(now, spot);
         }
         let held = &self.queue.0[index];
-        let repeaters = held.copy_to.map(|ward| self.router(now).repeaters(ward)).unwrap_or_default();
+        let repeaters = held.copy_to.filter(|_| held.tries < 2).map(|ward| self.router(now).repeaters(ward)).unwrap_or_default();
         let repeaters_channel = (!repeaters.is_empty()).then_some(channels::COMMON);
         let mut entry = Entry { packet: held.packet.clone(), candidates: Vec::new(), repeaters };
         entry.packet.congestion = self.mark(now, &entry.packet);
@@ -331,8 +331,9 @@ impl Network {
             true => repeaters_channel,
             // Lookouts and a market's neighbours are on the common channel, and the rest on the trade channel.
             false if is_last_hop && self.atlas.is_market(first) => {
-                let is_likely_trade = !matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
-                let channel = if is_likely_trade == (held.tries % 4 != 2) { Channel::Trade } else { Channel::Common };
+                let is_lookout = matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
+                let is_likely_trade = !is_lookout || held.packet.port == Port::Payments;
+                let channel = if is_likely_trade == held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
                 Some(channels::number(&self.atlas, channel))
             }
             false => Some(channels::COMMON),
@@ -454,7 +455,7 @@ impl Network {
             held.sent.retain(|&other| other != ack);
             held.sent.push(ack);
             held.last_route = Some(route.clone());
-            (held.tries, held.ready, held.flight, held.copy_to) = (held.tries + 1, overdue, Some(route), None);
+            (held.tries, held.ready, held.flight) = (held.tries + 1, overdue, Some(route));
         }
         sent_once.into_iter().rev().for_each(|index| _ = self.queue.0.remove(index));
         let next_ack = if self.is_relay() { self.radio.load.hold() } else { CANDIDATE_SLOT.mul_f32(self.dice.random()) };

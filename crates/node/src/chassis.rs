@@ -44,6 +44,10 @@ impl Carrier for NetworkAt<'_> {
         self.0.seems_down(self.1, relay)
     }
 
+    fn congestion_of(&self, relay: RelayId) -> Congestion {
+        self.0.congestion_of(self.1, relay)
+    }
+
     fn load(&self) -> f32 {
         self.0.load(self.1)
     }

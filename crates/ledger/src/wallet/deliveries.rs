@@ -59,8 +59,9 @@ impl Delivery {
         let key = self.subject().key();
         if turn.carrier.is_at_market() && self.is_likely_held && self.asks_nearby < ASKS_NEARBY {
             // A stall that has sold nothing yet is on the common channel.
-            let channel = if self.asks_nearby % 4 == 2 { Channel::Common } else { Channel::Trade };
+            let channel = if self.asks_nearby == 1 { Channel::Common } else { Channel::Trade };
             turn.send(Address::Broadcast(channel), Class::Bulk, &self.question()).key = Some(key);
+            harrow_base::count("ask nearby", self.asks_nearby + 10 * u32::from(self.request.is_none()), 0.0);
             self.asks_nearby += 1;
             self.due = turn.after_about(ASK_NEARBY.after(self.asks_nearby));
             return;
@@ -111,7 +112,7 @@ impl Deliveries {
         was_announced: bool,
     ) {
         let (request, memo) = known.unzip();
-        let due = if was_announced && turn.carrier.is_at_market() { turn.after_about(ASK_NEARBY.after(1)) } else { turn.now };
+        let due = if was_announced && turn.carrier.is_at_market() { turn.after_about(ASK_NEARBY.after(2)) } else { turn.now };
         let row = (order, certificate, request, memo.flatten());
         DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
         self.open(turn, secret, row, was_announced || request.is_none(), due);

@@ -149,6 +149,10 @@ impl Wallet {
                 }
                 mattered |= is_concerned;
             }
+            // A customer is on the trade channel, and so are their certificates.
+            Message::Link { .. } | Message::WantReceipt { .. } if mattered && turn.carrier.is_at_market() => {
+                self.sold_at = Some(turn.now);
+            }
             Message::Show { record: Record::Certificate(certificate) } => {
                 // Every aggregator is told, and none is skipped once one has cause to announce it.
                 let hear = |is_wanted, aggregator: &mut Aggregator| aggregator.hear_settled(turn, certificate) | is_wanted;

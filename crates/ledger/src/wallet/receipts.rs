@@ -9,7 +9,6 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Channel, Charter, Class, MemberId};
-use rand::Rng;
 
 use super::links::Links;
 use crate::message::{Message, Nonce, Paid, Subject};
@@ -21,8 +20,10 @@ const LIST_MAX: usize = 28;
 /// A list repeats up to this many receipts of the lists just before it, for payers who missed those.
 const REPEATS_MAX: usize = 3;
 const REPEAT_MEMORY: Duration = Duration::from_secs(20);
-/// One certificate prompts many stalls at once, so each waits a random part of this.
-const SPREAD: Duration = Duration::from_millis(2000);
+/// One certificate prompts many stalls at once. They wait for its second announcement, and then each takes the slot
+/// of its place in the batch.
+const FIRST_SLOT: Duration = Duration::from_millis(1800);
+const SLOT: Duration = Duration::from_millis(110);
 /// And this share of the time that it needs to earn back the airtime that it has spent.
 const DEBT_SHARE: f32 = 0.012;
 
@@ -59,12 +60,12 @@ pub struct Receipts {
 
 impl Receipts {
     /// An answer to a broadcast is broadcast too. Any other travels in the class that its question did.
-    pub fn owe(&mut self, turn: &mut Turn, order: Order, to: Address) {
+    pub fn owe(&mut self, turn: &mut Turn, order: Order, to: Address, place: Option<usize>) {
         if !matches!(to, Address::Broadcast(_)) {
             self.addressed.insert((order, to, turn.class));
         } else if !self.unlisted.contains(&order) {
             self.unlisted.push(order);
-            let wait = SPREAD.mul_f32(turn.dice.random()) + turn.carrier.airtime_debt().mul_f32(DEBT_SHARE);
+            let wait = place.map_or(Duration::ZERO, |place| FIRST_SLOT + SLOT * place as u32) + turn.carrier.airtime_debt().mul_f32(DEBT_SHARE);
             self.list_due.get_or_insert(turn.now + wait);
         }
     }
@@ -95,7 +96,7 @@ impl Receipts {
         let fresh = self.unlisted.len().min(LIST_MAX.saturating_sub(unsent));
         self.unlisted.drain(..fresh).for_each(|order| self.listed.push_front((now, order, paid(&order))));
         self.listed.truncate((fresh + unsent + REPEATS_MAX).min(LIST_MAX));
-        self.list_due = (!self.unlisted.is_empty()).then(|| turn.after_about(SPREAD));
+        self.list_due = (!self.unlisted.is_empty()).then(|| turn.after_about(FIRST_SLOT));
         let paid = self.listed.iter().map(|&(.., paid)| paid).collect();
         turn.send(Address::Broadcast(Channel::Trade), Class::Standard, &Message::Receipts { paid }).key = Some(key);
     }

@@ -190,7 +190,7 @@ impl Till {
             _ => Address::Handset(handset),
         };
         match self.certified_order(turn, payer, seq) {
-            Some(order) => self.receipts.owe(turn, order, to),
+            Some(order) => self.receipts.owe(turn, order, to, None),
             None => _ = turn.send(to, turn.class.min(Class::Standard), &Message::Missed { payer, seq }),
         }
     }
@@ -235,7 +235,7 @@ impl Till {
             Address::Broadcast(_) if heard.is_announced => Address::Broadcast(Channel::Trade),
             _ => return,
         };
-        self.receipts.owe(turn, order, to);
+        self.receipts.owe(turn, order, to, Some(place));
     }
 
     /// Says whether the statement answers a question of this till's.

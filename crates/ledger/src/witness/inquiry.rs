@@ -7,7 +7,6 @@ use super::Witness;
 use super::locks::Paper;
 use crate::message::{Message, Trip};
 use crate::papers::{Opening, Reports};
-use crate::params::PASS_DEADLINE;
 use crate::proposal::Report;
 use crate::rules::Lock;
 use crate::turn::Turn;
@@ -75,7 +74,7 @@ impl Witness {
         }
         if let Some(next) = next {
             let inquiry = Message::Inquiry { opening, asker, trip, reports };
-            turn.send(next, Class::Expedited, &inquiry).deadline = Some(PASS_DEADLINE);
+            turn.send(next, Class::Expedited, &inquiry);
         }
     }
 }

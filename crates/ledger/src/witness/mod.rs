@@ -1,5 +1,6 @@
 //! A relay's work in one seat of one ward.
 
+mod admission;
 pub(crate) mod allowance;
 mod batches;
 pub(crate) mod books;
@@ -46,6 +47,7 @@ pub struct Witness {
     secret: Secret,
     books: Books,
     locks: Locks,
+    admission: admission::Admission,
     batches: Batches,
     waiting: Vec<Waiting>,
     trips: Trips,
@@ -77,6 +79,7 @@ impl Witness {
             secret,
             books,
             locks,
+            admission: Default::default(),
             batches: Batches::default(),
             waiting: Vec::new(),
             trips: Trips::default(),
@@ -134,7 +137,12 @@ impl Witness {
         }
         if is_device(from) {
             if self.allowances.draw(turn.now, from.handset().map_or(from, Address::Handset)) || self.draw_on_payer(turn, message) {
-                self.handle_member(turn, from, message.clone());
+                match message {
+                    Message::Submit { .. } | Message::Open { .. } | Message::AskStatement { .. } => {
+                        self.request_admission(turn, from, message.clone());
+                    }
+                    _ => self.handle_member(turn, from, message.clone()),
+                }
             } else if let Message::Show { record } = message {
                 self.learn(turn, record.clone());
             }
@@ -168,7 +176,11 @@ impl Witness {
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
         match message {
-            Message::Batch { submission, aggregator } => _ = self.hear_batch(turn, submission, aggregator),
+            Message::Batch { submission, aggregator, token } => {
+                if let (true, Some(token)) = (self.hear_batch(turn, submission, aggregator), token) {
+                    self.hear_token(turn, Some(peer), token);
+                }
+            }
             Message::Token { token, .. } => self.hear_token(turn, Some(peer), token),
             Message::Votes { batch, tally, .. } => self.hear_tally(turn, batch, tally),
             Message::Show { record } => _ = self.learn(turn, record),
@@ -210,7 +222,10 @@ impl Witness {
                 _ = self.hear_batch(turn, submission, from)
             }
             Message::Token { token, .. } if peer.is_some() => self.overhear_token(turn, peer, &token),
-            Message::Batch { submission, aggregator } => _ = self.hear_batch(turn, submission, aggregator),
+            Message::Batch { submission, aggregator, token } => {
+                self.hear_batch(turn, submission, aggregator);
+                token.iter().filter(|_| peer.is_some()).for_each(|token| self.overhear_token(turn, peer, token));
+            }
             Message::Votes { batch, tally, .. } => self.hear_tally(turn, batch, tally),
             Message::Certified { certificate, .. } => _ = self.learn(turn, Record::Certificate(certificate)),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
@@ -243,6 +258,7 @@ impl Witness {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.resume_voting(turn);
+        self.admit(turn);
         self.tend_catch_up(turn);
         self.tend_closing(turn);
         self.tend_copying(turn);
@@ -252,6 +268,7 @@ impl Witness {
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
             self.waiting.iter().map(|waiting| waiting.until).min(),
+            self.admission.due,
             Some(self.catch_up.due()),
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),

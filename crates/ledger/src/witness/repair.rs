@@ -48,7 +48,7 @@ impl Witness {
 
     pub(super) fn supply(&self, turn: &mut Turn, peer: Seat, want: &Want) {
         if let Some(known) = want.batch.and_then(|batch| self.batches.get(batch)) {
-            let message = Message::Batch { submission: known.submission.clone(), aggregator: known.aggregator };
+            let message = Message::Batch { submission: known.submission.clone(), aggregator: known.aggregator, token: None };
             turn.send(self.address_of(peer), Class::Expedited, &message);
         }
         let mut keys = BTreeSet::new();

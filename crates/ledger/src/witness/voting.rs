@@ -15,7 +15,7 @@ use super::batches::Known;
 use super::terms::Footing;
 use crate::message::{Message, Token, Want};
 use crate::papers::{Certificate, Closing, Objections, Record, Reference, Seat, Submission, Tally};
-use crate::params::{FETCH_WAIT, PASS_DEADLINE, REPEAT_WAIT};
+use crate::params::{FETCH_WAIT, REPEAT_WAIT};
 use crate::turn::Turn;
 
 /// A batch or a token that comes within this of the last news of that batch is a duplicate, and not a retry.
@@ -38,11 +38,10 @@ impl Witness {
     pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, is_repeated: bool) {
         let batch = submission.batch.reference();
         harrow_base::trace!("arrived w{} {:?} seat {}", self.ward.0, batch, self.seat);
-        if !self.hear_batch(turn, submission.clone(), aggregator) {
+        if !self.hear_batch(turn, submission, aggregator) {
             turn.send(aggregator, Class::Expedited, &Message::Spoiled { batch });
         } else if self.trips.was_seen_since(batch, turn.now - DUPLICATE_WINDOW) || self.answer_settled(turn, batch) {
         } else {
-            turn.send(Address::Seats(self.ward), Class::Expedited, &Message::Batch { submission, aggregator });
             let trip = self.begin_trip(turn, is_repeated);
             self.hear_token(turn, None, Token { batch, trip, is_from_waking: false, tally: Tally::default() });
         }
@@ -129,7 +128,7 @@ impl Witness {
             self.waiting.extend((self.waiting.len() < WAITING_MAX).then_some(waiting));
             return;
         }
-        let Waiting { mut token, congestion, abstains, .. } = waiting;
+        let Waiting { mut token, congestion, abstains, from, .. } = waiting;
         if let Some(submission) = known.as_ref().filter(|_| !abstains) {
             if !token.tally.votes.is_empty() && !token.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
                 token.tally = Tally::default();
@@ -140,7 +139,7 @@ impl Witness {
         token.is_from_waking = abstains || !self.is_awake() && !self.is_lying();
         self.trips.is_ahead(turn.now, batch, token.trip, token.trip.visited.count());
         turn.congestion = turn.congestion.max(congestion);
-        self.pass_token(turn, token);
+        self.pass_token(turn, token, from.is_none());
     }
 
     fn can_be_spared(&self, turn: &Turn, token: &Token) -> bool {
@@ -204,7 +203,7 @@ impl Witness {
         true
     }
 
-    fn pass_token(&mut self, turn: &mut Turn, token: Token) {
+    fn pass_token(&mut self, turn: &mut Turn, token: Token, is_first: bool) {
         let Token { batch, trip, ref tally, .. } = token;
         let orders = self.batches.get(batch).map_or(&[][..], |known| &known.submission.batch.orders);
         let lacking: Vec<_> = (orders.iter().enumerate())
@@ -221,8 +220,13 @@ impl Witness {
         match needed.and_then(|needed| self.next_stop(turn, trip, needed)) {
             Some(to) => {
                 let congestion = turn.congestion;
-                let parcel = turn.send(to, Class::Expedited, &Message::Token { ward: self.ward, token });
-                (parcel.congestion, parcel.deadline) = (congestion, Some(PASS_DEADLINE));
+                let message = match self.batches.get(batch).filter(|_| is_first).cloned() {
+                    Some(Known { submission, aggregator, .. }) => Message::Batch { submission, aggregator, token: Some(token) },
+                    None => Message::Token { ward: self.ward, token },
+                };
+                let parcel = turn.send(to, Class::Expedited, &message);
+                parcel.copy_to = is_first.then_some(self.ward);
+                parcel.congestion = congestion;
             }
             None => self.end_voting(turn, token),
         }

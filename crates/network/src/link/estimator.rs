@@ -19,7 +19,7 @@ const RESIDUAL_MAX_DB: f32 = 9.0;
 /// How far one unexpected miss moves the logarithm of a link's cost.
 const DOUBT_GAIN: f32 = 0.2;
 /// A neighbour that has missed so many acks in a row, and has not been heard meanwhile, seems to be down.
-const MISSES_OF_THE_DOWN: u8 = 4;
+const MISSES_OF_THE_DOWN: u8 = 6;
 
 #[derive(Clone, Copy, Default)]
 struct Link {

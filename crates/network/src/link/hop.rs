@@ -14,7 +14,7 @@ const RIDING_ACK_S: f32 = 0.005;
 const RETRY_S: f32 = 2.0;
 const ELECTION_S: f32 = 0.3;
 /// What a packet that is doubled or lost costs the relays, and what any hop risks besides.
-const FAILURE_S: f32 = 2.0;
+const FAILURE_S: f32 = 3.0;
 const HOP_S: f32 = 0.01;
 /// A hop that is made and acknowledged less often than this is not tried.
 const CHANCE_MIN: f32 = 0.01;

@@ -24,6 +24,7 @@ const ANSWER_S: f32 = 0.15;
 const RETURN_COST_S: f32 = 0.6;
 /// What a hop to a higher rank costs besides. Prices alone are never worth one, and only a way that is cut is.
 const UPHILL_COST_S: f32 = 5.0;
+const LAST_HOP_DOUBT_MAX: f32 = 2.0;
 /// What two copies of a packet cost before they meet again.
 const DUPLICATE_COST_S: f32 = 0.3;
 /// From a try that no candidate heard to the next.
@@ -143,9 +144,12 @@ impl Router<'_> {
             let may_hop = follows_crowd || atlas.is_relay(self.site) || request.came_from.is_none_or(|it| it == self.site);
             if let Some(hop) = self.hop_to(site, None).filter(|_| may_hop) {
                 let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 } + uphill(self.site, site);
+                // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
+                let is_last_hop = !atlas.is_relay(site) && request.goals.contains(&site);
+                let doubt = self.links.cost_factor(self.now, site).min(if is_last_hop { LAST_HOP_DOUBT_MAX } else { f32::MAX });
                 let onward = Onward { cost: here.cost + turning, ..here };
                 let cost = onward.cost
-                    + hop.cost(price(self.site), price(site), delay_price) * self.links.cost_factor(self.now, site);
+                    + hop.cost(price(self.site), price(site), delay_price) * doubt;
                 least = least.min(cost);
                 neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
             }

@@ -106,7 +106,10 @@ impl Aggregator {
         let key = Subject::Taken(self.ward).key();
         let is_unannounced = |it: &Collection| it.orders.len() <= 1 && turn.is_queued(key);
         let gives_way = |it: &mut Collection| !ack.is_closed && (it.rank() < ack.rank || is_unannounced(it));
-        let Some(collection) = self.collection.take_if(gives_way) else { return false };
+        let Some(collection) = self.collection.take_if(gives_way) else {
+            let stays = self.collection.as_mut().filter(|_| !ack.is_closed);
+            return stays.map(|it| it.ack_due.get_or_insert(turn.now)).is_some();
+        };
         harrow_base::count("gave way", 0, collection.orders.len() as f64);
         turn.cancel(key);
         for (order, ..) in collection.orders.into_iter().filter(|(order, ..)| !ack.taken.contains(&ack_of(order))) {
