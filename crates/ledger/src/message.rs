@@ -172,7 +172,7 @@ impl Message {
         let subject = match *self {
             Self::Offer { order } => Subject::Offer(order.order.payer),
             Self::Taken { ref ack } => Subject::Taken(ack.ward),
-            Self::Submit { ref submission, .. } if matches!(to, Address::Ward(_)) => {
+            Self::Submit { ref submission, .. } if matches!(to, Address::Ward(_) | Address::AnySeat { .. }) => {
                 Subject::Batch(submission.batch.reference())
             }
             Self::Certified { ref certificate, .. } => Subject::Certified(certificate.batch.reference(), to),

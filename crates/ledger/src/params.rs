@@ -22,6 +22,8 @@ pub const DRY_WAIT: Duration = secs(150);
 /// What a request that can wait is given by idle relays, and how much more by relays that have spent their budget.
 pub const IDLE_WAIT: Duration = secs(60);
 pub const LOADED_WAIT: Duration = secs(1800);
+/// The wait doubles with each try, up to the first where relays are idle and the second where they are spent.
+pub const IDLE_RETRY_WAIT_MAX: Duration = secs(600);
 pub const RETRY_WAIT_MAX: Duration = secs(2400);
 
 // The batch interval, in `wallet/pacing.rs`.

@@ -10,7 +10,7 @@ use rand::Rng;
 
 use crate::message::Message;
 use crate::papers::Wire;
-use crate::params::{ANSWER_TIME, DRY_WAIT, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN};
+use crate::params::{ANSWER_TIME, DRY_WAIT, IDLE_RETRY_WAIT_MAX, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN};
 use crate::wallet::Notice;
 
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
@@ -109,7 +109,8 @@ impl Turn<'_> {
             }
             Class::Standard | Class::Bulk => IDLE_WAIT + LOADED_WAIT.mul_f32(libm::powf(self.carrier.load(), 3.0)),
         };
-        self.after_about(Backoff { first, longest: RETRY_WAIT_MAX }.after(tries))
+        let longest = IDLE_RETRY_WAIT_MAX.max(RETRY_WAIT_MAX.mul_f32(self.carrier.load().min(1.0))).max(first);
+        self.after_about(Backoff { first, longest: longest.min(RETRY_WAIT_MAX) }.after(tries))
     }
 
     /// Between one and one and a half times `wait` from now, so that nodes do not act in step.

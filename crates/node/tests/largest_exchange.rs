@@ -136,7 +136,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Submit { submission: submission.clone(), is_repeated: true },
         Message::WantPaper { payer, seq, round: u16::MAX },
         Message::Paper { submission: submission.clone() },
-        Message::Batch { submission, aggregator: Address::HandsetAt { handset: HANDSET, near: SPOT } },
+        Message::Batch { submission, aggregator: Address::HandsetAt { handset: HANDSET, near: SPOT }, token: Some(token.clone()) },
         Message::Token { ward, token },
         Message::Certified { certificate: certificate.clone(), congestion: Some(Congestion::MAX) },
         Message::Votes { ward, batch, tally },

@@ -18,7 +18,7 @@ use super::proposer::{Proposer, Step};
 use super::purse::Purse;
 use crate::message::{Message, Subject};
 use crate::papers::{Order, Reports, Stamp, Submission};
-use crate::params::{ASK_NEARBY, REORDER};
+use crate::params::{ASK_NEARBY, PATIENCE_AT_HALF, REORDER};
 use crate::rules::Objection;
 use crate::turn::Turn;
 
@@ -27,10 +27,13 @@ const ASKS_NEARBY: u32 = 2;
 /// From this try on, an order now and then goes alone, so that no cheating aggregator can hold it for ever.
 const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
+/// After this long it always does, unless the relays are busy enough to explain the delay.
+const TRUST_MAX: Duration = Duration::from_secs(1200);
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(20);
 
 pub struct Attempt {
+    since: Time,
     due: Time,
     tries: u32,
     /// The date on which the latest try began. `None` once the witnesses have answered it.
@@ -49,6 +52,7 @@ pub struct Attempt {
 impl Attempt {
     fn new(now: Time, is_unlocking: bool) -> Self {
         Self {
+            since: now,
             due: now,
             tries: 0,
             began: None,
@@ -135,7 +139,9 @@ impl Purse {
         if attempt.inquire(turn, &order) {
             return;
         }
-        let is_wary = attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
+        let has_no_excuse =
+            turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < PATIENCE_AT_HALF;
+        let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
         (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
         harrow_base::count("attempt try", attempt.tries.min(5) + 10 * u32::from(attempt.is_unlocking), 0.0);
         if attempt.is_unlocking {

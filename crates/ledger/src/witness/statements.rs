@@ -1,6 +1,7 @@
 //! A statement's tour of the ward. A witness that cannot sign the figures widens them until it can, and
 //! the signing starts again.
 
+use harrow_base::Time;
 use harrow_charter::{Address, MemberId, QUORUM, Class};
 
 use super::Witness;
@@ -21,6 +22,12 @@ pub(super) struct Errand {
     pub is_urgent: bool,
 }
 
+/// What a statement's trips are known by.
+fn subject(member: MemberId, challenge: u32) -> Reference {
+    let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
+    Reference([a, b, c])
+}
+
 impl Witness {
     pub(super) fn begin_statement(
         &mut self,
@@ -30,7 +37,7 @@ impl Witness {
         asker: Address,
         is_urgent: bool,
     ) {
-        let trip = self.begin_trip(turn, true);
+        let trip = self.begin_trip(turn, self.trips.was_seen_since(subject(member, challenge), Time::ZERO));
         let mut figures = self.figures(member);
         if self.is_lying() {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
@@ -89,9 +96,8 @@ impl Witness {
             statement.sign(self.seat, &self.secret, turn.charter);
         }
         errand.trip = errand.trip.past(self.seat);
-        let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
-        if self.trips.is_ahead(turn.now, Reference([a, b, c]), errand.trip, signatures * 8 + errand.trip.visited.count()) {
+        if self.trips.is_ahead(turn.now, subject(member, challenge), errand.trip, signatures * 8 + errand.trip.visited.count()) {
             self.pass_statement(turn, statement, errand);
         }
     }

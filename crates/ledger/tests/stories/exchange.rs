@@ -277,10 +277,6 @@ impl Exchange {
         self.say(from, to, Message::Submit { submission, is_repeated: false });
     }
 
-    pub fn count_said(&self, is_wanted: impl Fn(&Message) -> bool) -> usize {
-        self.said.iter().filter(|(.., message)| is_wanted(message)).count()
-    }
-
     pub fn pay_from(
         &mut self,
         device: Address,

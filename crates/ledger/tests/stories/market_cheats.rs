@@ -43,6 +43,7 @@ fn an_aggregator_whose_batch_was_stuffed_to_the_brim_can_still_add_a_payment_of_
 #[test]
 fn false_word_that_a_batch_is_spoiled_makes_its_aggregator_check_it_only_once() {
     let (mut exchange, _) = with_an_aggregator();
+    exchange.pay(CAT, BEN, 100);
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
     exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
     let batch = exchange.said.iter().find_map(|(.., message)| match message {
@@ -54,7 +55,7 @@ fn false_word_that_a_batch_is_spoiled_makes_its_aggregator_check_it_only_once() 
         exchange.say(STRANGER, handset(ANN), Message::Spoiled { batch: batch.unwrap() });
     }
     exchange.wait_s(1);
-    assert_eq!(exchange.checks() - before, 1);
+    assert_eq!(exchange.checks() - before, 2, "one check for each order");
 }
 
 #[test]

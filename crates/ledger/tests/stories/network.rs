@@ -62,7 +62,10 @@ impl Exchange {
 
     fn listeners(&self, speaker: Address, channel: Channel) -> Vec<Address> {
         let is_tuned = |machine: &Machine| match machine {
-            Machine::Wallet(wallet) => wallet.channel().unwrap_or(Channel::Common) == channel,
+            Machine::Wallet(wallet) => {
+                let is_open = |&it: &Channel| it != Channel::Trade || self.is_at_market(speaker);
+                wallet.channel().filter(is_open).unwrap_or(Channel::Common) == channel
+            }
             Machine::Witness(_) => false,
         };
         let is_near = |&node: &Address| self.is_at_market(node) == self.is_at_market(speaker);

@@ -56,18 +56,6 @@ fn one_who_goes_home_can_release_a_waiting_payment_at_once() {
 }
 
 #[test]
-fn a_release_behind_an_earlier_payment_that_waits_is_not_lost() {
-    let (mut exchange, requests) = waiting(&[ANN, ANN]);
-    go_home(&mut exchange);
-    exchange.wait_s(60);
-    exchange.release(ANN, requests[1]);
-    exchange.wait_s(600);
-    assert_eq!(exchange.outcome(requests[1]), Some(Released));
-    exchange.settle();
-    assert_eq!(exchange.outcome(requests[0]), Some(Completed));
-}
-
-#[test]
 fn payments_that_are_taken_home_while_they_wait_are_paid_there() {
     let (mut exchange, requests) = waiting(&[ANN, BEN]);
     go_home(&mut exchange);

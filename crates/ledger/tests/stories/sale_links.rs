@@ -69,11 +69,11 @@ fn a_link_opens_only_for_its_payee_beside_its_own_order_and_unaltered() {
 }
 
 #[test]
-fn a_link_with_no_note_takes_seven_bytes_and_its_whole_message_thirteen() {
+fn a_link_with_no_note_takes_seven_bytes_and_its_whole_message_twelve() {
     let (charter, order) = (charter(), anns_order(20));
     let link = SaleLink::make(&order, &memo(u16::MAX, ""), &secret(ANN), &charter).unwrap();
     assert_eq!(link.to_bytes(&charter).len(), 7);
-    assert_eq!(Message::Link { order, link, wants_receipt: false }.to_bytes(&charter).len(), 13);
+    assert_eq!(Message::Link { order, link, wants_receipt: false }.to_bytes(&charter).len(), 12);
 }
 
 #[test]

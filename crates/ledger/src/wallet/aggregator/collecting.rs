@@ -22,6 +22,8 @@ pub struct Collection {
     /// Each payer's order, when it first came, and when it was last offered.
     orders: Vec<(SignedOrder, Time, Time)>,
     tiebreak: u8,
+    /// A rival has ignored this handset's offers, so it does not give way again.
+    was_ignored: bool,
     patience: Duration,
     /// What is left of a lease once the batch has left.
     trip_allowance: Duration,
@@ -49,12 +51,13 @@ impl Collection {
 }
 
 impl Aggregator {
-    pub(super) fn open_collection(&mut self, turn: &mut Turn, pacing: &Pacing) {
+    pub(super) fn open_collection(&mut self, turn: &mut Turn, pacing: &Pacing, was_ignored: bool) {
         let (to, patience) = (Address::Ward(self.ward), pacing.patience(turn, self.ward));
         let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now) * BATCH_SENDINGS;
         self.collection.get_or_insert(Collection {
             orders: Vec::new(),
             tiebreak: turn.dice.random(),
+            was_ignored,
             patience,
             trip_allowance,
             leaves_at: turn.now + patience,
@@ -105,7 +108,7 @@ impl Aggregator {
     pub(super) fn hear_rival(&mut self, turn: &mut Turn, ack: &BlockAck) -> bool {
         let key = Subject::Taken(self.ward).key();
         let is_unannounced = |it: &Collection| it.orders.len() <= 1 && turn.is_queued(key);
-        let gives_way = |it: &mut Collection| !ack.is_closed && (it.rank() < ack.rank || is_unannounced(it));
+        let gives_way = |it: &mut Collection| !ack.is_closed && !it.was_ignored && (it.rank() < ack.rank || is_unannounced(it));
         let Some(collection) = self.collection.take_if(gives_way) else {
             let stays = self.collection.as_mut().filter(|_| !ack.is_closed);
             return stays.map(|it| it.ack_due.get_or_insert(turn.now)).is_some();

@@ -3,7 +3,8 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, Channel, Class, Congestion};
+use harrow_charter::{Address, Channel, Class, Congestion, SEATS};
+use rand::Rng;
 
 use super::{Aggregator, Lease};
 use crate::message::{Message, Subject};
@@ -87,7 +88,10 @@ impl Aggregator {
             let is_repeated = batch.is_repeated || batch.sendings > 0;
             harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
             harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
-            turn.send(to, Class::Expedited, &Message::Submit { submission: batch.submission.clone(), is_repeated });
+            // The nearest seat may be swallowing batches, so a last try at old orders leaves half the seats out.
+            let some_seats = |turn: &mut Turn| Address::AnySeat { ward: self.ward, seats: turn.dice.random_range(1..1 << SEATS) };
+            let entry = if batch.is_repeated && batch.sendings > 0 { some_seats(turn) } else { to };
+            turn.send(entry, Class::Expedited, &Message::Submit { submission: batch.submission.clone(), is_repeated });
             (batch.due, batch.sendings) = (turn.overdue_at(to, Class::Expedited, batch.sendings), batch.sendings + 1);
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {

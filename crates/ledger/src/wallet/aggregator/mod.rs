@@ -62,8 +62,7 @@ impl Aggregator {
             Handover::Ballot(submission) => self.dispatch(turn, Batch::of_ballot(turn.now, submission)),
             Handover::Order { order, is_alone, is_repeated } => {
                 let patience = pacing.patience(turn, self.ward);
-                if self.collection.is_some() && !is_alone {
-                    self.collect(turn, order);
+                if !is_alone && self.collect(turn, order) {
                 } else if is_alone || patience < PATIENCE_USEFUL {
                     self.close(turn, [order].into(), turn.now + if is_alone { patience } else { Default::default() }, is_repeated);
                 } else {

@@ -83,12 +83,14 @@ impl Aggregator {
         let (now, to) = (turn.now, Address::Broadcast(Channel::Rendezvous(self.ward)));
         let is_in_vain = |it: &Offer| it.due <= now && (it.unanswered >= it.patience() || it.sent >= OFFERS_MAX);
         if self.offers.iter().any(is_in_vain) {
-            self.open_collection(turn, pacing);
+            self.open_collection(turn, pacing, self.offers.iter().any(|it| it.sent >= OFFERS_MAX));
         }
         if self.collection.is_some() {
             for offer in core::mem::take(&mut self.offers) {
                 turn.cancel(offer.key());
-                self.collect(turn, offer.order);
+                if !self.collect(turn, offer.order) {
+                    self.offers.push(Offer { stage: Stage::Resting, ..offer });
+                }
             }
         }
         for offer in self.offers.iter_mut().filter(|offer| offer.due <= now) {

@@ -116,7 +116,7 @@ impl Witness {
         peers
     }
 
-    /// The question goes to the furthest, and the others overhear it on its way.
+    /// The question goes to the furthest, with a multicast copy for the others.
     fn ask(&mut self, turn: &mut Turn, furthest: Seat, of: Seats) {
         let (address, state) = (self.address_of(furthest), &mut self.catch_up);
         let Some(holding) = state.comparisons[&furthest].next_question(&self.books) else { return };
@@ -131,11 +131,8 @@ impl Witness {
         for (_, comparison) in state.comparisons.iter_mut().filter(|(peer, _)| of.contains(**peer)) {
             comparison.awaited_until = Some(until);
         }
-        turn.send(
-            address,
-            class,
-            &Message::Compare { ward: self.ward, closed: self.books.closed_until(), question },
-        );
+        let message = Message::Compare { ward: self.ward, closed: self.books.closed_until(), question };
+        turn.send(address, class, &message).copy_to = (of.count() > 1).then_some(self.ward);
     }
 
     fn fetch(&mut self, turn: &mut Turn, peer: Seat) {
