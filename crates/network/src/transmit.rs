@@ -429,12 +429,14 @@ impl Network {
         let airtime = self.atlas.band().time_on_air(tuning.sf, bytes.len());
         let ends = now + radio::TURNAROUND + airtime;
         let mut purposes = Vec::from([(Purpose::Acks, 2 * frame.acks.len() as u16)]);
+        let mut kinds: Vec<alloc::string::String> = Vec::new();
         let (mut expedited_bytes, mut sent_once) = (0, Vec::new());
         for (index, route) in packets {
             let held = &self.queue.0[index];
             let weight = (held.packet.payload.len() + PACKET_HEADER_BYTES) as u16;
             purposes.push((if held.tries > 0 { Purpose::Retries } else { held.purpose }, weight));
             expedited_bytes += if held.packet.class == Class::Expedited { weight } else { 0 };
+            if self.is_relay() { kinds.push(alloc::format!("{}{}{}", match (held.packet.port, held.packet.class) { (Port::Location, _) => "L", (Port::Texts, _) => "T", (_, Class::Expedited) => "E", _ => "S" }, if held.packet.port != Port::Payments { 0 } else if held.packet.fragment.is_some() { 98 } else { harrow_base::bits::Reader::new(&held.packet.payload).number(2).unwrap_or(99) }, if held.tries > 0 { "r" } else { "" })); }
             crate::debug_sent(self, now, held, &route, tuning, airtime, weight, bytes.len());
             let Some(route) = route else {
                 sent_once.push(index);
@@ -470,6 +472,7 @@ impl Network {
         }
         purposes.retain(|&(_, weight)| weight > 0);
         if frame.entries.is_empty() && self.is_relay() { harrow_base::count(if frame.acks.is_empty() { "relay beacon frames" } else { "relay ack frames" }, tuning.sf as u32, airtime.as_secs_f64()); }
+        if self.is_relay() { harrow_base::trace!("FR {} {:.3} {} {}", self.site.0, airtime.as_secs_f32(), frame.acks.len(), if frame.entries.is_empty() { alloc::format!("{}{}", if frame.acks.is_empty() { "beacon" } else { "ack" }, if tuning.channel == 0 { "C" } else { "R" }) } else { kinds.join(" ") }); }
         let weights: u16 = purposes.iter().map(|&(_, weight)| weight).sum();
         self.airtime.spend(now, airtime, f32::from(expedited_bytes) / f32::from(weights.max(1)));
         self.radio.busy_with = Some(Task::Sending);
