@@ -73,8 +73,8 @@ messages! {
     4 Offer Orders { order: SignedOrder }
     /// That aggregator to the payers.
     5 Taken Orders { ack: BlockAck }
-    /// An aggregator to a ward. Also a witness to a waking peer that wanted this paper.
-    0 Submit Orders { submission: Submission, is_repeated: bool }
+    /// An aggregator to a ward. A retry names its [lap](Trip::avoided). Also a witness to a waking peer that wanted this paper.
+    0 Submit Orders { submission: Submission, retry_lap: Option<u8> }
     /// The first witness to the next, with the first vote, and to all the others. Also to one that lacks the batch.
     1 Batch Orders { submission: Submission, aggregator: Address, token: Option<Token> }
     /// A witness to the next.

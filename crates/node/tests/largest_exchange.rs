@@ -133,7 +133,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Taken { ack },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
-        Message::Submit { submission: submission.clone(), is_repeated: true },
+        Message::Submit { submission: submission.clone(), retry_lap: Some(13) },
         Message::WantPaper { payer, seq, round: u16::MAX },
         Message::Paper { submission: submission.clone() },
         Message::Batch { submission, aggregator: Address::HandsetAt { handset: HANDSET, near: SPOT }, token: Some(token.clone()) },

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::{Charter, MemberId, SEATS};
 
 use crate::papers::{Reference, Seat, Seats, Tally, Wire};
 use crate::rules::Seq;
@@ -13,12 +13,20 @@ use crate::rules::Seq;
 pub struct Trip {
     /// The seats that it has been to, or is to leave out.
     pub visited: Seats,
-    /// Tells one try from another.
+    /// Tells one try from another, and says which seats it [avoids](Self::avoided).
     pub lap: u8,
 }
 
 impl Trip {
     pub const LAPS: u8 = 16;
+    /// The laps below this are for retries.
+    pub const RETRY_LAPS: u8 = 2 * SEATS as u8;
+
+    /// A retry goes to two of the seats only if it cannot do without them, so that no seat can swallow every try.
+    pub fn avoided(lap: u8) -> Seats {
+        let (first, gap) = (usize::from(lap) % SEATS, 1 + usize::from(lap) / SEATS);
+        [first, (first + gap) % SEATS].into_iter().filter(|_| lap < Self::RETRY_LAPS).collect()
+    }
 
     pub fn past(self, seat: Seat) -> Self {
         Self { visited: self.visited.with(seat), ..self }

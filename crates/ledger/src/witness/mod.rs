@@ -153,7 +153,7 @@ impl Witness {
 
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
-            Message::Submit { submission, is_repeated } => self.hear_submission(turn, submission, from, is_repeated),
+            Message::Submit { submission, retry_lap } => self.hear_submission(turn, submission, from, retry_lap),
             Message::Missed { payer, seq } => {
                 let key = self.books.settling(payer, seq).next();
                 self.tell(turn, from, key.into_iter().filter(|_| seq < self.books.account(payer).next).collect(), &[]);

@@ -6,9 +6,8 @@
 use alloc::collections::VecDeque;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, QUORUM, SEATS};
+use harrow_charter::{Address, SEATS};
 use rand::Rng;
-use rand::seq::IteratorRandom;
 
 use super::Witness;
 use crate::message::Trip;
@@ -18,8 +17,6 @@ use crate::turn::Turn;
 const TRIPS_MAX: usize = 64;
 /// A trip is known again for this long.
 const TRIP_MEMORY: Duration = Duration::from_secs(120);
-/// How often a trip that is being tried again leaves two seats out, so that no one seat can swallow every try.
-const SHORT_CUT_CHANCE: f64 = 0.4;
 
 /// How many signatures the latest trips were last known to have.
 #[derive(Default)]
@@ -50,12 +47,8 @@ impl Trips {
 
 impl Witness {
     pub(super) fn begin_trip(&self, turn: &mut Turn, is_repeated: bool) -> Trip {
-        let mut visited = Seats::default();
-        if is_repeated && turn.dice.random_bool(SHORT_CUT_CHANCE) {
-            let spare = (self.ready_peers(turn, visited).count() + usize::from(self.is_awake())).saturating_sub(QUORUM);
-            visited = self.ready_peers(turn, visited).iter().choose_multiple(turn.dice, spare).into_iter().collect();
-        }
-        Trip { visited, lap: turn.dice.random_range(0..Trip::LAPS) }
+        let laps = if is_repeated { 0..Trip::RETRY_LAPS } else { Trip::RETRY_LAPS..Trip::LAPS };
+        Trip { visited: Seats::default(), lap: turn.dice.random_range(laps) }
     }
 
     /// The seats left that are not known to be down or waking.
@@ -65,11 +58,16 @@ impl Witness {
         visited.with(self.seat).others().iter().filter(is_ready).collect()
     }
 
+    /// Those of them that the trip does not avoid.
+    pub(super) fn preferred_peers(&self, turn: &Turn, trip: Trip) -> Seats {
+        Trip::avoided(trip.lap).iter().fold(self.ready_peers(turn, trip.visited), Seats::without)
+    }
+
     /// Where a trip goes next if it needs so many more signatures. What is believed of the others may be out of
     /// date, so they are tried too if it cannot do without them.
     pub(super) fn next_stop(&self, turn: &Turn, trip: Trip, needed: usize) -> Option<Address> {
         let (ready, left) = (self.ready_peers(turn, trip.visited), trip.visited.with(self.seat).others());
-        let seats = if ready.count() > 0 { ready } else { left };
+        let seats = [self.preferred_peers(turn, trip), ready].into_iter().find(|it| it.count() > 0).unwrap_or(left);
         (1..=left.count()).contains(&needed).then_some(Address::AnySeat { ward: self.ward, seats: seats.bits() })
     }
 

@@ -13,7 +13,7 @@ use harrow_charter::{Address, Class, Congestion, QUORUM};
 use super::Witness;
 use super::batches::Known;
 use super::terms::Footing;
-use crate::message::{Message, Token, Want};
+use crate::message::{Message, Token, Trip, Want};
 use crate::papers::{Certificate, Closing, Objections, Record, Reference, Seat, Submission, Tally};
 use crate::params::{FETCH_WAIT, REPEAT_WAIT};
 use crate::turn::Turn;
@@ -35,14 +35,15 @@ pub struct Waiting {
 }
 
 impl Witness {
-    pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, is_repeated: bool) {
+    pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, retry_lap: Option<u8>) {
         let batch = submission.batch.reference();
         harrow_base::trace!("arrived w{} {:?} seat {}", self.ward.0, batch, self.seat);
         if !self.hear_batch(turn, submission, aggregator) {
             turn.send(aggregator, Class::Expedited, &Message::Spoiled { batch });
         } else if self.trips.was_seen_since(batch, turn.now - DUPLICATE_WINDOW) || self.answer_settled(turn, batch) {
         } else {
-            let trip = self.begin_trip(turn, is_repeated);
+            let mut trip = self.begin_trip(turn, false);
+            trip.lap = retry_lap.map_or(trip.lap, |lap| lap % Trip::RETRY_LAPS);
             self.hear_token(turn, None, Token { batch, trip, is_from_waking: false, tally: Tally::default() });
         }
     }

@@ -60,7 +60,7 @@ fn requests(charter: &Charter) -> Vec<Message> {
         |round, orders| Batch { ward: charter.member(ANN).ward, stamp: Stamp::at(NOW), round, orders };
     let submit = |batch, grounds| Message::Submit {
         submission: Submission { batch, signature: Signature::NONE, grounds },
-        is_repeated: false,
+        retry_lap: None,
     };
     let mut requests = Vec::new();
     for (first, end) in (0..=NUMBERS).tuple_combinations() {

@@ -331,7 +331,7 @@ fn a_chain_whose_first_order_lost_a_number_that_is_now_closed_cannot_be_used_to_
         exchange.submit(handset(ANN), witnesses[place], submission.clone());
         exchange.wait_s(30);
         let vote = exchange.said.iter().find_map(|(.., message)| match message {
-            Message::Token { token: Token { tally, .. }, .. } | Message::Votes { tally, .. } => Some(tally),
+            Message::Batch { token: Some(Token { tally, .. }), .. } | Message::Votes { tally, .. } => Some(tally),
             _ => None,
         });
         let vote = vote.unwrap();

@@ -274,7 +274,7 @@ impl Exchange {
 
     /// Hands a batch to a witness for the first time.
     pub fn submit(&mut self, from: Address, to: Address, submission: Submission) {
-        self.say(from, to, Message::Submit { submission, is_repeated: false });
+        self.say(from, to, Message::Submit { submission, retry_lap: None });
     }
 
     pub fn pay_from(

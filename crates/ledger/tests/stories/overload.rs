@@ -2,7 +2,7 @@
 
 use harrow_base::RequestId;
 use harrow_charter::{Congestion, MemberId};
-use harrow_ledger::wallet::Outcome::{Completed, Released};
+use harrow_ledger::wallet::Outcome::Released;
 
 use crate::exchange::*;
 use crate::market::{are_completed, batches, pay_in_turn};

@@ -3,11 +3,11 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, Channel, Class, Congestion, SEATS};
+use harrow_charter::{Address, Channel, Class, Congestion};
 use rand::Rng;
 
 use super::{Aggregator, Lease};
-use crate::message::{Message, Subject};
+use crate::message::{Message, Subject, Trip};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS};
 use crate::turn::Turn;
@@ -88,10 +88,9 @@ impl Aggregator {
             let is_repeated = batch.is_repeated || batch.sendings > 0;
             harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
             harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
-            // The nearest seat may be swallowing batches, so a last try at old orders leaves half the seats out.
-            let some_seats = |turn: &mut Turn| Address::AnySeat { ward: self.ward, seats: turn.dice.random_range(1..1 << SEATS) };
-            let entry = if batch.is_repeated && batch.sendings > 0 { some_seats(turn) } else { to };
-            turn.send(entry, Class::Expedited, &Message::Submit { submission: batch.submission.clone(), is_repeated });
+            let retry_lap = is_repeated.then(|| turn.dice.random_range(0..Trip::RETRY_LAPS));
+            let entry = retry_lap.map_or(to, |lap| Address::AnySeat { ward: self.ward, seats: Trip::avoided(lap).others().bits() });
+            turn.send(entry, Class::Expedited, &Message::Submit { submission: batch.submission.clone(), retry_lap });
             (batch.due, batch.sendings) = (turn.overdue_at(to, Class::Expedited, batch.sendings), batch.sendings + 1);
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {

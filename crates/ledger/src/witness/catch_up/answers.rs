@@ -124,7 +124,7 @@ impl Witness {
     fn show_paper(&self, name: Reference, ended: &BTreeMap<Reference, RecordKey>) -> Option<Message> {
         match self.locks.papers().values().find(|paper| paper.names().contains(&name)).cloned() {
             Some(Paper::Opening(opening)) => Some(Message::Open { opening }),
-            Some(Paper::Submission(submission)) => Some(Message::Submit { submission, is_repeated: false }),
+            Some(Paper::Submission(submission)) => Some(Message::Submit { submission, retry_lap: None }),
             None => Some(Message::Show { record: self.books.record(ended.get(&name)?)?.clone() }),
         }
     }
