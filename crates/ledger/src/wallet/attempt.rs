@@ -18,7 +18,7 @@ use super::proposer::{Proposer, Step};
 use super::purse::Purse;
 use crate::message::{Message, Subject};
 use crate::papers::{Order, Reports, Stamp, Submission};
-use crate::params::{ASK_NEARBY, PATIENCE_AT_HALF, REORDER};
+use crate::params::{ASK_NEARBY, REORDER};
 use crate::rules::Objection;
 use crate::turn::Turn;
 
@@ -140,7 +140,7 @@ impl Purse {
             return;
         }
         let has_no_excuse =
-            turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < PATIENCE_AT_HALF;
+            turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < TRUST_MAX / 4;
         let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
         (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
         harrow_base::count("attempt try", attempt.tries.min(5) + 10 * u32::from(attempt.is_unlocking), 0.0);

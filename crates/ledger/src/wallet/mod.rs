@@ -142,7 +142,8 @@ impl Wallet {
             }
             Message::Certified { certificate, congestion } => {
                 congestion.inspect(|&it| self.pacing.adopt(turn.now, certificate.batch.ward, it));
-                let is_concerned = self.hear_certificate(turn, from, certificate, true);
+                let aloud = if turn.carrier.is_at_market() { Address::Broadcast(Channel::Trade) } else { from };
+                let is_concerned = self.hear_certificate(turn, aloud, certificate, true);
                 // Its aggregator has gone home with it, and its payers and payees are waiting here.
                 if is_concerned && !is_broadcast && turn.carrier.is_at_market() {
                     self.aggregators[0].announce(turn, certificate, None);

@@ -65,7 +65,7 @@ impl Witness {
     }
 
     /// A split may need all seven reports, but five are not kept waiting for a seat that may be off.
-    fn pass_inquiry(&self, turn: &mut Turn, opening: Opening, asker: Address, trip: Trip, reports: Option<Reports>) {
+    pub(super) fn pass_inquiry(&self, turn: &mut Turn, opening: Opening, asker: Address, trip: Trip, reports: Option<Reports>) {
         let next = self.next_stop(turn, trip, 1);
         let is_next_doubtful = self.preferred_peers(turn, trip).count() == 0;
         let is_due = |reports: &&Reports| next.is_none() || is_next_doubtful && reports.by_seat.len() >= QUORUM;

@@ -35,7 +35,7 @@ use self::nudges::Nudges;
 use self::trips::Trips;
 use self::voting::Waiting;
 use self::batches::Batches;
-use crate::message::{LOG_END, Message, Position, is_device};
+use crate::message::{LOG_END, Message, Position, Token, Trip, is_device};
 use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
 
 use crate::turn::{Turn, earliest};
@@ -241,15 +241,24 @@ impl Witness {
         }
     }
 
-    /// A message of this witness's own that no seat took. What has gone round so far goes back as it is.
+    /// A message of this witness's own that no seat took. It goes on to any seats that it was not offered to, or else back as it is.
     pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
+        let silent = if let Address::AnySeat { seats, .. } = to { seats } else { u8::MAX };
+        let past_them = |trip: Trip| (0..SEATS).filter(|seat| silent >> seat & 1 == 1).fold(trip, Trip::past);
         match (message.clone(), self.seat_of(to)) {
-            (Message::Token { token, .. }, _) => self.end_voting(turn, token),
-            (Message::Inquiry { asker, reports: Some(reports), .. }, _) => {
-                turn.send(asker, Class::Expedited, &Message::Reported { reports });
+            (Message::Token { token, .. } | Message::Batch { token: Some(token), .. }, _) => {
+                let is_first = matches!(message, Message::Batch { .. });
+                self.pass_token(turn, Token { trip: past_them(token.trip), ..token }, is_first);
+            }
+            (Message::Inquiry { opening, asker, trip, reports }, _) => {
+                self.pass_inquiry(turn, opening, asker, past_them(trip), reports);
+            }
+            (Message::Draft { statement, asker, trip, redrafts, is_urgent }, _) => {
+                let errand = statements::Errand { asker, trip: past_them(trip), redrafts, is_urgent };
+                self.pass_statement(turn, statement, errand);
             }
             (Message::Compare { question, .. }, Some(peer)) => self.hear_stranded_question(turn, peer, question.of),
             _ => {}

@@ -102,7 +102,7 @@ impl Witness {
         }
     }
 
-    fn pass_statement(&self, turn: &mut Turn, statement: Statement, errand: Errand) {
+    pub(super) fn pass_statement(&self, turn: &mut Turn, statement: Statement, errand: Errand) {
         let Errand { asker, trip, redrafts, is_urgent } = errand;
         let class = if is_urgent { Class::Expedited } else { Class::Standard };
         let next = self.next_stop(turn, trip, QUORUM.saturating_sub(statement.endorsement.count()));

@@ -86,7 +86,7 @@ impl Witness {
             _ if self.is_lying() => return false,
             Some((_, at)) if turn.now.since(at) < DUPLICATE_WINDOW => {}
             Some((tally, _)) => self.reply(turn, aggregator, batch, tally),
-            None if orders.iter().all(|order| order.seq < self.books.account(order.payer).next) => {
+            None if orders.iter().all(|order| self.books.can_show_settled(order)) => {
                 let keys = orders.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
                 self.tell(turn, aggregator, keys.collect(), &[]);
             }
@@ -204,7 +204,7 @@ impl Witness {
         true
     }
 
-    fn pass_token(&mut self, turn: &mut Turn, token: Token, is_first: bool) {
+    pub(super) fn pass_token(&mut self, turn: &mut Turn, token: Token, is_first: bool) {
         let Token { batch, trip, ref tally, .. } = token;
         let orders = self.batches.get(batch).map_or(&[][..], |known| &known.submission.batch.orders);
         let lacking: Vec<_> = (orders.iter().enumerate())
@@ -234,7 +234,7 @@ impl Witness {
     }
 
     /// A token that merely ran out of seats has nothing to tell the aggregator.
-    pub(super) fn end_voting(&mut self, turn: &mut Turn, Token { batch, tally, .. }: Token) {
+    fn end_voting(&mut self, turn: &mut Turn, Token { batch, tally, .. }: Token) {
         let Some(known) = self.batches.get(batch) else { return };
         if tally.votes.len() >= QUORUM || tally.votes.values().any(|objections| !objections.is_empty()) {
             self.reply(turn, known.aggregator, batch, tally.clone());

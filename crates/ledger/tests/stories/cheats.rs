@@ -112,14 +112,15 @@ fn only_the_payees_own_receipt_completes_a_payment() {
 fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
     let mut exchange = Exchange::new();
     exchange.make_trade_brisk();
-    let (keyed_at, request) = (exchange.now, exchange.pay(ANN, VENDOR, 100));
+    let request = exchange.pay(ANN, VENDOR, 100);
     exchange.wait_until_said(|message| matches!(message, Message::Taken { .. }));
     let rendezvous = Address::Broadcast(Channel::Rendezvous(exchange.charter.member(ANN).ward));
     for order in [order(BEN, 0, CAT, 100), order(CAT, 0, BEN, LIMIT + 1)] {
         let order = order.sign(&secret(CAT), &exchange.charter);
         exchange.say(handset(CAT), rendezvous, Message::Offer { order });
     }
-    exchange.wait_s(50u64.saturating_sub(exchange.now.since(keyed_at).as_secs()));
+    exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
+    exchange.wait_s(5);
     assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Spoiled { .. })));
     assert_eq!(exchange.outcome(request), Some(Completed));
     exchange.settle();

@@ -121,14 +121,15 @@ fn an_emptied_witness_starts_from_the_totals_with_two_peers_down_and_a_third_lyi
     exchange.wait_s(WEEK_S);
     let witnesses = exchange.witnesses(ANN);
     witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
-    exchange.start_lying(witnesses[1]);
+    // The first peer to answer is asked for the totals, and here that is the furthest.
+    exchange.start_lying(witnesses[4]);
     let said = exchange.said.len();
     exchange.restart_from(witnesses[0], Disk::new());
     exchange.wait_s(900);
     assert!(exchange.is_awake(witnesses[0]));
     assert_eq!(closed(&exchange, witnesses[0]), closed(&exchange, witnesses[2]));
     let is_false_page = |(from, _, message): &(_, _, Message)| {
-        *from == witnesses[1] && matches!(message, Message::Totals { .. })
+        *from == witnesses[4] && matches!(message, Message::Totals { .. })
     };
     assert!(exchange.said[said..].iter().any(is_false_page));
     assert_can_spend(&mut exchange, ANN, LIMIT - 300);

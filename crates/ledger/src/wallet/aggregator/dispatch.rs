@@ -82,7 +82,10 @@ impl Aggregator {
             harrow_base::trace!("giveup w{} {:?}", self.ward.0, batch.reference);
             turn.cancel(Subject::Batch(batch.reference).key());
             self.lease_all(&batch, now);
-            pacing.note_reply(now, self.ward, Congestion::MAX);
+            // A lone payer backs off by itself, and its ward may be cut off rather than busy.
+            if batch.orders.len() > 1 {
+                pacing.note_reply(now, self.ward, Congestion::MAX);
+            }
         }
         for batch in self.batches.iter_mut().filter(|batch| batch.due <= now) {
             let is_repeated = batch.is_repeated || batch.sendings > 0;
