@@ -63,6 +63,10 @@ impl Estimator {
         link.doubt = (link.doubt * link.freshness(now) + DOUBT_GAIN * surprise).max(0.0);
         link.misses = if is_acked { 0 } else { link.misses.saturating_add(1) };
         link.tried_at = now;
+        // A link may have seemed strong only because a handset was wrong about where it is.
+        if link.misses > 1 {
+            link.bias_db = link.bias_db.min(link.bias_db / 2.0);
+        }
     }
 
     pub fn bias_db(&self, site: SiteId) -> f32 {
