@@ -15,7 +15,7 @@ use serde::Serialize;
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 pub use self::fields::{Nonce, is_device};
 pub use self::rounds::{Token, Trip, Want};
-pub use self::trade::{BlockAck, Paid};
+pub use self::trade::{BlockAck, Paid, Renewal};
 use crate::papers::{
     Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, SignedOrder, Stamp,
     Statement, Submission, Tally, Wire,
@@ -73,6 +73,8 @@ messages! {
     4 Offer Orders { order: SignedOrder }
     /// That aggregator to the payers.
     5 Taken Orders { ack: BlockAck }
+    /// An aggregator to its payers, and to the ward's other aggregators.
+    28 Delayed Retries { renewal: Renewal }
     /// An aggregator to a ward. Also a witness to a waking peer that wanted this paper.
     0 Submit Orders { submission: Submission, is_repeated: bool }
     /// The first witness to the next, with the first vote, and to all the others. Also to one that lacks the batch.

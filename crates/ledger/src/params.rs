@@ -49,9 +49,15 @@ pub const OFFER_WAIT: Duration = millis(700);
 /// customers' certificates, first waits a while for somebody else to.
 pub const OFFERS_UNANSWERED: u32 = 3;
 pub const STALL_OFFERS_UNANSWERED: u32 = 8;
-pub const STALL_OFFER_GAP: Duration = secs(2);
+/// From an offer that was not acked to the next, for a stall or on a crowded channel.
+pub const OFFER_GAP: Backoff = Backoff::secs(1, 16);
 /// How often an aggregator sends one batch. After that its payers offer their orders again.
-pub const BATCH_SENDINGS: u32 = 2;
+pub const BATCH_SENDINGS: u32 = 4;
+/// A lease outlasts the timeout of the sending that it covers by this much, which is time to renew it.
+pub const LEASE_SLACK: Duration = secs(20);
+/// The longest lease, and the longest pause for another aggregator's batch, that is believed.
+pub const LEASE_MAX: Duration = secs(1500);
+pub const PAUSE_MAX: Duration = secs(240);
 /// When a certificate is announced on the trade channel, from the moment that it is made.
 pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(1200), secs(9)];
 
@@ -60,11 +66,12 @@ pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(1200), secs(9)];
 /// How long a witness keeps a tally waiting for a crowd to repeat the batch, and then for what it has asked for.
 pub const REPEAT_WAIT: Duration = millis(2500);
 pub const FETCH_WAIT: Duration = secs(4);
-/// A witness starts nothing new round its ward while its own congestion, or that of the fifth best seat, is above this.
-pub const ADMISSION_CONGESTION_MAX: f32 = 0.9;
-/// What waits for that is looked at this often, and is let in after this long in any case.
+/// A witness starts one thing round its ward in this long when it, or the fifth best seat, is out of airtime. With
+/// less congestion the gap is less, by this power of it.
+pub const ADMISSION_WAIT_MAX: Duration = secs(400);
+pub const ADMISSION_POWER: f32 = 10.0;
+/// How often what waits is looked at.
 pub const ADMISSION_POLL: Duration = secs(5);
-pub const ADMISSION_WAIT_MAX: Duration = secs(150);
 
 // A payer's own retries, and receipts.
 

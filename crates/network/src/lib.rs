@@ -50,7 +50,7 @@ use crate::route::paths::{Request, Router};
 use crate::route::view::View;
 use crate::transmit::Radio;
 use crate::upkeep::Upkeep;
-use crate::wire::{Ack, End, Load};
+use crate::wire::{Ack, End, Load, Packet};
 
 /// Whose parcel it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -257,6 +257,28 @@ impl Network {
                 .filter_map(|(seat, &relay)| (wanted >> seat & 1 == 1).then_some(relay.into()))
                 .collect(),
             _ => end.spot().into_iter().collect(),
+        }
+    }
+
+    /// Fragments must all end at the same seat, so theirs is the one that is nearest to their source.
+    fn goals_of(&self, packet: &Packet) -> Vec<SiteId> {
+        let goals = self.goals(packet.destination);
+        let source = self.goals(packet.source).into_iter().next().filter(|_| packet.fragment.is_some());
+        let Some(source) = source else { return goals };
+        let km = |site| self.atlas.km(source, site);
+        goals.into_iter().min_by(|&one, &other| km(one).total_cmp(&km(other))).into_iter().collect()
+    }
+
+    /// The same destination without some relays, or `None` if it was only they.
+    fn without(&self, end: End, is_left_out: impl Fn(SiteId) -> bool) -> Option<End> {
+        match end {
+            End::Relay(relay) if is_left_out(relay.into()) => None,
+            End::Seats(ward, wanted) => {
+                let seats = self.atlas.charter().ward(ward).seats.iter().enumerate();
+                let left = seats.fold(wanted, |left, (seat, &it)| left & !(u8::from(is_left_out(it.into())) << seat));
+                (left != 0).then_some(End::Seats(ward, left))
+            }
+            _ => Some(end),
         }
     }
 

@@ -196,12 +196,12 @@ impl Network {
     /// Another node is passing this packet on. That is a passive ack if it was a candidate, and makes a copy
     /// here needless if it is nearer the goal.
     fn hear_forwarding(&mut self, now: Time, arrival: &Arrival) -> bool {
-        let (speaker, Packet { detours, destination, .. }) = (arrival.from.site, &arrival.packet);
+        let (speaker, Packet { detours, .. }) = (arrival.from.site, &arrival.packet);
         let is_suppressed = self.suppress(now, speaker, |it| it.id == arrival.id && it.from.site != speaker);
         if !self.queue.0.iter().any(|held| held.id == arrival.id) {
             return is_suppressed;
         }
-        let is_nearer = self.is_nearer(speaker, self.site, *destination);
+        let is_nearer = self.is_nearer(speaker, self.site, &arrival.packet);
         self.release(now, speaker, |held, _| {
             let was_named = held.flight.as_ref().is_some_and(|route| route.candidates.contains(&speaker));
             held.id == arrival.id
@@ -209,8 +209,8 @@ impl Network {
         }) || is_suppressed
     }
 
-    fn is_nearer(&self, one: SiteId, other: SiteId, destination: End) -> bool {
-        let goals = self.goals(destination);
+    fn is_nearer(&self, one: SiteId, other: SiteId, packet: &Packet) -> bool {
+        let goals = self.goals_of(packet);
         self.atlas.rank_for(one, &goals) < self.atlas.rank_for(other, &goals)
     }
 
@@ -306,7 +306,7 @@ impl Network {
 
     /// The packet as this node would hold it.
     fn as_taken(&self, Arrival { packet, from, .. }: &Arrival) -> Packet {
-        let is_detour = !self.is_nearer(self.site, from.site, packet.destination);
+        let is_detour = !self.is_nearer(self.site, from.site, packet);
         Packet { detours: packet.detours + u8::from(is_detour), ..packet.clone() }
     }
 
@@ -318,7 +318,7 @@ impl Network {
     fn take(&mut self, now: Time, arrival: Arrival) {
         harrow_base::TAKEN.lock().unwrap().insert((arrival.id, arrival.from.site.0));
         let mut packet = self.as_taken(&arrival);
-        if self.is_relay() && self.goals(packet.destination).contains(&self.site) {
+        if self.is_relay() && self.goals_of(&packet).contains(&self.site) {
             return self.receive(now, &arrival, true, self.common_tuning());
         }
         // To take a packet without acking it would have its sender make a second copy.
@@ -328,7 +328,7 @@ impl Network {
         if self.is_relay() {
             self.owe_ack(now, &arrival, 1.0);
         }
-        if self.is_duplicate(now, &arrival) || packet.detours > if packet.class == Class::Expedited { crate::params::EXPEDITED_DETOURS_MAX } else { Packet::DETOURS_MAX } {
+        if self.is_duplicate(now, &arrival) || packet.detours > if packet.class == Class::Expedited { harrow_base::knob(29, crate::params::EXPEDITED_DETOURS_MAX as f32) as u8 } else { Packet::DETOURS_MAX } {
             harrow_base::count("duplicate at relay/handset", u32::from(!self.is_relay()) * 10 + packet.class as u32 + 100 * u32::from(!self.atlas.is_relay(arrival.from.site)), 0.0);
             return;
         }
@@ -336,6 +336,13 @@ impl Network {
         self.seen.note(now, arrival.id, &packet);
         if packet.destination == End::Spot(self.site) {
             return self.announce(now, packet);
+        }
+        // A backup has taken what its goal did not. Nobody else will find a relay that is down either.
+        if packet.class == Class::Expedited && packet.detours > arrival.packet.detours {
+            let goals = self.goals_of(&packet);
+            let is_down = |site| goals.contains(&site) && self.view.load(now, site) == Some(crate::wire::Load::DOWN);
+            let Some(destination) = self.without(packet.destination, is_down) else { return };
+            packet.destination = destination;
         }
         if has_looped { harrow_base::count("looped", packet.class as u32, f64::from(packet.detours)); }
         // Views differ, or a way is cut. Either mends in time, so a packet that has come round waits for that.

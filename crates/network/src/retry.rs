@@ -64,9 +64,29 @@ impl Network {
             if is_last_hop && first != self.site && self.links.has_stopped_answering(now, first) {
                 held.tries = held.tries.max(QUICK_TRIES + ROUNDS_AWAY);
             }
-            if held.tries >= QUICK_TRIES {
+            let held = &self.queue.0[index];
+            let was_at_goal = self.atlas.is_relay(first) && self.goals_of(&held.packet).contains(&first);
+            let is_down = self.links.has_stopped_answering(now, first) || self.view.load(now, first) == Some(Load::DOWN);
+            if held.tries > 1 && held.packet.class == Class::Expedited && was_at_goal && is_down {
+                self.pass_over(now, index, first);
+            } else if held.tries >= QUICK_TRIES {
                 self.end_round(now, index, is_last_hop);
             }
+        }
+    }
+
+    /// The relay that an expedited packet is for does not answer. Another seat may do, and a search for some other
+    /// way to this one would cost many relays more than the packet is worth.
+    fn pass_over(&mut self, now: Time, index: usize, goal: SiteId) {
+        self.upkeep.note_failure(now);
+        let destination = self.without(self.queue.0[index].packet.destination, |site| site == goal);
+        let held = &mut self.queue.0[index];
+        match destination {
+            Some(it) => {
+                (held.packet.destination, held.tries) = (it, 0);
+                held.id = held.packet.id();
+            }
+            None => held.expires = now,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_charter::{Address, Parcel, RelayId, SEATS};
+use harrow_charter::{Address, Parcel, SEATS};
 
 use crate::link::channels;
 use crate::queue::{Held, Way};
@@ -31,9 +31,10 @@ impl Network {
             (End::Handset(handset, spot), Address::Handset(_)) if self.atlas.is_market(self.site) => {
                 (is_guess, *spot) = (self.atlas.home(*handset) != self.site, self.site);
             }
-            // Fragments must all end at the same seat.
+            // Fragments go to the nearest seat that they name, so the nearer ones that cost more are left out.
             (End::Seats(..), _) if parts.len() > 1 && way == Way::Routed => {
-                destination = self.cheapest_seat(now, destination, &parcel).map_or(destination, End::Relay);
+                let km = self.cheapest_seat(now, destination, &parcel).map_or(0.0, |it| self.atlas.km(self.site, it));
+                destination = self.without(destination, |it| self.atlas.km(self.site, it) < km).unwrap_or(destination);
             }
             _ => {}
         }
@@ -72,10 +73,10 @@ impl Network {
         if self.atlas.is_relay(site) { self.atlas.spots().min_by(nearest).unwrap_or(site) } else { self.atlas.merged(site) }
     }
 
-    fn cheapest_seat(&mut self, now: Time, seats: End, parcel: &Parcel) -> Option<RelayId> {
+    fn cheapest_seat(&mut self, now: Time, seats: End, parcel: &Parcel) -> Option<harrow_charter::SiteId> {
         let plane = rand::Rng::random(&mut self.dice);
         let request = Request { goals: &self.goals(seats), class: parcel.class, plane, came_from: None };
-        Some(RelayId(self.router(now).route(&request)?.goal.0))
+        Some(self.router(now).route(&request)?.goal)
     }
 
     fn next_serial(&mut self, content: u64) -> u8 {

@@ -22,6 +22,9 @@ const RIDERS_TRIED_MAX: usize = 16;
 /// A handset tries its own crowd as its first hop this often, when it has to get back to another channel.
 const HANDOVER_TRIES: u32 = 2;
 
+/// A market that has cost this many times more tries than its link should is tried on the trade channel first.
+const LOOKOUT_DOUBT: f32 = 1.5;
+
 pub struct Radio {
     pub started_at: Time,
     /// What a relay last said of itself.
@@ -267,8 +270,9 @@ impl Network {
             let held = &self.queue.0[index];
             let (class, least_bits) = (held.packet.class, 8 * (held.packet.payload.len() + PACKET_HEADER_BYTES));
             let bits = draft.as_ref().map_or(0, |draft| draft.bits + acks_bits);
-            // A handset that has to be on another channel soon keeps what can wait.
-            let is_engaged = matches!(self.channel, Channel::Rendezvous(_)) && held.way == Way::Routed && class != Class::Expedited;
+            // A handset is deaf while it senses another channel, so at a rendezvous it keeps what can wait.
+            let is_for_here = matches!(held.way, Way::Broadcast(Some(it), _) if it == channels::number(&self.atlas, self.channel));
+            let is_engaged = matches!(self.channel, Channel::Rendezvous(_)) && !is_for_here && class != Class::Expedited;
             if held.ready > now || held.flight.is_some() || is_engaged {
                 continue;
             }
@@ -336,6 +340,12 @@ impl Network {
                 let channel = if is_likely_trade == held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
                 Some(channels::number(&self.atlas, channel))
             }
+            // A small market may have no lookout to spare, and then its trade channel is quiet enough to be heard on.
+            false if self.atlas.is_market(first) && held.packet.destination.spot() == Some(first) => {
+                let lacks_lookouts = self.links.cost_factor(now, first) > harrow_base::knob(31, LOOKOUT_DOUBT);
+                let is_trade = lacks_lookouts == held.tries.is_multiple_of(2) && route.sf == SpreadingFactor::Sf7;
+                Some(channels::number(&self.atlas, if is_trade { Channel::Trade } else { Channel::Common }))
+            }
             false => Some(channels::COMMON),
         };
         entry.candidates.clone_from(&route.candidates);
@@ -346,7 +356,7 @@ impl Network {
     /// `None` if there is none, or if backpressure keeps the packet here for now.
     fn route(&self, now: Time, held: &Held) -> Option<Route> {
         let (packet, is_own) = (&held.packet, held.came_from.is_none());
-        let goals = self.goals(packet.destination);
+        let goals = self.goals_of(packet);
         let within_crowd = Route {
             candidates: [self.site].into(),
             sf: self.listens,

@@ -319,6 +319,10 @@ impl Network {
     pub(crate) fn better_place(&self, now: Time, packet: &Packet) -> Option<SiteId> {
         let End::Handset(handset, spot) = packet.destination else { return None };
         let (known, _) = self.directory.find(now, handset).filter(|_| !packet.was_missed)?;
+        // A relay's expedited packet answers one that has just come from there, which is later news than any here.
+        if packet.class == Class::Expedited && matches!(packet.source, End::Relay(_)) && spot != self.site {
+            return None;
+        }
         Some(known).filter(|&known| spot == self.atlas.home(handset) && !self.atlas.is_in_earshot(known, spot))
     }
 

@@ -49,6 +49,32 @@ impl Wire for BlockAck {
     }
 }
 
+/// An aggregator's word that a batch is late, and that it still answers for the orders in it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Renewal {
+    pub ward: WardId,
+    pub lease_s: u32,
+    /// The ward has not answered it, so for this many seconds no other batch is to be sent there.
+    pub pause_s: u32,
+    pub payers: Vec<MemberId>,
+}
+
+impl Wire for Renewal {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.ward.emit(to, charter);
+        to.number(self.lease_s.into(), 7);
+        to.number(self.pause_s.into(), 6);
+        to.number(self.payers.len() as u64, 3);
+        self.payers.iter().for_each(|payer| payer.emit(to, charter));
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, lease_s, pause_s) = (Wire::parse(from, charter)?, from.small(7)?, from.small(6)?);
+        let payers = (0..from.number(3)?).map(|_| Wire::parse(from, charter)).collect::<Result<_, _>>()?;
+        Ok(Self { ward, lease_s, pause_s, payers })
+    }
+}
+
 /// A receipt, and whose it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Paid {

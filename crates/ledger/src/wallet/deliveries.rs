@@ -59,7 +59,7 @@ impl Delivery {
         let key = self.subject().key();
         if turn.carrier.is_at_market() && self.is_likely_held && self.asks_nearby < ASKS_NEARBY {
             // A stall that has sold nothing yet is on the common channel.
-            let channel = if self.asks_nearby == 1 { Channel::Common } else { Channel::Trade };
+            let channel = if self.asks_nearby == 3 { Channel::Common } else { Channel::Trade };
             turn.send(Address::Broadcast(channel), Class::Bulk, &self.question()).key = Some(key);
             harrow_base::count("ask nearby", self.asks_nearby + 10 * u32::from(self.request.is_none()), 0.0);
             self.asks_nearby += 1;

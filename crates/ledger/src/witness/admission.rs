@@ -4,12 +4,12 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Class, Congestion, MemberId, QUORUM};
 
 use super::Witness;
 use crate::message::Message;
-use crate::params::{ADMISSION_CONGESTION_MAX, ADMISSION_POLL, ADMISSION_WAIT_MAX};
+use crate::params::{ADMISSION_POWER, ADMISSION_POLL, ADMISSION_WAIT_MAX};
 use crate::turn::Turn;
 
 const WAITING_MAX: usize = 64;
@@ -68,8 +68,9 @@ impl Witness {
         let (now, mut congestions) = (turn.now, self.seats.map(|relay| turn.carrier.congestion_of(relay)));
         let own = congestions[self.seat];
         congestions.sort();
-        let has_room = own.max(congestions[QUORUM - 1]).share() <= harrow_base::knob(28, ADMISSION_CONGESTION_MAX)
-            || now.since(self.admission.admitted_at) >= ADMISSION_WAIT_MAX;
+        let congestion = own.max(congestions[QUORUM - 1]).share();
+        let gap = Duration::from_secs_f32(harrow_base::knob(32, ADMISSION_WAIT_MAX.as_secs_f32())).mul_f32(libm::powf(congestion, harrow_base::knob(28, ADMISSION_POWER)));
+        let has_room = now.since(self.admission.admitted_at) >= gap;
         // Each payer's wait counts, so nothing is passed over for ever.
         let claim = |it: &Request| (it.class == Class::Expedited, (now.since(it.since) + ADMISSION_POLL) * it.worth() as u32);
         let best = (0..self.admission.waiting.len()).max_by_key(|&place| claim(&self.admission.waiting[place]));

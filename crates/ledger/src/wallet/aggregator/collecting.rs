@@ -10,13 +10,13 @@ use super::offering::ack_of;
 use super::{Aggregator, Lease};
 use crate::message::{BlockAck, Message, Subject};
 use crate::papers::{Batch, SignedOrder};
-use crate::params::{ACK_DELAY, BATCH_SENDINGS};
+use crate::params::{ACK_DELAY, LEASE_SLACK};
 use crate::turn::Turn;
 use crate::wallet::pacing::{Pacing, departure};
 
 /// An ack names those offered within this, so that one lost ack costs nobody a second offer.
-const ACK_MEMORY: Duration = Duration::from_millis(2000);
-const ACKED_MAX: usize = 16;
+const ACK_MEMORY: Duration = Duration::from_millis(6000);
+const ACKED_MAX: usize = 8;
 
 pub struct Collection {
     /// Each payer's order, when it first came, and when it was last offered.
@@ -26,6 +26,8 @@ pub struct Collection {
     /// What is left of a lease once the batch has left.
     trip_allowance: Duration,
     leaves_at: Time,
+    /// When it would have left, if it is being held back.
+    ready_at: Option<Time>,
     ack_due: Option<Time>,
 }
 
@@ -51,13 +53,14 @@ impl Collection {
 impl Aggregator {
     pub(super) fn open_collection(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let (to, patience) = (Address::Ward(self.ward), pacing.patience(turn, self.ward));
-        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now) * BATCH_SENDINGS;
+        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5) + LEASE_SLACK;
         self.collection.get_or_insert(Collection {
             orders: Vec::new(),
             tiebreak: turn.dice.random(),
             patience,
             trip_allowance,
             leaves_at: turn.now + patience,
+            ready_at: None,
             // The first ack tells the others that the post is taken.
             ack_due: Some(turn.now),
         });
@@ -73,13 +76,16 @@ impl Aggregator {
             None => collection.orders.push((order, now, now)),
         }
         let arrivals = collection.orders.iter().map(|&(_, at, _)| at);
-        collection.leaves_at = collection.leaves_at.min(departure(now, arrivals, collection.patience));
+        if collection.ready_at.is_none() {
+            collection.leaves_at = collection.leaves_at.min(departure(now, arrivals, collection.patience));
+        }
         collection.ack_due.get_or_insert(now + ACK_DELAY.mul_f32(turn.dice.random_range(0.3..1.0)));
         self.leases.push(Lease { payer, until: collection.leaves_at + collection.trip_allowance });
         true
     }
 
     pub(super) fn tend_collection(&mut self, turn: &mut Turn, _pacing: &Pacing) {
+        self.hold_collection(turn);
         let Some(collection) = &mut self.collection else { return };
         let (now, is_closed) = (turn.now, turn.now >= collection.leaves_at || collection.is_full());
         if collection.ack_due.take_if(|due| *due <= now || is_closed).is_some() {
@@ -99,6 +105,16 @@ impl Aggregator {
             harrow_base::count("patience by ward", self.ward.0.into(), patience.as_secs_f64());
             self.close(turn, orders.into_iter().map(|(order, ..)| order).collect(), leaves_at, false);
         }
+    }
+
+    fn hold_collection(&mut self, turn: &mut Turn) {
+        let Some(it) = self.collection.as_ref().filter(|it| it.leaves_at <= turn.now) else { return };
+        let (ready_at, allowance) = (it.ready_at.unwrap_or(turn.now), it.trip_allowance);
+        let payers: Vec<_> = it.orders.iter().map(|(order, ..)| order.order.payer).collect();
+        let (Some(until), Some(it)) = (self.held_until(turn, ready_at), &mut self.collection) else { return };
+        (it.leaves_at, it.ready_at) = (until, Some(ready_at));
+        self.leases.extend(payers.iter().map(|&payer| Lease { payer, until: until + allowance }));
+        self.renew(turn, payers, until + allowance, turn.now);
     }
 
     /// Of two aggregators that hear each other, one gives way and offers its orders to the other.

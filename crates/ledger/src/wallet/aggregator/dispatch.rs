@@ -8,7 +8,7 @@ use harrow_charter::{Address, Channel, Class, Congestion};
 use super::{Aggregator, Lease};
 use crate::message::{Message, Subject};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
-use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS};
+use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS, LEASE_SLACK};
 use crate::turn::Turn;
 
 const BATCHES_MAX: usize = 16;
@@ -24,13 +24,13 @@ pub struct Batch {
     is_repeated: bool,
     /// It was collected at a market, where its payees are.
     is_from_market: bool,
-    first_sent: Time,
+    ready_at: Time,
 }
 
 impl Batch {
     pub fn of_ballot(now: Time, submission: Submission) -> Self {
         let reference = submission.batch.reference();
-        Self { submission, reference, orders: Vec::new(), due: now, sendings: 0, is_repeated: true, is_from_market: false, first_sent: now }
+        Self { submission, reference, orders: Vec::new(), due: now, sendings: 0, is_repeated: true, is_from_market: false, ready_at: now }
     }
 
     pub fn due(&self) -> Time {
@@ -70,25 +70,47 @@ impl Aggregator {
 
     /// This handset's own purses are told exactly when it stops answering for their orders.
     fn lease_all(&mut self, batch: &Batch, until: Time) {
+        if batch.due == Time::NEVER {
+            return;
+        }
         self.leases.extend(batch.submission.batch.chains().map(|chain| Lease { payer: chain[0].payer, until }));
     }
 
     pub(super) fn tend_batches(&mut self, turn: &mut Turn, pacing: &mut crate::wallet::pacing::Pacing) {
         let (now, to) = (turn.now, Address::Ward(self.ward));
-        let is_given_up = |batch: &mut Batch| batch.due <= now && batch.sendings == BATCH_SENDINGS;
-        for batch in Vec::from_iter(self.batches.extract_if(.., is_given_up)) {
-            harrow_base::count("batch given up", self.ward.0.into(), batch.orders.len() as f64);
-            harrow_base::trace!("giveup w{} {:?}", self.ward.0, batch.reference);
-            turn.cancel(Subject::Batch(batch.reference).key());
-            self.lease_all(&batch, now);
-            pacing.note_reply(now, self.ward, Congestion::MAX);
-        }
-        for batch in self.batches.iter_mut().filter(|batch| batch.due <= now) {
-            let is_repeated = batch.is_repeated || batch.sendings > 0;
-            harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
-            harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
-            turn.send(to, Class::Expedited, &Message::Submit { submission: batch.submission.clone(), is_repeated });
-            (batch.due, batch.sendings) = (turn.overdue_at(to, Class::Expedited, batch.sendings), batch.sendings + 1);
+        for place in 0..self.batches.len() {
+            let Batch { due, sendings, ready_at, reference, .. } = self.batches[place];
+            if due > now {
+                continue;
+            }
+            let held_until = if sendings == 0 { self.held_until(turn, ready_at) } else { None };
+            let batch = &mut self.batches[place];
+            let payers: Vec<_> = batch.submission.batch.chains().map(|chain| chain[0].payer).collect();
+            if sendings == BATCH_SENDINGS {
+                // It is kept, since votes that come late still make its certificate.
+                harrow_base::count("batch given up", self.ward.0.into(), batch.orders.len() as f64);
+                harrow_base::trace!("giveup w{} {:?}", self.ward.0, batch.reference);
+                batch.due = Time::NEVER;
+                turn.cancel(Subject::Batch(reference).key());
+                self.leases.extend(payers.into_iter().map(|payer| Lease { payer, until: now }));
+            } else if let Some(until) = held_until {
+                batch.due = until;
+                let allowance = turn.overdue_at(to, Class::Expedited, 1).since(now);
+                self.renew(turn, payers, until + allowance + LEASE_SLACK, now);
+            } else {
+                harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
+                harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
+                let (submission, is_repeated) = (batch.submission.clone(), batch.is_repeated || sendings > 0);
+                turn.send(to, Class::Expedited, &Message::Submit { submission, is_repeated });
+                let overdue = turn.overdue_at(to, Class::Expedited, sendings);
+                (batch.due, batch.sendings) = (overdue, sendings + 1);
+                if sendings > 0 {
+                    pacing.note_reply(now, self.ward, Congestion::MAX);
+                    // One lost batch says little of the ward, and two in a row say that it is slow.
+                    let pause = if sendings as f32 >= harrow_base::knob(30, 2.0) { overdue } else { now + overdue.since(now) / 4 };
+                    self.renew(turn, payers, overdue + LEASE_SLACK, pause);
+                }
+            }
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {
             turn.send(Address::Broadcast(channel), Class::Expedited, &message);
@@ -103,9 +125,9 @@ impl Aggregator {
             return None;
         }
         let batch = self.batches.remove(place);
-        harrow_base::count("round trip", self.ward.0.into(), turn.now.since(batch.first_sent).as_secs_f64());
+        harrow_base::count("round trip", self.ward.0.into(), turn.now.since(batch.ready_at).as_secs_f64());
         harrow_base::count("mark", self.ward.0.into(), turn.congestion.share().into());
-        harrow_base::trace!("reply w{} {:?} rtt {:.1} c{}", self.ward.0, batch.reference, turn.now.since(batch.first_sent).as_secs_f64(), turn.congestion.0);
+        harrow_base::trace!("reply w{} {:?} rtt {:.1} c{}", self.ward.0, batch.reference, turn.now.since(batch.ready_at).as_secs_f64(), turn.congestion.0);
         turn.cancel(Subject::Batch(reference).key());
         self.lease_all(&batch, turn.now);
         Some((certificate, batch.is_from_market))
@@ -117,7 +139,7 @@ impl Aggregator {
             let is_in = |order: &crate::papers::Order| certificate.order_of(order.payer, order.seq).is_some_and(|it| certificate.certifies(it.0));
             batch.submission.batch.orders.iter().filter(|order| is_in(order)).count()
         };
-        let Some(place) = self.batches.iter().position(|batch| settles(batch) > 0) else { return false };
+        let Some(place) = self.batches.iter().rposition(|batch| settles(batch) > 0) else { return false };
         if !certificate.is_genuine(turn.charter, turn.verifier) {
             return false;
         }
@@ -132,10 +154,13 @@ impl Aggregator {
 
     pub fn announce(&mut self, turn: &Turn, certificate: &Certificate, congestion: Option<Congestion>) {
         let channel = if turn.carrier.is_at_market() { Channel::Trade } else { Channel::Common };
-        for wait in ANNOUNCEMENTS {
-            let message = Message::Certified { certificate: certificate.clone(), congestion };
-            self.announcements.push(Announcement { due: turn.now + wait, channel, message });
-        }
+        self.repeat(turn, channel, Message::Certified { certificate: certificate.clone(), congestion });
+    }
+
+    /// Broadcasts are not acknowledged, so what many wait for is sent a few times.
+    pub(super) fn repeat(&mut self, turn: &Turn, channel: Channel, message: Message) {
+        let copy = |wait| Announcement { due: turn.now + wait, channel, message: message.clone() };
+        self.announcements.extend(ANNOUNCEMENTS.map(copy));
     }
 
     /// Some signature in the batch is false. Each is checked, once, and the rest go again.

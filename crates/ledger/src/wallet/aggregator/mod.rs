@@ -4,12 +4,14 @@
 //! 2. The aggregator acks offers, and closes the batch when `pacing` says so (`collecting`). Its ack is a lease:
 //!    until that runs out, the aggregator owns the order's retries and the payer has none.
 //! 3. It sends the batch to the ward, and makes the reply into a certificate, which it announces (`dispatch`).
+//! 4. While a batch is overdue, the ward's other batches wait and grow (`window`).
 //!
 //! An aggregator is trusted with nothing. Orders and certificates are signed, so the worst that it can do is delay.
 
 mod collecting;
 mod dispatch;
 mod offering;
+mod window;
 
 use alloc::vec::Vec;
 
@@ -47,6 +49,8 @@ pub struct Aggregator {
     collection: Option<Collection>,
     batches: Vec<Batch>,
     announcements: Vec<Announcement>,
+    /// Until then the ward has an overdue batch, and is sent no new one.
+    paused_until: Time,
     /// For the wallet to pass on to its purses.
     pub leases: Vec<Lease>,
 }
@@ -54,7 +58,7 @@ pub struct Aggregator {
 impl Aggregator {
     pub fn new(ward: WardId) -> Self {
         let (offers, batches, announcements, leases) = Default::default();
-        Self { ward, offers, collection: None, batches, announcements, leases }
+        Self { ward, offers, collection: None, batches, announcements, paused_until: Time::ZERO, leases }
     }
 
     pub fn take(&mut self, turn: &mut Turn, handover: Handover, pacing: &Pacing, is_stall: bool) {
@@ -80,6 +84,7 @@ impl Aggregator {
                 self.collection.is_some() && self.collect(turn, *order)
             }
             Message::Taken { ack } if ack.ward == self.ward => self.hear_rival(turn, ack) | self.hear_ack(turn, ack),
+            Message::Delayed { renewal } if renewal.ward == self.ward => self.hear_renewal(turn, renewal),
             Message::Spoiled { batch } => self.hear_spoiled(turn, *batch),
             _ => false,
         }

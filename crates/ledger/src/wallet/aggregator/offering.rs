@@ -7,14 +7,12 @@ use rand::Rng;
 use super::{Aggregator, Lease};
 use crate::message::{BlockAck, Message, Subject};
 use crate::papers::SignedOrder;
-use crate::params::{ACK_DELAY, OFFER_WAIT, OFFERS_UNANSWERED, STALL_OFFER_GAP, STALL_OFFERS_UNANSWERED};
+use crate::params::{ACK_DELAY, LEASE_MAX, OFFER_WAIT, OFFERS_UNANSWERED, OFFER_GAP, STALL_OFFERS_UNANSWERED};
 use crate::turn::Turn;
 use crate::wallet::pacing::Pacing;
 
 /// A rival that keeps acking others and never this order is a cheat, or out of this handset's range.
 const OFFERS_MAX: u32 = 24;
-/// No lease is believed for longer, since anyone can send an ack.
-const LEASE_MAX: Duration = Duration::from_secs(1500);
 /// An offer that has not found the channel clear by then is queued afresh.
 const QUEUE_WAIT: Duration = Duration::from_secs(60);
 
@@ -92,8 +90,10 @@ impl Aggregator {
             }
         }
         for offer in self.offers.iter_mut().filter(|offer| offer.due <= now) {
-            if offer.stage == Stage::AwaitingAck && offer.is_stall {
-                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(STALL_OFFER_GAP));
+            // An aggregator that is heard and does not ack is short of channel, and offering sooner would not help.
+            let is_crowded = offer.sent > offer.unanswered;
+            if offer.stage == Stage::AwaitingAck && (offer.is_stall || is_crowded) {
+                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(OFFER_GAP.after(offer.sent - offer.unanswered)));
             } else {
                 turn.send(to, Class::Standard, &Message::Offer { order: offer.order });
                 (offer.stage, offer.due) = (Stage::Queued, now + QUEUE_WAIT);
