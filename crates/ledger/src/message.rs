@@ -75,6 +75,8 @@ messages! {
     5 Taken Orders { ack: BlockAck }
     /// An aggregator to its payers, and to the ward's other aggregators.
     28 Delayed Retries { renewal: Renewal }
+    /// An aggregator to the one that is collecting: the ward has answered, and is this congested.
+    29 Answered Orders { ward: WardId, congestion: Option<Congestion> }
     /// An aggregator to a ward. Also a witness to a waking peer that wanted this paper.
     0 Submit Orders { submission: Submission, is_repeated: bool }
     /// The first witness to the next, with the first vote, and to all the others. Also to one that lacks the batch.

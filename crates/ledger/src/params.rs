@@ -58,6 +58,8 @@ pub const LEASE_SLACK: Duration = secs(20);
 /// The longest lease, and the longest pause for another aggregator's batch, that is believed.
 pub const LEASE_MAX: Duration = secs(1500);
 pub const PAUSE_MAX: Duration = secs(240);
+/// Batches that were held back take their turns over this long.
+pub const LEAVING_SPREAD: Duration = secs(8);
 /// When a certificate is announced on the trade channel, from the moment that it is made.
 pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(1200), secs(9)];
 
@@ -69,7 +71,7 @@ pub const FETCH_WAIT: Duration = secs(4);
 /// A witness starts one thing round its ward in this long when it, or the fifth best seat, is out of airtime. With
 /// less congestion the gap is less, by this power of it.
 pub const ADMISSION_WAIT_MAX: Duration = secs(400);
-pub const ADMISSION_POWER: f32 = 10.0;
+pub const ADMISSION_POWER: f32 = 16.0;
 /// How often what waits is looked at.
 pub const ADMISSION_POLL: Duration = secs(5);
 

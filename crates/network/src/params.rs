@@ -37,7 +37,7 @@ pub const CANDIDATE_SLOT: Duration = millis(450);
 /// How long an idle and a fully loaded relay hold an ack or a standard packet, so that it shares a frame.
 pub const HOLD_MIN: Duration = millis(200);
 pub const HOLD_MAX: Duration = secs(30);
-/// A packet is tried this often in quick succession. After that it rests before each try, twice as long each time.
+/// A packet is tried this often in quick succession. After that it rests before each try, three times as long each time.
 pub const QUICK_TRIES: u32 = 4;
 pub const REST_MIN: Duration = secs(10);
 pub const REST_MAX: Duration = minutes(30);

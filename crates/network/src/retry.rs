@@ -6,7 +6,7 @@ use harrow_charter::{Class, SiteId};
 use rand::Rng;
 
 use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, REST_MAX, REST_MIN, SLOT, QUICK_TRIES};
-use crate::queue::Held;
+use crate::queue::{Held, Way};
 use crate::route::paths::Route;
 use crate::wire::{End, Load, Packet};
 use crate::{Event, Network, Port};
@@ -18,9 +18,9 @@ const ELECTION: Duration = SLOT.saturating_mul(ELECTION_SLOTS).saturating_add(PR
 /// A handset's further acks, which may queue behind the packet's own next hop at SF10.
 const SLOW_ACK: Duration = Duration::from_millis(2500);
 /// A handset that was looked for away from home for this many rounds has most likely gone back.
-const ROUNDS_AWAY: u32 = 3;
+const ROUNDS_AWAY: u32 = 2;
 /// And after this many rounds at home, older word of its place is worth following again.
-const ROUNDS_AT_HOME: u32 = 6;
+const ROUNDS_AT_HOME: u32 = 4;
 
 impl Network {
     /// From the end of a frame to when its ack is overdue.
@@ -64,6 +64,12 @@ impl Network {
             if is_last_hop && first != self.site && self.links.has_stopped_answering(now, first) {
                 held.tries = held.tries.max(QUICK_TRIES + ROUNDS_AWAY);
             }
+            // Nor need the other packets for a handset that has let a whole round go by.
+            let (destination, tries) = (held.packet.destination, held.tries);
+            if is_last_hop && tries >= QUICK_TRIES && !held.is_guess {
+                let others = self.queue.0.iter_mut().filter(|it| it.packet.destination == destination && it.way == Way::Routed);
+                others.for_each(|it| it.tries = it.tries.max(tries));
+            }
             let held = &self.queue.0[index];
             let was_at_goal = self.atlas.is_relay(first) && self.goals_of(&held.packet).contains(&first);
             let is_down = self.links.has_stopped_answering(now, first) || self.view.load(now, first) == Some(Load::DOWN);
@@ -96,7 +102,7 @@ impl Network {
         }
         let held = &mut self.queue.0[index];
         let rounds = held.tries - QUICK_TRIES;
-        let rest = REST_MIN.saturating_mul(1 << rounds.min(16)).min(REST_MAX);
+        let rest = REST_MIN.saturating_mul((harrow_base::knob(33, 3.0) as u32).pow(rounds.min(8))).min(REST_MAX);
         let rest = if held.packet.class == Class::Expedited { rest / 8 } else { rest };
         held.ready = now + rest.mul_f32(self.dice.random_range(1.0..1.5));
         if held.packet.class == Class::Expedited && held.tries >= crate::params::EXPEDITED_TRIES_MAX {

@@ -333,11 +333,16 @@ impl Network {
         let is_last_hop = first == self.site && held.packet.destination.spot() == Some(first);
         let channel = match self.atlas.is_relay(first) {
             true => repeaters_channel,
-            // Lookouts and a market's neighbours are on the common channel, and the rest on the trade channel.
+            // Lookouts are on the common channel, and the rest on the trade channel.
             false if is_last_hop && self.atlas.is_market(first) => {
                 let is_lookout = matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
                 let is_likely_trade = !is_lookout || held.packet.port == Port::Payments;
                 let channel = if is_likely_trade == held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
+                Some(channels::number(&self.atlas, channel))
+            }
+            // A market's neighbour is on the trade channel while it has business there.
+            false if is_last_hop && self.is_at_market() && held.packet.port == Port::Payments => {
+                let channel = if held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
                 Some(channels::number(&self.atlas, channel))
             }
             // A small market may have no lookout to spare, and then its trade channel is quiet enough to be heard on.

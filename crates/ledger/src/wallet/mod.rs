@@ -140,6 +140,7 @@ impl Wallet {
                     mattered = true;
                 }
             }
+            Message::Answered { ward, congestion: Some(it) } => self.pacing.adopt(turn.now, *ward, *it),
             Message::Certified { certificate, congestion } => {
                 congestion.inspect(|&it| self.pacing.adopt(turn.now, certificate.batch.ward, it));
                 let is_concerned = self.hear_certificate(turn, from, certificate, true);

@@ -100,10 +100,10 @@ impl Aggregator {
             };
             turn.send(Address::Broadcast(Channel::Rendezvous(self.ward)), Class::Expedited, &Message::Taken { ack });
         }
-        if let Some(Collection { orders, leaves_at, patience, .. }) = self.collection.take_if(|_| is_closed) {
+        if let Some(Collection { orders, leaves_at, patience, ready_at, .. }) = self.collection.take_if(|_| is_closed) {
             harrow_base::trace!("close w{} n{} patience {:.0} first {:.0}", self.ward.0, orders.len(), patience.as_secs_f32(), orders.first().map_or(0.0, |o| leaves_at.since(o.1).as_secs_f32()));
             harrow_base::count("patience by ward", self.ward.0.into(), patience.as_secs_f64());
-            self.close(turn, orders.into_iter().map(|(order, ..)| order).collect(), leaves_at, false);
+            self.close(turn, orders.into_iter().map(|(order, ..)| order).collect(), ready_at.unwrap_or(leaves_at), false);
         }
     }
 
@@ -115,6 +115,12 @@ impl Aggregator {
         (it.leaves_at, it.ready_at) = (until, Some(ready_at));
         self.leases.extend(payers.iter().map(|&payer| Lease { payer, until: until + allowance }));
         self.renew(turn, payers, until + allowance, turn.now);
+    }
+
+    pub(super) fn release_collection(&mut self, turn: &mut Turn) -> bool {
+        let Some(Collection { leaves_at, ready_at: Some(ready_at), .. }) = &mut self.collection else { return false };
+        *leaves_at = super::window::turn_to_leave(turn, turn.now, *ready_at);
+        true
     }
 
     /// Of two aggregators that hear each other, one gives way and offers its orders to the other.

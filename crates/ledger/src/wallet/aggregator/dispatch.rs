@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_charter::{Address, Channel, Class, Congestion};
 
+use super::window::turn_to_leave;
 use super::{Aggregator, Lease};
 use crate::message::{Message, Subject};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
@@ -102,14 +103,14 @@ impl Aggregator {
                 harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
                 let (submission, is_repeated) = (batch.submission.clone(), batch.is_repeated || sendings > 0);
                 turn.send(to, Class::Expedited, &Message::Submit { submission, is_repeated });
-                let overdue = turn.overdue_at(to, Class::Expedited, sendings);
+                // Large batches take longer, and so do relays that have been marking their replies.
+                let slack = pacing.patience(turn, self.ward).mul_f32(harrow_base::knob(30, 0.003) * batch.submission.batch.orders.len() as f32);
+                let overdue = turn.overdue_at(to, Class::Expedited, sendings) + slack;
                 (batch.due, batch.sendings) = (overdue, sendings + 1);
                 if sendings > 0 {
                     pacing.note_reply(now, self.ward, Congestion::MAX);
-                    // One lost batch says little of the ward, and two in a row say that it is slow.
-                    let pause = if sendings as f32 >= harrow_base::knob(30, 2.0) { overdue } else { now + overdue.since(now) / 4 };
-                    self.renew(turn, payers, overdue + LEASE_SLACK, pause);
                 }
+                self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + LEASE_SLACK, overdue);
             }
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {
@@ -154,13 +155,27 @@ impl Aggregator {
 
     pub fn announce(&mut self, turn: &Turn, certificate: &Certificate, congestion: Option<Congestion>) {
         let channel = if turn.carrier.is_at_market() { Channel::Trade } else { Channel::Common };
-        self.repeat(turn, channel, Message::Certified { certificate: certificate.clone(), congestion });
+        let message = |congestion| Message::Certified { certificate: certificate.clone(), congestion };
+        self.repeat(turn, channel, message(congestion), &ANNOUNCEMENTS[..2]);
+        self.repeat(turn, channel, message(None), &ANNOUNCEMENTS[2..]);
+        if channel == Channel::Trade && congestion.is_some() {
+            let ward = certificate.batch.ward;
+            self.repeat(turn, Channel::Rendezvous(ward), Message::Answered { ward, congestion }, &ANNOUNCEMENTS[..1]);
+        }
+    }
+
+    /// The ward has answered somebody's batch, so the one that has waited longest may go.
+    pub fn hear_answered(&mut self, turn: &mut Turn) -> bool {
+        let now = turn.now;
+        let was_paused = now < core::mem::replace(&mut self.paused_until, now);
+        let waiting = self.batches.iter_mut().filter(|it| was_paused && it.sendings == 0 && it.ready_at <= now);
+        waiting.map(|batch| batch.due = turn_to_leave(turn, now, batch.ready_at)).count() > 0
     }
 
     /// Broadcasts are not acknowledged, so what many wait for is sent a few times.
-    pub(super) fn repeat(&mut self, turn: &Turn, channel: Channel, message: Message) {
-        let copy = |wait| Announcement { due: turn.now + wait, channel, message: message.clone() };
-        self.announcements.extend(ANNOUNCEMENTS.map(copy));
+    pub(super) fn repeat(&mut self, turn: &Turn, channel: Channel, message: Message, waits: &[harrow_base::Duration]) {
+        let copy = |&wait| Announcement { due: turn.now + wait, channel, message: message.clone() };
+        self.announcements.extend(waits.iter().map(copy));
     }
 
     /// Some signature in the batch is false. Each is checked, once, and the rest go again.

@@ -85,6 +85,11 @@ impl Aggregator {
             }
             Message::Taken { ack } if ack.ward == self.ward => self.hear_rival(turn, ack) | self.hear_ack(turn, ack),
             Message::Delayed { renewal } if renewal.ward == self.ward => self.hear_renewal(turn, renewal),
+            Message::Answered { ward, .. } if *ward == self.ward => self.hear_answered(turn) | self.release_collection(turn),
+            // Only a certificate that has just been made is announced with the congestion.
+            Message::Certified { certificate, congestion: Some(_) } if certificate.batch.ward == self.ward => {
+                self.hear_answered(turn)
+            }
             Message::Spoiled { batch } => self.hear_spoiled(turn, *batch),
             _ => false,
         }
@@ -103,6 +108,10 @@ impl Aggregator {
             self.batches.iter().map(Batch::due).min(),
             self.announcements.iter().map(Announcement::due).min(),
         ])
+    }
+
+    pub fn awaits_reply(&self) -> bool {
+        self.batches.iter().any(|batch| batch.due() < Time::NEVER)
     }
 
     pub fn is_on_rendezvous(&self) -> bool {

@@ -80,7 +80,10 @@ impl Aggregator {
     pub(super) fn tend_offers(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let (now, to) = (turn.now, Address::Broadcast(Channel::Rendezvous(self.ward)));
         let is_in_vain = |it: &Offer| it.due <= now && (it.unanswered >= it.patience() || it.sent >= OFFERS_MAX);
-        if self.offers.iter().any(is_in_vain) {
+        // A handset has one receiver, and on the rendezvous channel it would miss the reply.
+        let awaits_reply = self.awaits_reply();
+        self.offers.iter_mut().for_each(|offer| offer.is_stall |= awaits_reply);
+        if self.offers.iter().any(is_in_vain) && !awaits_reply {
             self.open_collection(turn, pacing);
         }
         if self.collection.is_some() {
@@ -93,7 +96,7 @@ impl Aggregator {
             // An aggregator that is heard and does not ack is short of channel, and offering sooner would not help.
             let is_crowded = offer.sent > offer.unanswered;
             if offer.stage == Stage::AwaitingAck && (offer.is_stall || is_crowded) {
-                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(OFFER_GAP.after(offer.sent - offer.unanswered)));
+                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(OFFER_GAP.after(offer.sent - offer.unanswered.min(STALL_OFFERS_UNANSWERED))));
             } else {
                 turn.send(to, Class::Standard, &Message::Offer { order: offer.order });
                 (offer.stage, offer.due) = (Stage::Queued, now + QUEUE_WAIT);

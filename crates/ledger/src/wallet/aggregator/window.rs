@@ -1,15 +1,18 @@
-//! What keeps a slow ward from being sent more. An aggregator that has to send its batch again says so. Its payers
-//! then go on waiting instead of offering their orders afresh, and the other aggregators hold their batches back.
-//! So however long the backlog, a ward that does not answer is sent about one batch for each timeout.
+//! A window of one batch for each ward, which is what keeps a slow ward from being sent more.
+//!
+//! An aggregator says when it sends its batch, and the others hold theirs back until they hear its certificate or its
+//! timeout runs out. A backlog therefore waits at the market, in fuller batches, and leaves as fast as the ward
+//! answers. Whoever holds a batch back, or sends it again, renews its payers' leases so that they do not offer afresh.
 
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Channel, Class, MemberId};
+use rand::Rng;
 
 use super::{Aggregator, Lease};
 use crate::message::{Message, Renewal};
-use crate::params::{LEASE_MAX, PAUSE_MAX};
+use crate::params::{ANNOUNCEMENTS, LEASE_MAX, LEAVING_SPREAD, PAUSE_MAX};
 use crate::turn::Turn;
 
 impl Aggregator {
@@ -19,10 +22,10 @@ impl Aggregator {
         let renewal = Renewal { ward: self.ward, lease_s: seconds(lease), pause_s: seconds(pause), payers };
         if turn.carrier.is_at_market() && renewal.pause_s > 0 {
             let message = Message::Delayed { renewal: Renewal { payers: Vec::new(), ..renewal.clone() } };
-            self.repeat(turn, Channel::Rendezvous(self.ward), message);
+            self.repeat(turn, Channel::Rendezvous(self.ward), message, &ANNOUNCEMENTS[..2]);
         }
         if turn.carrier.is_at_market() {
-            self.repeat(turn, Channel::Trade, Message::Delayed { renewal });
+            self.repeat(turn, Channel::Trade, Message::Delayed { renewal }, &ANNOUNCEMENTS[..2]);
         } else if renewal.payers.len() > 1 {
             turn.send(Address::Broadcast(Channel::Common), Class::Standard, &Message::Delayed { renewal });
         }
@@ -43,7 +46,12 @@ impl Aggregator {
     /// When a batch that has been ready since `ready_at` may leave, if that is not now.
     pub(super) fn held_until(&self, turn: &mut Turn, ready_at: Time) -> Option<Time> {
         let is_held = turn.now < self.paused_until && turn.now.since(ready_at) < LEASE_MAX;
-        // Those that waited leave one by one, and the first to be overdue holds the rest again.
-        is_held.then(|| self.paused_until + self.paused_until.since(turn.now).mul_f32(rand::Rng::random(turn.dice)))
+        is_held.then(|| turn_to_leave(turn, self.paused_until, ready_at))
     }
+}
+
+/// After a pause those that have waited longest speak first, and the first to speak holds the rest again.
+pub fn turn_to_leave(turn: &mut Turn, pause_end: Time, ready_at: Time) -> Time {
+    let seniority = 1.0 + pause_end.since(ready_at).div_duration_f32(LEAVING_SPREAD * 8);
+    pause_end + LEAVING_SPREAD.mul_f32(1.0 / seniority + turn.dice.random_range(0.0..0.1))
 }
