@@ -22,6 +22,9 @@ const RIDERS_TRIED_MAX: usize = 16;
 /// A handset tries its own crowd as its first hop this often, when it has to get back to another channel.
 const HANDOVER_TRIES: u32 = 2;
 
+/// A market that has cost this many times more tries than its link should is tried on the trade channel first.
+const LOOKOUT_DOUBT: f32 = 1.5;
+
 pub struct Radio {
     pub started_at: Time,
     /// What a relay last said of itself.
@@ -267,8 +270,9 @@ impl Network {
             let held = &self.queue.0[index];
             let (class, least_bits) = (held.packet.class, 8 * (held.packet.payload.len() + PACKET_HEADER_BYTES));
             let bits = draft.as_ref().map_or(0, |draft| draft.bits + acks_bits);
-            // A handset that has to be on another channel soon keeps what can wait.
-            let is_engaged = matches!(self.channel, Channel::Rendezvous(_)) && held.way == Way::Routed && class != Class::Expedited;
+            // A handset is deaf while it senses another channel, so at a rendezvous it keeps what can wait.
+            let is_for_here = matches!(held.way, Way::Broadcast(Some(it), _) if it == channels::number(&self.atlas, self.channel));
+            let is_engaged = matches!(self.channel, Channel::Rendezvous(_)) && !is_for_here && class != Class::Expedited;
             if held.ready > now || held.flight.is_some() || is_engaged {
                 continue;
             }
@@ -329,12 +333,23 @@ impl Network {
         let is_last_hop = first == self.site && held.packet.destination.spot() == Some(first);
         let channel = match self.atlas.is_relay(first) {
             true => repeaters_channel,
-            // Lookouts and a market's neighbours are on the common channel, and the rest on the trade channel.
+            // Lookouts are on the common channel, and the rest on the trade channel.
             false if is_last_hop && self.atlas.is_market(first) => {
                 let is_lookout = matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
                 let is_likely_trade = !is_lookout || held.packet.port == Port::Payments;
                 let channel = if is_likely_trade == held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
                 Some(channels::number(&self.atlas, channel))
+            }
+            // A market's neighbour is on the trade channel while it has business there.
+            false if is_last_hop && self.is_at_market() && held.packet.port == Port::Payments => {
+                let channel = if held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
+                Some(channels::number(&self.atlas, channel))
+            }
+            // A small market may have no lookout to spare, and then its trade channel is quiet enough to be heard on.
+            false if self.atlas.is_market(first) && held.packet.destination.spot() == Some(first) => {
+                let lacks_lookouts = self.links.cost_factor(now, first) > harrow_base::knob(31, LOOKOUT_DOUBT);
+                let is_trade = lacks_lookouts == held.tries.is_multiple_of(2) && route.sf == SpreadingFactor::Sf7;
+                Some(channels::number(&self.atlas, if is_trade { Channel::Trade } else { Channel::Common }))
             }
             false => Some(channels::COMMON),
         };
@@ -346,7 +361,7 @@ impl Network {
     /// `None` if there is none, or if backpressure keeps the packet here for now.
     fn route(&self, now: Time, held: &Held) -> Option<Route> {
         let (packet, is_own) = (&held.packet, held.came_from.is_none());
-        let goals = self.goals(packet.destination);
+        let goals = self.goals_of(packet);
         let within_crowd = Route {
             candidates: [self.site].into(),
             sf: self.listens,

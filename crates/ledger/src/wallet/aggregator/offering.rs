@@ -7,14 +7,12 @@ use rand::Rng;
 use super::{Aggregator, Lease};
 use crate::message::{BlockAck, Message, Subject};
 use crate::papers::SignedOrder;
-use crate::params::{ACK_DELAY, OFFER_WAIT, OFFERS_UNANSWERED, STALL_OFFER_GAP, STALL_OFFERS_UNANSWERED};
+use crate::params::{ACK_DELAY, LEASE_MAX, OFFER_WAIT, OFFERS_UNANSWERED, OFFER_GAP, STALL_OFFERS_UNANSWERED};
 use crate::turn::Turn;
 use crate::wallet::pacing::Pacing;
 
 /// A rival that keeps acking others and never this order is a cheat, or out of this handset's range.
 const OFFERS_MAX: u32 = 24;
-/// No lease is believed for longer, since anyone can send an ack.
-const LEASE_MAX: Duration = Duration::from_secs(1500);
 /// An offer that has not found the channel clear by then is queued afresh.
 const QUEUE_WAIT: Duration = Duration::from_secs(60);
 
@@ -82,7 +80,10 @@ impl Aggregator {
     pub(super) fn tend_offers(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let (now, to) = (turn.now, Address::Broadcast(Channel::Rendezvous(self.ward)));
         let is_in_vain = |it: &Offer| it.due <= now && (it.unanswered >= it.patience() || it.sent >= OFFERS_MAX);
-        if self.offers.iter().any(is_in_vain) {
+        // A handset has one receiver, and on the rendezvous channel it would miss the reply.
+        let awaits_reply = self.awaits_reply();
+        self.offers.iter_mut().for_each(|offer| offer.is_stall |= awaits_reply);
+        if self.offers.iter().any(is_in_vain) && !awaits_reply {
             self.open_collection(turn, pacing, self.offers.iter().any(|it| it.sent >= OFFERS_MAX));
         }
         if self.collection.is_some() {
@@ -94,8 +95,10 @@ impl Aggregator {
             }
         }
         for offer in self.offers.iter_mut().filter(|offer| offer.due <= now) {
-            if offer.stage == Stage::AwaitingAck && offer.is_stall {
-                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(STALL_OFFER_GAP));
+            // An aggregator that is heard and does not ack is short of channel, and offering sooner would not help.
+            let is_crowded = offer.sent > offer.unanswered;
+            if offer.stage == Stage::AwaitingAck && (offer.is_stall || is_crowded) {
+                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(OFFER_GAP.after(offer.sent - offer.unanswered.min(STALL_OFFERS_UNANSWERED))));
             } else {
                 turn.send(to, Class::Standard, &Message::Offer { order: offer.order });
                 (offer.stage, offer.due) = (Stage::Queued, now + QUEUE_WAIT);
