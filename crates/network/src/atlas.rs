@@ -202,6 +202,11 @@ impl Atlas {
         self.snr_db[from.index() * self.sites.len() + to.index()]
     }
 
+    /// Whether a handset at this spot will seldom hear any relay at SF7.
+    pub(crate) fn is_faint(&self, spot: SiteId) -> bool {
+        self.charter.relays_in_service().all(|relay| self.snr_db(relay.into(), spot) < SpreadingFactor::Sf7.snr_floor_db())
+    }
+
     pub(crate) fn is_in_earshot(&self, one: SiteId, other: SiteId) -> bool {
         one == other || self.snr_db(one, other) >= EARSHOT_DB
     }

@@ -25,6 +25,8 @@ const HANDSET_TOLERANCE: f32 = 0.1;
 const HEADROOM_MIN: Duration = Duration::from_millis(800);
 const ACK_HEADROOM: Duration = Duration::from_millis(90);
 const CROWD_HEADROOM_MIN: Duration = Duration::from_secs(5);
+/// A handset has been looking for a recipient for some minutes when their packet shows so many detours.
+const SEARCH_DETOURS: u8 = 2;
 const OVERHEARD_REMEMBERED: usize = 64;
 
 /// A packet, and the hop that it came by.
@@ -165,6 +167,15 @@ impl Network {
         match rank {
             Some(rank) if self.is_relay() => self.stand_by(now, arrival, rank, candidates.len()),
             Some(_) if !is_for_recipient || is_seeking => _ = self.contend(now, arrival.ack_id(), CrowdDuty::Forward(arrival)),
+            // Nobody at the recipient's home has known where they went, and this relay does.
+            None if self.is_relay()
+                && candidates == [from.site]
+                && arrival.packet.detours >= SEARCH_DETOURS
+                && self.better_place(now, &arrival.packet).is_some() =>
+            {
+                let turn = self.dice.random_range(3..8);
+                self.stand_by(now, arrival, turn, 1);
+            }
             _ => return is_stirred,
         }
         true

@@ -323,7 +323,7 @@ impl Network {
         if let Way::Broadcast(channel, sf) = held.way {
             return Some((entry, None, sf, channel.or(repeaters_channel)));
         }
-        let Some(route) = self.route(now, held) else {
+        let Some(mut route) = self.route(now, held) else {
             let rest = if held.packet.class == Class::Expedited { CANDIDATE_SLOT * 4 } else { BACKPRESSURE_WAIT };
             self.queue.0[index].ready = now + rest.mul_f32(self.dice.random_range(0.5..1.5));
             self.radio.wake_by(self.queue.0[index].ready);
@@ -331,10 +331,14 @@ impl Network {
         };
         let first = route.candidates[0];
         let is_last_hop = first == self.site && held.packet.destination.spot() == Some(first);
+        // Where relays are faint, each handset listens at whichever spreading factor it last got an answer at.
+        if held.tries > 0 && held.packet.destination.spot() == Some(first) && (route.sf != SpreadingFactor::Sf7 || self.atlas.is_faint(first)) {
+            route.sf = SpreadingFactor::ALL[self.dice.random_range(0..SpreadingFactor::ALL.len())];
+        }
         let channel = match self.atlas.is_relay(first) {
             true => repeaters_channel,
             // Lookouts are on the common channel, and the rest on the trade channel.
-            false if is_last_hop && self.atlas.is_market(first) => {
+            false if is_last_hop && self.atlas.is_market(first) && route.sf == SpreadingFactor::Sf7 => {
                 let is_lookout = matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
                 let is_likely_trade = !is_lookout || held.packet.port == Port::Payments;
                 let channel = if is_likely_trade == held.tries.is_multiple_of(2) { Channel::Trade } else { Channel::Common };
