@@ -14,7 +14,7 @@ use harrow_charter::{
     Relay, RelayId, Site, SiteId, Survey, Ward, WardId,
 };
 use harrow_ledger::message::{
-    BlockAck, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Token, Trip, Want,
+    BlockAck, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Token, Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -131,6 +131,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Offer { order },
         Message::Taken { ack },
+        Message::Delayed { renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, payers: vec![member] } },
+        Message::Answered { ward, congestion: Some(Congestion::MAX) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
         Message::Submit { submission: submission.clone(), retry_lap: Some(13) },

@@ -29,11 +29,15 @@ const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
 /// After this long it always does, unless the relays are busy enough to explain the delay.
 const TRUST_MAX: Duration = Duration::from_secs(1200);
+/// However often it is renewed, another handset's lease ends this long after the try began.
+const RENEWALS_MAX: Duration = Duration::from_secs(3000);
+const STUCK_AFTER: Duration = Duration::from_secs(60);
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(20);
 
 pub struct Attempt {
     since: Time,
+    tried_at: Time,
     due: Time,
     tries: u32,
     /// The date on which the latest try began. `None` once the witnesses have answered it.
@@ -53,6 +57,7 @@ impl Attempt {
     fn new(now: Time, is_unlocking: bool) -> Self {
         Self {
             since: now,
+            tried_at: now,
             due: now,
             tries: 0,
             began: None,
@@ -82,6 +87,11 @@ impl Attempt {
 
     pub fn is_repeated(&self) -> bool {
         self.tries > 1
+    }
+
+    /// At a market an order waits for company, and anywhere else a long wait means that something is wrong.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.is_repeated() || !self.was_at_market && now.since(self.since) > STUCK_AFTER
     }
 
     pub fn is_unlocking(&self) -> bool {
@@ -142,6 +152,7 @@ impl Purse {
         let has_no_excuse =
             turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < TRUST_MAX / 4;
         let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
+        attempt.tried_at = turn.now;
         (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
         harrow_base::count("attempt try", attempt.tries.min(5) + 10 * u32::from(attempt.is_unlocking), 0.0);
         if attempt.is_unlocking {
@@ -175,7 +186,11 @@ impl Purse {
 
     pub(super) fn hear_lease(&mut self, turn: &mut Turn, until: Time) {
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began.is_some()) {
-            // A lease on an order that was handed over earlier says nothing of one that is still being offered.
+            let is_own = until == Time::NEVER;
+            let until = if is_own { until } else { until.min(attempt.tried_at + RENEWALS_MAX) };
+            if until < turn.now && attempt.due < Time::NEVER {
+                return;
+            }
             attempt.due = until + turn.after_about(REORDER.after(attempt.tries.saturating_sub(1))).since(turn.now);
         }
     }

@@ -105,7 +105,7 @@ fn a_payer_who_misses_the_list_asks_the_stall_and_troubles_no_relay() {
     assert_eq!((exchange.outcome(requests[0]), exchange.outcome(requests[1])), (Some(Completed), None));
 
     exchange.heal();
-    exchange.wait_s(20);
+    exchange.wait_s(60);
     assert!(are_completed(&exchange, &requests));
     let mut questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::WantReceipt { .. }));
     assert!(matches!((questions.next(), questions.next()), (Some((_, TRADE, _)), None)));

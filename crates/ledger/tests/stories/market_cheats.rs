@@ -1,7 +1,7 @@
 //! Nothing that is said among the handsets of a market is signed, but for orders and certificates.
 
 use harrow_charter::{Address, Channel, Congestion, MemberId};
-use harrow_ledger::message::{BlockAck, Message};
+use harrow_ledger::message::{BlockAck, Message, Renewal};
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Outcome::Completed;
 
@@ -12,7 +12,7 @@ use crate::market::{STRANGER, TRADE, market};
 /// Ann pays, and finds that she is the aggregator.
 fn with_an_aggregator() -> (Exchange, harrow_base::RequestId) {
     let mut exchange = market();
-    let request = exchange.pay(ANN, BEN, 100);
+    let request = exchange.pay(ANN, VENDOR, 100);
     exchange.wait_until_said(|message| matches!(message, Message::Taken { .. }));
     (exchange, request)
 }
@@ -35,7 +35,7 @@ fn an_aggregator_whose_batch_was_stuffed_to_the_brim_can_still_add_a_payment_of_
         forge_offer(&mut exchange, MemberId(VENDOR.0 + neighbour), orders);
     }
     exchange.wait_s(1);
-    let second = exchange.pay(ANN, BEN, 100);
+    let second = exchange.pay(ANN, VENDOR, 100);
     exchange.wait_s(300);
     assert_eq!([first, second].map(|request| exchange.outcome(request)), [Some(Completed); 2]);
 }
@@ -101,6 +101,20 @@ fn so_is_one_that_acks_everybody_else() {
     let ack = BlockAck { ward, rank: (9, 0), lease_s: 60, is_closed: false, taken: vec![(CAT, 0)] };
     for _ in 0..4200 {
         exchange.say(STRANGER, rendezvous(&exchange), Message::Taken { ack: ack.clone() });
+        exchange.wait_s(1);
+    }
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn forged_renewals_and_pauses_hold_an_order_for_an_hour_and_a_half_at_most() {
+    let mut exchange = market();
+    let (request, ward) = (exchange.pay(ANN, VENDOR, 100), exchange.charter.member(ANN).ward);
+    let renewal = Renewal { ward, lease_s: u32::MAX, pause_s: u32::MAX, payers: vec![ANN] };
+    for _ in 0..5400 {
+        for channel in [TRADE, rendezvous(&exchange)] {
+            exchange.say(STRANGER, channel, Message::Delayed { renewal: renewal.clone() });
+        }
         exchange.wait_s(1);
     }
     assert_eq!(exchange.outcome(request), Some(Completed));

@@ -9,7 +9,6 @@ use crate::message::Message;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::attempt::Attempt;
 use crate::wallet::client::{Notice, Purchase};
 use crate::wallet::payments::Keyed;
 
@@ -65,7 +64,7 @@ impl Purse {
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
     pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
         let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
-        let is_stuck = self.attempt.as_ref().is_some_and(Attempt::is_repeated);
+        let is_stuck = self.attempt.as_ref().is_some_and(|attempt| attempt.is_stuck(turn.now));
         let may_be_regretted =
             |keyed: &Keyed, now: Time| is_stuck && now.since(keyed.keyed_at) < SECOND_THOUGHTS;
         while self.account.ahead.len() < SignedOrder::AHEAD_MAX {
