@@ -202,6 +202,12 @@ impl Atlas {
         self.snr_db[from.index() * self.sites.len() + to.index()]
     }
 
+    /// The relay that hears a spot best. It is the home agent while nobody is at home there.
+    pub(crate) fn home_relay(&self, spot: SiteId) -> Option<SiteId> {
+        let relays = self.charter.relays_in_service().map(SiteId::from).filter(|_| !self.is_market(spot));
+        relays.max_by(|&one, &other| self.snr_db(spot, one).total_cmp(&self.snr_db(spot, other)))
+    }
+
     /// Whether a handset at this spot will seldom hear any relay at SF7.
     pub(crate) fn is_faint(&self, spot: SiteId) -> bool {
         self.charter.relays_in_service().all(|relay| self.snr_db(relay.into(), spot) < SpreadingFactor::Sf7.snr_floor_db())

@@ -96,10 +96,19 @@ impl Network {
         }
     }
 
+    /// When a spot has not answered this relay, the next try goes by its home relay. Packets and word of their
+    /// recipient's move then meet, from whichever side they came.
+    pub(crate) fn home_relay_for(&self, held: &Held) -> Option<SiteId> {
+        let spot = held.packet.destination.spot().filter(|_| self.is_relay() && held.tries >= QUICK_TRIES)?;
+        let was_last_hop = held.last_route.as_ref()?.candidates[0] == spot;
+        self.atlas.home_relay(spot).filter(|&relay| was_last_hop && relay != self.site)
+    }
+
     fn end_round(&mut self, now: Time, index: usize, is_last_hop: bool) {
         if !is_last_hop {
             self.upkeep.note_failure(now);
         }
+        let has_other_way = self.home_relay_for(&self.queue.0[index]).is_some();
         let held = &mut self.queue.0[index];
         let rounds = held.tries - QUICK_TRIES;
         let rest = REST_MIN.saturating_mul((harrow_base::knob(33, 3.0) as u32).pow(rounds.min(8))).min(REST_MAX);
@@ -113,7 +122,7 @@ impl Network {
         held.packet.detours = (held.packet.detours + u8::from(rounds > 1)).min(Packet::DETOURS_MAX / 2).max(held.packet.detours);
         let End::Handset(handset, spot) = held.packet.destination else {
             // Word of a move is for those who are there.
-            if is_last_hop && rounds > 0 && held.packet.port == Port::Location {
+            if is_last_hop && rounds > if has_other_way { ROUNDS_AWAY } else { 0 } && held.packet.port == Port::Location {
                 held.expires = now;
             }
             return;

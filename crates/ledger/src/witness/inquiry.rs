@@ -66,10 +66,13 @@ impl Witness {
 
     /// A split may need all seven reports, but five are not kept waiting for a seat that may be off.
     pub(super) fn pass_inquiry(&self, turn: &mut Turn, opening: Opening, asker: Address, trip: Trip, reports: Option<Reports>) {
-        let next = self.next_stop(turn, trip, 1);
+        let has_quorum = reports.as_ref().is_some_and(|reports| reports.by_seat.len() >= QUORUM);
+        // Seats that seem to be down are dear to look for, so that waits until the asker has had to ask again.
+        let is_worth_it =
+            !has_quorum || trip.lap < Trip::RETRY_LAPS || self.ready_peers(turn, trip.visited).count() > 0;
+        let next = self.next_stop(turn, trip, 1).filter(|_| is_worth_it);
         let is_next_doubtful = self.preferred_peers(turn, trip).count() == 0;
-        let is_due = |reports: &&Reports| next.is_none() || is_next_doubtful && reports.by_seat.len() >= QUORUM;
-        if let Some(reports) = reports.as_ref().filter(is_due).cloned() {
+        if let Some(reports) = reports.clone().filter(|_| next.is_none() || is_next_doubtful && has_quorum) {
             turn.send(asker, Class::Expedited, &Message::Reported { reports });
         }
         if let Some(next) = next {
