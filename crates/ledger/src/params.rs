@@ -58,6 +58,8 @@ pub const LEASE_SLACK: Duration = secs(20);
 /// The longest lease, and the longest pause for another aggregator's batch, that is believed.
 pub const LEASE_MAX: Duration = secs(1500);
 pub const PAUSE_MAX: Duration = secs(240);
+/// How long a batch that was held back listens for an older one, once it has said that it goes next.
+pub const CLAIM_WAIT: Duration = millis(2500);
 /// Batches that were held back take their turns over this long.
 pub const LEAVING_SPREAD: Duration = secs(8);
 /// When a certificate is announced on the trade channel, from the moment that it is made.

@@ -45,6 +45,8 @@ pub const REST_MAX: Duration = minutes(30);
 pub const EXPEDITED_LIFETIME: Duration = secs(240);
 /// An expedited packet that wanders, or is not acked, is given up. Copies of it would cost more than a retry.
 pub const EXPEDITED_DETOURS_MAX: u8 = 5;
+/// By a relay. A handset tries twice as often. The rest between tries grows by `EXPEDITED_REST` each time.
+pub const EXPEDITED_REST: Duration = millis(1000);
 pub const EXPEDITED_TRIES_MAX: u32 = 6;
 /// How long one node keeps any other packet.
 pub const CUSTODY_LIFETIME: Duration = minutes(12 * 60);

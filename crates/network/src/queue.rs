@@ -77,9 +77,9 @@ impl Held {
         self.id / u64::from(Packet::SERIALS)
     }
 
-    /// Word of a move goes before the packets that it may turn round.
-    fn rank(&self) -> (Class, bool) {
-        (self.packet.class, self.packet.port != Port::Location)
+    /// Word of a move goes before the packets that it may turn round, and a short parcel before a long one.
+    fn rank(&self) -> (Class, bool, bool) {
+        (self.packet.class, self.packet.port != Port::Location, self.packet.fragment.is_some())
     }
 
     /// Starts it towards another spot.

@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Class, SiteId};
 use rand::Rng;
 
-use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, REST_MAX, REST_MIN, SLOT, QUICK_TRIES};
+use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, EXPEDITED_REST, EXPEDITED_TRIES_MAX, REST_MAX, REST_MIN, SLOT, QUICK_TRIES};
 use crate::queue::{Held, Way};
 use crate::route::paths::Route;
 use crate::wire::{End, Load, Packet};
@@ -61,7 +61,8 @@ impl Network {
                 route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
             }
             // Nobody is answering at that spot, so its other packets need not find that out again.
-            if is_last_hop && first != self.site && self.links.has_stopped_answering(now, first) {
+            let is_worth_trying = held.packet.class == Class::Expedited && !matches!(self.role, crate::Role::Relay(_));
+            if is_last_hop && first != self.site && !is_worth_trying && self.links.has_stopped_answering(now, first) {
                 held.tries = held.tries.max(QUICK_TRIES + ROUNDS_AWAY);
             }
             // Nor need the other packets for a handset that has let a whole round go by.
@@ -100,12 +101,13 @@ impl Network {
         if !is_last_hop {
             self.upkeep.note_failure(now);
         }
+        let tries_max = if self.is_relay() { EXPEDITED_TRIES_MAX } else { 2 * EXPEDITED_TRIES_MAX };
         let held = &mut self.queue.0[index];
         let rounds = held.tries - QUICK_TRIES;
         let rest = REST_MIN.saturating_mul((harrow_base::knob(33, 3.0) as u32).pow(rounds.min(8))).min(REST_MAX);
-        let rest = if held.packet.class == Class::Expedited { rest / 8 } else { rest };
+        let rest = if held.packet.class == Class::Expedited { EXPEDITED_REST * (1 + rounds) } else { rest };
         held.ready = now + rest.mul_f32(self.dice.random_range(1.0..1.5));
-        if held.packet.class == Class::Expedited && held.tries >= crate::params::EXPEDITED_TRIES_MAX {
+        if held.packet.class == Class::Expedited && held.tries >= tries_max {
             held.expires = now;
             return;
         }
@@ -120,12 +122,14 @@ impl Network {
         };
         let home = self.atlas.home(handset);
         if !is_last_hop {
-        } else if held.is_guess {
+            return;
+        }
+        if held.is_guess {
             let known = self.directory.find(now, handset).map(|(spot, _)| spot).filter(|&it| it != spot);
             held.redirect(now, known.unwrap_or(home));
             // Only the guess failed, and not a hop.
             held.packet.detours = 0;
-        } else if spot != home && rounds >= ROUNDS_AWAY {
+        } else if spot != home && rounds >= ROUNDS_AWAY && (held.packet.class != Class::Expedited || held.tries + 2 >= tries_max) {
             harrow_base::count("missed away", held.packet.class as u32, 0.0);
             held.redirect(now, home);
             held.packet.was_missed = true;

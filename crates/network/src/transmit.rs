@@ -23,7 +23,7 @@ const RIDERS_TRIED_MAX: usize = 16;
 const HANDOVER_TRIES: u32 = 2;
 
 /// A market that has cost this many times more tries than its link should is tried on the trade channel first.
-const LOOKOUT_DOUBT: f32 = 1.5;
+const LOOKOUT_DOUBT: f32 = 3.0;
 
 pub struct Radio {
     pub started_at: Time,
@@ -348,7 +348,7 @@ impl Network {
             // A small market may have no lookout to spare, and then its trade channel is quiet enough to be heard on.
             false if self.atlas.is_market(first) && held.packet.destination.spot() == Some(first) => {
                 let lacks_lookouts = self.links.cost_factor(now, first) > harrow_base::knob(31, LOOKOUT_DOUBT);
-                let is_trade = lacks_lookouts == held.tries.is_multiple_of(2) && route.sf == SpreadingFactor::Sf7;
+                let is_trade = held.tries % 3 == if lacks_lookouts { 0 } else { 2 } && route.sf == SpreadingFactor::Sf7;
                 Some(channels::number(&self.atlas, if is_trade { Channel::Trade } else { Channel::Common }))
             }
             false => Some(channels::COMMON),

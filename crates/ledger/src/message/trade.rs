@@ -56,6 +56,8 @@ pub struct Renewal {
     pub lease_s: u32,
     /// The ward has not answered it, so for this many seconds no other batch is to be sent there.
     pub pause_s: u32,
+    /// How long the batch has been ready. Of two that ask for a pause at once, the older has it.
+    pub waited_s: u32,
     pub payers: Vec<MemberId>,
 }
 
@@ -64,14 +66,16 @@ impl Wire for Renewal {
         self.ward.emit(to, charter);
         to.number(self.lease_s.into(), 7);
         to.number(self.pause_s.into(), 6);
+        to.number(self.waited_s.into(), 7);
         to.number(self.payers.len() as u64, 3);
         self.payers.iter().for_each(|payer| payer.emit(to, charter));
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (ward, lease_s, pause_s) = (Wire::parse(from, charter)?, from.small(7)?, from.small(6)?);
+        let waited_s = from.small(7)?;
         let payers = (0..from.number(3)?).map(|_| Wire::parse(from, charter)).collect::<Result<_, _>>()?;
-        Ok(Self { ward, lease_s, pause_s, payers })
+        Ok(Self { ward, lease_s, pause_s, waited_s, payers })
     }
 }
 

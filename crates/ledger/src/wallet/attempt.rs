@@ -110,8 +110,10 @@ impl Attempt {
         let has_left = self.was_at_market && !turn.carrier.is_at_market();
         if core::mem::take(&mut self.is_told_settled) || has_left {
             let to = Address::Ward(turn.charter.member(order.payer).ward);
-            turn.send(to, Class::Expedited, &Message::Missed { payer: order.payer, seq: order.seq });
-            (self.was_at_market, self.due) = (false, turn.overdue_at(to, Class::Expedited, self.tries));
+            // The answer is a whole batch's certificate, and the payee most likely has that already.
+            let class = if has_left { Class::Standard } else { Class::Expedited };
+            turn.send(to, class, &Message::Missed { payer: order.payer, seq: order.seq });
+            (self.was_at_market, self.due) = (false, turn.overdue_at(to, class, self.tries.saturating_sub(1)));
             return true;
         }
         false

@@ -114,7 +114,7 @@ impl Aggregator {
         let (Some(until), Some(it)) = (self.held_until(turn, ready_at), &mut self.collection) else { return };
         (it.leaves_at, it.ready_at) = (until, Some(ready_at));
         self.leases.extend(payers.iter().map(|&payer| Lease { payer, until: until + allowance }));
-        self.renew(turn, payers, until + allowance, turn.now);
+        self.renew(turn, payers, until + allowance, None);
     }
 
     pub(super) fn release_collection(&mut self, turn: &mut Turn) -> bool {

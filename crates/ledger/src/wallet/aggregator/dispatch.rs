@@ -9,7 +9,7 @@ use super::window::turn_to_leave;
 use super::{Aggregator, Lease};
 use crate::message::{Message, Subject};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
-use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS, LEASE_SLACK};
+use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS, CLAIM_WAIT, LEASE_SLACK};
 use crate::turn::Turn;
 
 const BATCHES_MAX: usize = 16;
@@ -25,13 +25,24 @@ pub struct Batch {
     is_repeated: bool,
     /// It was collected at a market, where its payees are.
     is_from_market: bool,
+    /// When it could first have left.
     ready_at: Time,
+    place: Place,
+}
+
+/// Where a batch stands with the ward's window.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Free,
+    Waiting,
+    /// It has said that it goes next, and is listening for an older one that says the same.
+    Claimed,
 }
 
 impl Batch {
     pub fn of_ballot(now: Time, submission: Submission) -> Self {
         let reference = submission.batch.reference();
-        Self { submission, reference, orders: Vec::new(), due: now, sendings: 0, is_repeated: true, is_from_market: false, ready_at: now }
+        Self { submission, reference, orders: Vec::new(), due: now, sendings: 0, is_repeated: true, is_from_market: false, ready_at: now, place: Place::Free }
     }
 
     pub fn due(&self) -> Time {
@@ -56,7 +67,8 @@ impl Aggregator {
     pub(super) fn close(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>, leaves_at: Time, is_repeated: bool) {
         if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.date), turn.charter) {
             let is_from_market = turn.carrier.is_at_market();
-            self.dispatch(turn, Batch { orders, is_repeated, is_from_market, ..Batch::of_ballot(leaves_at, submission) });
+            let place = if leaves_at + CLAIM_WAIT < turn.now { Place::Waiting } else { Place::Free };
+            self.dispatch(turn, Batch { orders, is_repeated, is_from_market, place, ..Batch::of_ballot(leaves_at, submission) });
         }
     }
 
@@ -84,7 +96,7 @@ impl Aggregator {
             if due > now {
                 continue;
             }
-            let held_until = if sendings == 0 { self.held_until(turn, ready_at) } else { None };
+            let held_until = self.held_until(turn, ready_at);
             let batch = &mut self.batches[place];
             let payers: Vec<_> = batch.submission.batch.chains().map(|chain| chain[0].payer).collect();
             if sendings == BATCH_SENDINGS {
@@ -95,9 +107,12 @@ impl Aggregator {
                 turn.cancel(Subject::Batch(reference).key());
                 self.leases.extend(payers.into_iter().map(|payer| Lease { payer, until: now }));
             } else if let Some(until) = held_until {
-                batch.due = until;
+                (batch.due, batch.place) = (until, Place::Waiting);
                 let allowance = turn.overdue_at(to, Class::Expedited, 1).since(now);
-                self.renew(turn, payers, until + allowance + LEASE_SLACK, now);
+                self.renew(turn, payers, until + allowance + LEASE_SLACK, None);
+            } else if batch.place == Place::Waiting {
+                (batch.due, batch.place) = (now + CLAIM_WAIT, Place::Claimed);
+                self.renew(turn, Vec::new(), now, Some((now + CLAIM_WAIT * 4, ready_at)));
             } else {
                 harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
                 harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
@@ -106,11 +121,11 @@ impl Aggregator {
                 // Large batches take longer, and so do relays that have been marking their replies.
                 let slack = pacing.patience(turn, self.ward).mul_f32(harrow_base::knob(30, 0.003) * batch.submission.batch.orders.len() as f32);
                 let overdue = turn.overdue_at(to, Class::Expedited, sendings) + slack;
-                (batch.due, batch.sendings) = (overdue, sendings + 1);
+                (batch.due, batch.sendings, batch.place) = (overdue, sendings + 1, Place::Free);
                 if sendings > 0 {
                     pacing.note_reply(now, self.ward, Congestion::MAX);
                 }
-                self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + LEASE_SLACK, overdue);
+                self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + LEASE_SLACK, Some((overdue, Time::ZERO)));
             }
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {
@@ -164,11 +179,16 @@ impl Aggregator {
         }
     }
 
+    /// When the batch with which this aggregator has claimed the window was ready.
+    pub(super) fn claim(&self) -> Option<Time> {
+        self.batches.iter().filter(|it| it.place == Place::Claimed).map(|it| it.ready_at).min()
+    }
+
     /// The ward has answered somebody's batch, so the one that has waited longest may go.
     pub fn hear_answered(&mut self, turn: &mut Turn) -> bool {
         let now = turn.now;
         let was_paused = now < core::mem::replace(&mut self.paused_until, now);
-        let waiting = self.batches.iter_mut().filter(|it| was_paused && it.sendings == 0 && it.ready_at <= now);
+        let waiting = self.batches.iter_mut().filter(|it| was_paused && it.place == Place::Waiting);
         waiting.map(|batch| batch.due = turn_to_leave(turn, now, batch.ready_at)).count() > 0
     }
 

@@ -16,10 +16,13 @@ use crate::params::{ANNOUNCEMENTS, LEASE_MAX, LEAVING_SPREAD, PAUSE_MAX};
 use crate::turn::Turn;
 
 impl Aggregator {
-    /// Extends these payers' leases, and asks the other aggregators to wait until `pause`.
-    pub(super) fn renew(&mut self, turn: &mut Turn, payers: Vec<MemberId>, lease: Time, pause: Time) {
+    /// Extends these payers' leases. `pause` asks the other aggregators to wait until some time, unless their batches
+    /// were ready before some other.
+    pub(super) fn renew(&mut self, turn: &mut Turn, payers: Vec<MemberId>, lease: Time, pause: Option<(Time, Time)>) {
         let seconds = |until: Time| until.since(turn.now).as_secs() as u32;
-        let renewal = Renewal { ward: self.ward, lease_s: seconds(lease), pause_s: seconds(pause), payers };
+        let waited_s = |ready_at| turn.now.since(ready_at).min(LEASE_MAX).as_secs() as u32;
+        let (pause_s, waited_s) = pause.map_or((0, 0), |(until, ready_at)| (seconds(until), waited_s(ready_at)));
+        let renewal = Renewal { ward: self.ward, lease_s: seconds(lease), pause_s, waited_s, payers };
         if turn.carrier.is_at_market() && renewal.pause_s > 0 {
             let message = Message::Delayed { renewal: Renewal { payers: Vec::new(), ..renewal.clone() } };
             self.repeat(turn, Channel::Rendezvous(self.ward), message, &ANNOUNCEMENTS[..2]);
@@ -34,7 +37,10 @@ impl Aggregator {
     /// Anyone can send one, so neither wait is believed beyond its limit.
     pub(super) fn hear_renewal(&mut self, turn: &mut Turn, renewal: &Renewal) -> bool {
         let after = |seconds: u32, most| turn.now + Duration::from_secs(seconds.into()).min(most);
-        self.paused_until = self.paused_until.max(after(renewal.pause_s, PAUSE_MAX));
+        let is_older = |ready_at| turn.now.since(ready_at).min(LEASE_MAX).as_secs() > renewal.waited_s.into();
+        if !self.claim().is_some_and(is_older) {
+            self.paused_until = self.paused_until.max(after(renewal.pause_s, PAUSE_MAX));
+        }
         let until = after(renewal.lease_s, LEASE_MAX);
         for &payer in &renewal.payers {
             self.withdraw(turn, payer);
@@ -45,7 +51,7 @@ impl Aggregator {
 
     /// When a batch that has been ready since `ready_at` may leave, if that is not now.
     pub(super) fn held_until(&self, turn: &mut Turn, ready_at: Time) -> Option<Time> {
-        let is_held = turn.now < self.paused_until && turn.now.since(ready_at) < LEASE_MAX;
+        let is_held = turn.now < self.paused_until && turn.now.since(ready_at) < LEASE_MAX * 2;
         is_held.then(|| turn_to_leave(turn, self.paused_until, ready_at))
     }
 }
