@@ -70,6 +70,8 @@ pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(1200), secs(9)];
 /// How long a witness keeps a tally waiting for a crowd to repeat the batch, and then for what it has asked for.
 pub const REPEAT_WAIT: Duration = millis(2500);
 pub const FETCH_WAIT: Duration = secs(4);
+/// A witness sends one certificate to one spot at most once in this long, however many ask for it there.
+pub const ANSWER_MEMORY: Duration = secs(180);
 /// A witness starts one thing round its ward in this long when it, or the fifth best seat, is out of airtime. With
 /// less congestion the gap is less, by this power of it.
 pub const ADMISSION_WAIT_MAX: Duration = secs(400);

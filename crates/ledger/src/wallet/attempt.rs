@@ -22,8 +22,9 @@ use crate::params::{ASK_NEARBY, REORDER};
 use crate::rules::Objection;
 use crate::turn::Turn;
 
-/// How often the stalls are asked for a certificate that may have been missed.
-const ASKS_NEARBY: u32 = 2;
+/// How often the stalls are asked for a certificate that may have been missed, and for one that is known to exist.
+const ASKS_IN_DOUBT: u32 = 2;
+const ASKS_WHEN_SURE: u32 = 4;
 /// From this try on, an order now and then goes alone, so that no cheating aggregator can hold it for ever.
 const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
@@ -101,9 +102,9 @@ impl Attempt {
         if !self.may_be_settled || self.is_unlocking {
             return false;
         }
-        if turn.carrier.is_at_market() && self.asks_nearby < ASKS_NEARBY {
+        if turn.carrier.is_at_market() && self.asks_nearby < if self.is_told_settled { ASKS_WHEN_SURE } else { ASKS_IN_DOUBT } {
             ask_nearby(turn, order);
-            (self.asks_nearby, self.due) = (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.first));
+            (self.asks_nearby, self.due) = (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.after(self.asks_nearby)));
             return true;
         }
         // A payer who has left the market would not have heard the certificate announced.
@@ -188,7 +189,7 @@ impl Purse {
         harrow_base::count("refusal", objections.first().map_or(9, |o| *o as u32), 0.0);
         let is_repeated = attempt.objections > 0;
         attempt.is_told_settled = objections.contains(&Objection::Settled);
-        attempt.may_be_settled = attempt.is_told_settled;
+        (attempt.may_be_settled, attempt.asks_nearby) = (attempt.is_told_settled, 0);
         attempt.due = if objections.is_empty() { turn.now } else { turn.after_about(REORDER.after(attempt.objections)) };
         (attempt.began, attempt.objections) = (None, attempt.objections + u32::from(!objections.is_empty()));
         attempt.is_unlocking |= objections.contains(&Objection::Locked);

@@ -157,12 +157,14 @@ impl Wallet {
             Message::Show { record: Record::Certificate(certificate) } => {
                 // Every aggregator is told, and none is skipped once one has cause to announce it.
                 let hear = |is_wanted, aggregator: &mut Aggregator| aggregator.hear_settled(turn, certificate) | is_wanted;
-                if self.aggregators.iter_mut().fold(false, hear) {
-                    self.aggregators[0].announce(turn, certificate, None);
-                    mattered = true;
-                }
+                let is_wanted = self.aggregators.iter_mut().fold(false, hear);
                 let is_from_ward = matches!(from, Address::Relay(_)) && certificate.batch.chains().count() > 1;
-                mattered |= self.hear_certificate(turn, from, certificate, is_from_ward);
+                let is_concerned = self.hear_certificate(turn, from, certificate, is_from_ward);
+                // The ward sends a certificate to one spot only once, for all of its payers there.
+                if is_wanted || is_concerned && is_from_ward {
+                    self.aggregators[0].announce(turn, certificate, None);
+                }
+                mattered |= is_wanted || is_concerned;
             }
             _ => {}
         }

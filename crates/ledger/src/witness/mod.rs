@@ -51,6 +51,7 @@ pub struct Witness {
     batches: Batches,
     waiting: Vec<Waiting>,
     trips: Trips,
+    answered: repair::Answered,
     catch_up: CatchUp,
     closer: Closer,
     copyist: Option<Copyist>,
@@ -83,6 +84,7 @@ impl Witness {
             batches: Batches::default(),
             waiting: Vec::new(),
             trips: Trips::default(),
+            answered: repair::Answered::default(),
             catch_up: CatchUp::new(turn, start),
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
@@ -155,8 +157,9 @@ impl Witness {
         match message {
             Message::Submit { submission, is_repeated } => self.hear_submission(turn, submission, from, is_repeated),
             Message::Missed { payer, seq } => {
-                let key = self.books.settling(payer, seq).next();
-                self.tell(turn, from, key.into_iter().filter(|_| seq < self.books.account(payer).next).collect(), &[]);
+                let key = self.books.settling(payer, seq).next().filter(|_| seq < self.books.account(payer).next);
+                let key = key.filter(|&key| self.answered.is_first(turn.now, key, from));
+                self.tell(turn, from, key.into_iter().collect(), &[]);
             }
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::WantPaper { payer, seq, round } => {

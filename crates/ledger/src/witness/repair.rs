@@ -2,19 +2,41 @@
 //!
 //! Repair is lazy. A witness that misses a multicast does nothing about it until a vote needs what it missed.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeSet, VecDeque};
 
-use harrow_charter::{Address, Class};
+use harrow_base::Time;
+use harrow_charter::{Address, Class, SiteId};
 
 use super::Witness;
 use crate::message::{Message, Want};
 use crate::papers::{Record, RecordKey, Reference, Seat, Submission, Tally};
+use crate::params::ANSWER_MEMORY;
 use crate::rules::Objection;
 use crate::turn::Turn;
 
 /// The most accounts that one question names, and the most records that it brings back.
 const ACCOUNTS_MAX: usize = 8;
 const RECORDS_MAX: usize = 4;
+
+/// The records that were lately sent to each spot. Whoever asked announces one there, so the others who missed it
+/// need no copy of their own.
+#[derive(Default)]
+pub struct Answered(VecDeque<(RecordKey, SiteId, Time)>);
+
+impl Answered {
+    const MAX: usize = 64;
+
+    pub fn is_first(&mut self, now: Time, key: RecordKey, asker: Address) -> bool {
+        let Address::HandsetAt { near, .. } = asker else { return true };
+        self.0.retain(|&(.., at)| now.since(at) < ANSWER_MEMORY);
+        let is_first = !self.0.iter().any(|&(other, spot, _)| (other, spot) == (key, near));
+        if is_first {
+            self.0.truncate(Self::MAX - 1);
+            self.0.push_front((key, near, now));
+        }
+        is_first
+    }
+}
 
 impl Witness {
     /// The records that might turn this witness's objections into votes, where others have voted for the order.
