@@ -17,6 +17,8 @@ const PROMPT_ACK: Duration = Duration::from_millis(150);
 const ELECTION: Duration = SLOT.saturating_mul(ELECTION_SLOTS).saturating_add(PROMPT_ACK);
 /// A handset's further acks, which may queue behind the packet's own next hop at SF10.
 const SLOW_ACK: Duration = Duration::from_millis(2500);
+/// About how long a relay with no airtime left takes to earn that of an ack.
+const DRY_ACK: Duration = Duration::from_secs(8);
 /// A handset that was looked for away from home for this many rounds has most likely gone back.
 const ROUNDS_AWAY: u32 = 2;
 /// And after this many rounds at home, older word of its place is worth following again.
@@ -34,12 +36,18 @@ impl Network {
         } else if !self.atlas.is_relay(first) {
             ELECTION + if is_crowd { ELECTION } else { SLOW_ACK }
         } else if held.packet.class == Class::Expedited {
-            CANDIDATE_SLOT * (1 + route.candidates.len() as u32) + repeat
+            let is_dry = self.is_dry(now, first) && held.tries > 0;
+            CANDIDATE_SLOT * (1 + route.candidates.len() as u32) + repeat + DRY_ACK * u32::from(is_dry)
         } else {
             let level = self.view.load(now, first).map_or(Load::FULL / 2, |load| load.level + 1);
             // A relay waits for the ack's second ride, since its own second try is dear.
             (Load::new(level, 0.0).hold() + CANDIDATE_SLOT * 2) * (2 - u32::from(is_crowd)) + repeat
         }
+    }
+
+    /// Whether a relay has said that it has next to no airtime left.
+    pub(crate) fn is_dry(&self, now: Time, relay: SiteId) -> bool {
+        self.view.load(now, relay).is_some_and(|load| load != Load::DOWN && load.congestion() > 0.9)
     }
 
     pub(crate) fn expire(&mut self, now: Time) {

@@ -392,8 +392,8 @@ impl Network {
         if is_own && self.wanted.is_some() && self.channel != Channel::Common && packet.class != Class::Expedited && held.tries < HANDOVER_TRIES {
             return Some(within_crowd);
         }
-        // Each miss buys a handset some more margin. A relay pays more for that, and waits until the third.
-        if self.atlas.is_relay(first) && held.tries < QUICK_TRIES && held.tries >= if self.is_relay() { 3 } else { 1 } {
+        // A miss buys a handset some more margin. A relay pays more for that, and waits until the third.
+        if self.atlas.is_relay(first) && held.tries == if self.is_relay() { 3 } else { 1 } && !self.is_dry(now, first) {
             route.sf = SpreadingFactor::from_number(route.sf as u8 + 1).unwrap_or(SpreadingFactor::Sf10);
         }
         Some(route)

@@ -112,7 +112,7 @@ impl Attempt {
         if core::mem::take(&mut self.is_told_settled) || has_left {
             let to = Address::Ward(turn.charter.member(order.payer).ward);
             // The answer is a whole batch's certificate, and the payee most likely has that already.
-            let class = if has_left { Class::Standard } else { Class::Expedited };
+            let class = Class::Standard;
             turn.send(to, class, &Message::Missed { payer: order.payer, seq: order.seq });
             (self.was_at_market, self.due) = (false, turn.overdue_at(to, class, self.tries.saturating_sub(1)));
             return true;
@@ -133,7 +133,7 @@ impl Purse {
         let must_unlock = self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
         if turn.now < attempt.due {
-            return self.lengthen_order(turn, order);
+            return self.lengthen_order(turn, order, pacing);
         }
         if attempt.inquire(turn, &order) {
             return;
@@ -152,9 +152,11 @@ impl Purse {
     }
 
     /// Chains on any payments that have been keyed in since the order was handed over, so that they need not wait for it.
-    fn lengthen_order(&mut self, turn: &mut Turn, order: Order) {
+    /// That sends the order twice, which relays that are short of airtime cannot afford.
+    fn lengthen_order(&mut self, turn: &mut Turn, order: Order, pacing: &Pacing) {
         let before = self.account.ahead.len();
-        if self.attempt.as_ref().is_some_and(|it| !it.is_unlocking && it.began.is_some()) && harrow_base::knob(26, 1.0) > 0.0 {
+        let has_room = pacing.congestion(turn.now, self.ward).is_none_or(|it| it.share() < harrow_base::knob(26, 0.6));
+        if self.attempt.as_ref().is_some_and(|it| !it.is_unlocking && it.began.is_some()) && has_room {
             self.sign_ahead(turn);
             if self.account.ahead.len() > before {
                 self.hand_over(turn, order, false);

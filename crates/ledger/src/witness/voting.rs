@@ -87,7 +87,7 @@ impl Witness {
             Some((tally, _)) => self.reply(turn, aggregator, batch, tally),
             None if orders.iter().all(|order| order.seq < self.books.account(order.payer).next) => {
                 let keys = orders.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
-                self.tell(turn, aggregator, keys.take(1).collect(), &[]);
+                self.tell(turn, aggregator, keys.take(1).collect(), &[batch]);
             }
             None => return false,
         }

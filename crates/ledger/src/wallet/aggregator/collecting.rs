@@ -53,7 +53,7 @@ impl Collection {
 impl Aggregator {
     pub(super) fn open_collection(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let (to, patience) = (Address::Ward(self.ward), pacing.patience(turn, self.ward));
-        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5) + LEASE_SLACK;
+        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5) + LEASE_SLACK + patience / 2;
         self.collection.get_or_insert(Collection {
             orders: Vec::new(),
             tiebreak: turn.dice.random(),

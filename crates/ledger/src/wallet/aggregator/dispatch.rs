@@ -109,7 +109,7 @@ impl Aggregator {
             } else if let Some(until) = held_until {
                 (batch.due, batch.place) = (until, Place::Waiting);
                 let allowance = turn.overdue_at(to, Class::Expedited, 1).since(now);
-                self.renew(turn, payers, until + allowance + LEASE_SLACK, None);
+                self.renew(turn, payers, until + allowance + now.since(ready_at) + LEASE_SLACK, None);
             } else if batch.place == Place::Waiting {
                 (batch.due, batch.place) = (now + CLAIM_WAIT, Place::Claimed);
                 self.renew(turn, Vec::new(), now, Some((now + CLAIM_WAIT * 4, ready_at)));
@@ -125,7 +125,7 @@ impl Aggregator {
                 if sendings > 0 {
                     pacing.note_reply(now, self.ward, Congestion::MAX);
                 }
-                self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + LEASE_SLACK, Some((overdue, Time::ZERO)));
+                self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + now.since(ready_at) + LEASE_SLACK, Some((overdue, Time::ZERO)));
             }
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {
