@@ -77,8 +77,8 @@ messages! {
     28 Delayed Retries { renewal: Renewal }
     /// An aggregator to the one that is collecting: the ward has answered, and is this congested.
     29 Answered Orders { ward: WardId, congestion: Option<Congestion> }
-    /// An aggregator to a ward. Also a witness to a waking peer that wanted this paper.
-    0 Submit Orders { submission: Submission, is_repeated: bool }
+    /// An aggregator to a ward. A retry names its [lap](Trip::avoided). Also a witness to a waking peer that wanted this paper.
+    0 Submit Orders { submission: Submission, retry_lap: Option<u8> }
     /// The first witness to the next, with the first vote, and to all the others. Also to one that lacks the batch.
     1 Batch Orders { submission: Submission, aggregator: Address, token: Option<Token> }
     /// A witness to the next.
@@ -176,7 +176,7 @@ impl Message {
         let subject = match *self {
             Self::Offer { order } => Subject::Offer(order.order.payer),
             Self::Taken { ref ack } => Subject::Taken(ack.ward),
-            Self::Submit { ref submission, .. } if matches!(to, Address::Ward(_)) => {
+            Self::Submit { ref submission, .. } if matches!(to, Address::Ward(_) | Address::AnySeat { .. }) => {
                 Subject::Batch(submission.batch.reference())
             }
             Self::Certified { ref certificate, .. } => Subject::Certified(certificate.batch.reference(), to),

@@ -28,10 +28,17 @@ const ASKS_WHEN_SURE: u32 = 4;
 /// From this try on, an order now and then goes alone, so that no cheating aggregator can hold it for ever.
 const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
+/// After this long it always does, unless the relays are busy enough to explain the delay.
+const TRUST_MAX: Duration = Duration::from_secs(1200);
+/// However often it is renewed, another handset's lease ends this long after the try began.
+const RENEWALS_MAX: Duration = Duration::from_secs(3000);
+const STUCK_AFTER: Duration = Duration::from_secs(60);
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
 const STAMP_SLACK: Duration = Duration::from_secs(20);
 
 pub struct Attempt {
+    since: Time,
+    tried_at: Time,
     due: Time,
     tries: u32,
     /// The date on which the latest try began. `None` once the witnesses have answered it.
@@ -50,6 +57,8 @@ pub struct Attempt {
 impl Attempt {
     fn new(now: Time, is_unlocking: bool) -> Self {
         Self {
+            since: now,
+            tried_at: now,
             due: now,
             tries: 0,
             began: None,
@@ -79,6 +88,11 @@ impl Attempt {
 
     pub fn is_repeated(&self) -> bool {
         self.tries > 1
+    }
+
+    /// At a market an order waits for company, and anywhere else a long wait means that something is wrong.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.is_repeated() || !self.was_at_market && now.since(self.since) > STUCK_AFTER
     }
 
     pub fn is_unlocking(&self) -> bool {
@@ -133,12 +147,15 @@ impl Purse {
         let must_unlock = self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
         if turn.now < attempt.due {
-            return self.lengthen_order(turn, order, pacing);
+            return;
         }
         if attempt.inquire(turn, &order) {
             return;
         }
-        let is_wary = attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
+        let has_no_excuse =
+            turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < TRUST_MAX / 4;
+        let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
+        attempt.tried_at = turn.now;
         (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
         harrow_base::count("attempt try", attempt.tries.min(5) + 10 * u32::from(attempt.is_unlocking), 0.0);
         if attempt.is_unlocking {
@@ -151,19 +168,6 @@ impl Purse {
         self.hand_over(turn, order, is_wary);
     }
 
-    /// Chains on any payments that have been keyed in since the order was handed over, so that they need not wait for it.
-    /// That sends the order twice, which relays that are short of airtime cannot afford.
-    fn lengthen_order(&mut self, turn: &mut Turn, order: Order, pacing: &Pacing) {
-        let before = self.account.ahead.len();
-        let has_room = pacing.congestion(turn.now, self.ward).is_none_or(|it| it.share() < harrow_base::knob(26, 0.6));
-        if self.attempt.as_ref().is_some_and(|it| !it.is_unlocking && it.began.is_some()) && has_room {
-            self.sign_ahead(turn);
-            if self.account.ahead.len() > before {
-                self.hand_over(turn, order, false);
-            }
-        }
-    }
-
     fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool) {
         let Some(attempt) = &mut self.attempt else { return };
         // The aggregator's lease sets the next time.
@@ -174,7 +178,11 @@ impl Purse {
 
     pub(super) fn hear_lease(&mut self, turn: &mut Turn, until: Time) {
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began.is_some()) {
-            // A lease on an order that was handed over earlier says nothing of one that is still being offered.
+            let is_own = until == Time::NEVER;
+            let until = if is_own { until } else { until.min(attempt.tried_at + RENEWALS_MAX) };
+            if until < turn.now && attempt.due < Time::NEVER {
+                return;
+            }
             attempt.due = until + turn.after_about(REORDER.after(attempt.tries.saturating_sub(1))).since(turn.now);
         }
     }

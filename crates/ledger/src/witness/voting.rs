@@ -13,7 +13,7 @@ use harrow_charter::{Address, Class, Congestion, QUORUM};
 use super::Witness;
 use super::batches::Known;
 use super::terms::Footing;
-use crate::message::{Message, Token, Want};
+use crate::message::{Message, Token, Trip, Want};
 use crate::papers::{Certificate, Closing, Objections, Record, Reference, Seat, Submission, Tally};
 use crate::params::{FETCH_WAIT, REPEAT_WAIT};
 use crate::turn::Turn;
@@ -35,14 +35,15 @@ pub struct Waiting {
 }
 
 impl Witness {
-    pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, is_repeated: bool) {
+    pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, retry_lap: Option<u8>) {
         let batch = submission.batch.reference();
         harrow_base::trace!("arrived w{} {:?} seat {}", self.ward.0, batch, self.seat);
         if !self.hear_batch(turn, submission, aggregator) {
             turn.send(aggregator, Class::Expedited, &Message::Spoiled { batch });
         } else if self.trips.was_seen_since(batch, turn.now - DUPLICATE_WINDOW) || self.answer_settled(turn, batch) {
         } else {
-            let trip = self.begin_trip(turn, is_repeated);
+            let mut trip = self.begin_trip(turn, false);
+            trip.lap = retry_lap.map_or(trip.lap, |lap| lap % Trip::RETRY_LAPS);
             self.hear_token(turn, None, Token { batch, trip, is_from_waking: false, tally: Tally::default() });
         }
     }
@@ -85,7 +86,7 @@ impl Witness {
             _ if self.is_lying() => return false,
             Some((_, at)) if turn.now.since(at) < DUPLICATE_WINDOW => {}
             Some((tally, _)) => self.reply(turn, aggregator, batch, tally),
-            None if orders.iter().all(|order| order.seq < self.books.account(order.payer).next) => {
+            None if orders.iter().all(|order| self.books.can_show_settled(order)) => {
                 let keys = orders.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
                 self.tell(turn, aggregator, keys.take(1).collect(), &[batch]);
             }
@@ -203,7 +204,7 @@ impl Witness {
         true
     }
 
-    fn pass_token(&mut self, turn: &mut Turn, token: Token, is_first: bool) {
+    pub(super) fn pass_token(&mut self, turn: &mut Turn, token: Token, is_first: bool) {
         let Token { batch, trip, ref tally, .. } = token;
         let orders = self.batches.get(batch).map_or(&[][..], |known| &known.submission.batch.orders);
         let lacking: Vec<_> = (orders.iter().enumerate())
@@ -233,7 +234,7 @@ impl Witness {
     }
 
     /// A token that merely ran out of seats has nothing to tell the aggregator.
-    pub(super) fn end_voting(&mut self, turn: &mut Turn, Token { batch, tally, .. }: Token) {
+    fn end_voting(&mut self, turn: &mut Turn, Token { batch, tally, .. }: Token) {
         let Some(known) = self.batches.get(batch) else { return };
         if tally.votes.len() >= QUORUM || tally.votes.values().any(|objections| !objections.is_empty()) {
             self.reply(turn, known.aggregator, batch, tally.clone());

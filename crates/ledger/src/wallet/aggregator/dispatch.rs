@@ -4,10 +4,11 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::{Address, Channel, Class, Congestion};
+use rand::Rng;
 
 use super::window::turn_to_leave;
 use super::{Aggregator, Lease};
-use crate::message::{Message, Subject};
+use crate::message::{Message, Subject, Trip};
 use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS, CLAIM_WAIT, LEASE_SLACK};
 use crate::turn::Turn;
@@ -117,12 +118,15 @@ impl Aggregator {
                 harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
                 harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
                 let (submission, is_repeated) = (batch.submission.clone(), batch.is_repeated || sendings > 0);
-                turn.send(to, Class::Expedited, &Message::Submit { submission, is_repeated });
+                let retry_lap = is_repeated.then(|| turn.dice.random_range(0..Trip::RETRY_LAPS));
+                let entry = retry_lap.map_or(to, |lap| Address::AnySeat { ward: self.ward, seats: Trip::avoided(lap).others().bits() });
+                turn.send(entry, Class::Expedited, &Message::Submit { submission, retry_lap });
                 // Large batches take longer, and so do relays that have been marking their replies.
                 let slack = pacing.patience(turn, self.ward).mul_f32(harrow_base::knob(30, 0.003) * batch.submission.batch.orders.len() as f32);
                 let overdue = turn.overdue_at(to, Class::Expedited, sendings) + slack;
                 (batch.due, batch.sendings, batch.place) = (overdue, sendings + 1, Place::Free);
-                if sendings > 0 {
+                // A lone payer backs off by itself, and its ward may be cut off rather than busy.
+                if sendings > 0 && payers.len() > 1 {
                     pacing.note_reply(now, self.ward, Congestion::MAX);
                 }
                 self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + now.since(ready_at) + LEASE_SLACK, Some((overdue, Time::ZERO)));

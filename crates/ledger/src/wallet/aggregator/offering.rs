@@ -84,12 +84,14 @@ impl Aggregator {
         let awaits_reply = self.awaits_reply();
         self.offers.iter_mut().for_each(|offer| offer.is_stall |= awaits_reply);
         if self.offers.iter().any(is_in_vain) && !awaits_reply {
-            self.open_collection(turn, pacing);
+            self.open_collection(turn, pacing, self.offers.iter().any(|it| it.sent >= OFFERS_MAX));
         }
         if self.collection.is_some() {
             for offer in core::mem::take(&mut self.offers) {
                 turn.cancel(offer.key());
-                self.collect(turn, offer.order);
+                if !self.collect(turn, offer.order) {
+                    self.offers.push(Offer { stage: Stage::Resting, ..offer });
+                }
             }
         }
         for offer in self.offers.iter_mut().filter(|offer| offer.due <= now) {
