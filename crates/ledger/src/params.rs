@@ -60,6 +60,8 @@ pub const LEASE_SLACK: Duration = secs(20);
 /// The longest lease, and the longest pause for another aggregator's batch, that is believed.
 pub const LEASE_MAX: Duration = secs(1500);
 pub const PAUSE_MAX: Duration = secs(240);
+/// How long a batch that was held back listens for an older one, once it has said that it goes next.
+pub const CLAIM_WAIT: Duration = millis(2500);
 /// Batches that were held back take their turns over this long.
 pub const LEAVING_SPREAD: Duration = secs(8);
 /// When a certificate is announced on the trade channel, from the moment that it is made.
@@ -70,6 +72,8 @@ pub const ANNOUNCEMENTS: [Duration; 3] = [millis(0), millis(1200), secs(9)];
 /// How long a witness keeps a tally waiting for a crowd to repeat the batch, and then for what it has asked for.
 pub const REPEAT_WAIT: Duration = millis(2500);
 pub const FETCH_WAIT: Duration = secs(4);
+/// A witness sends one certificate to one spot at most once in this long, however many ask for it there.
+pub const ANSWER_MEMORY: Duration = secs(180);
 /// A witness starts one thing round its ward in this long when it, or the fifth best seat, is out of airtime. With
 /// less congestion the gap is less, by this power of it.
 pub const ADMISSION_WAIT_MAX: Duration = secs(400);

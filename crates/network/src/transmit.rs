@@ -23,7 +23,7 @@ const RIDERS_TRIED_MAX: usize = 16;
 const HANDOVER_TRIES: u32 = 2;
 
 /// A market that has cost this many times more tries than its link should is tried on the trade channel first.
-const LOOKOUT_DOUBT: f32 = 1.5;
+const LOOKOUT_DOUBT: f32 = 3.0;
 
 pub struct Radio {
     pub started_at: Time,
@@ -352,7 +352,7 @@ impl Network {
             // A small market may have no lookout to spare, and then its trade channel is quiet enough to be heard on.
             false if self.atlas.is_market(first) && held.packet.destination.spot() == Some(first) => {
                 let lacks_lookouts = self.links.cost_factor(now, first) > harrow_base::knob(31, LOOKOUT_DOUBT);
-                let is_trade = lacks_lookouts == held.tries.is_multiple_of(2) && route.sf == SpreadingFactor::Sf7;
+                let is_trade = held.tries % 3 == if lacks_lookouts { 0 } else { 2 } && route.sf == SpreadingFactor::Sf7;
                 Some(channels::number(&self.atlas, if is_trade { Channel::Trade } else { Channel::Common }))
             }
             false => Some(channels::COMMON),
@@ -365,7 +365,7 @@ impl Network {
     /// `None` if there is none, or if backpressure keeps the packet here for now.
     fn route(&self, now: Time, held: &Held) -> Option<Route> {
         let (packet, is_own) = (&held.packet, held.came_from.is_none());
-        let goals = self.goals_of(packet);
+        let goals = self.home_relay_for(held).map_or_else(|| self.goals_of(packet), |relay| [relay].into());
         let within_crowd = Route {
             candidates: [self.site].into(),
             sf: self.listens,
@@ -396,8 +396,8 @@ impl Network {
         if is_own && self.wanted.is_some() && self.channel != Channel::Common && packet.class != Class::Expedited && held.tries < HANDOVER_TRIES {
             return Some(within_crowd);
         }
-        // Each miss buys a handset some more margin. A relay pays more for that, and waits until the third.
-        if self.atlas.is_relay(first) && held.tries < QUICK_TRIES && held.tries >= if self.is_relay() { 3 } else { 1 } {
+        // A miss buys a handset some more margin. A relay pays more for that, and waits until the third.
+        if self.atlas.is_relay(first) && held.tries == if self.is_relay() { 3 } else { 1 } && !self.is_dry(now, first) {
             route.sf = SpreadingFactor::from_number(route.sf as u8 + 1).unwrap_or(SpreadingFactor::Sf10);
         }
         Some(route)

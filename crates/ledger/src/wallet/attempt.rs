@@ -22,8 +22,9 @@ use crate::params::{ASK_NEARBY, REORDER};
 use crate::rules::Objection;
 use crate::turn::Turn;
 
-/// How often the stalls are asked for a certificate that may have been missed.
-const ASKS_NEARBY: u32 = 2;
+/// How often the stalls are asked for a certificate that may have been missed, and for one that is known to exist.
+const ASKS_IN_DOUBT: u32 = 2;
+const ASKS_WHEN_SURE: u32 = 4;
 /// From this try on, an order now and then goes alone, so that no cheating aggregator can hold it for ever.
 const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
@@ -115,17 +116,19 @@ impl Attempt {
         if !self.may_be_settled || self.is_unlocking {
             return false;
         }
-        if turn.carrier.is_at_market() && self.asks_nearby < ASKS_NEARBY {
+        if turn.carrier.is_at_market() && self.asks_nearby < if self.is_told_settled { ASKS_WHEN_SURE } else { ASKS_IN_DOUBT } {
             ask_nearby(turn, order);
-            (self.asks_nearby, self.due) = (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.first));
+            (self.asks_nearby, self.due) = (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.after(self.asks_nearby)));
             return true;
         }
         // A payer who has left the market would not have heard the certificate announced.
         let has_left = self.was_at_market && !turn.carrier.is_at_market();
         if core::mem::take(&mut self.is_told_settled) || has_left {
             let to = Address::Ward(turn.charter.member(order.payer).ward);
-            turn.send(to, Class::Expedited, &Message::Missed { payer: order.payer, seq: order.seq });
-            (self.was_at_market, self.due) = (false, turn.overdue_at(to, Class::Expedited, self.tries));
+            // The answer is a whole batch's certificate, and the payee most likely has that already.
+            let class = Class::Standard;
+            turn.send(to, class, &Message::Missed { payer: order.payer, seq: order.seq });
+            (self.was_at_market, self.due) = (false, turn.overdue_at(to, class, self.tries.saturating_sub(1)));
             return true;
         }
         false
@@ -144,7 +147,7 @@ impl Purse {
         let must_unlock = self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
         if turn.now < attempt.due {
-            return self.lengthen_order(turn, order);
+            return;
         }
         if attempt.inquire(turn, &order) {
             return;
@@ -163,17 +166,6 @@ impl Purse {
         }
         self.sign_ahead(turn);
         self.hand_over(turn, order, is_wary);
-    }
-
-    /// Chains on any payments that have been keyed in since the order was handed over, so that they need not wait for it.
-    fn lengthen_order(&mut self, turn: &mut Turn, order: Order) {
-        let before = self.account.ahead.len();
-        if self.attempt.as_ref().is_some_and(|it| !it.is_unlocking && it.began.is_some()) && harrow_base::knob(26, 1.0) > 0.0 {
-            self.sign_ahead(turn);
-            if self.account.ahead.len() > before {
-                self.hand_over(turn, order, false);
-            }
-        }
     }
 
     fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool) {
@@ -207,7 +199,7 @@ impl Purse {
         harrow_base::count("refusal", objections.first().map_or(9, |o| *o as u32), 0.0);
         let is_repeated = attempt.objections > 0;
         attempt.is_told_settled = objections.contains(&Objection::Settled);
-        attempt.may_be_settled = attempt.is_told_settled;
+        (attempt.may_be_settled, attempt.asks_nearby) = (attempt.is_told_settled, 0);
         attempt.due = if objections.is_empty() { turn.now } else { turn.after_about(REORDER.after(attempt.objections)) };
         (attempt.began, attempt.objections) = (None, attempt.objections + u32::from(!objections.is_empty()));
         attempt.is_unlocking |= objections.contains(&Objection::Locked);

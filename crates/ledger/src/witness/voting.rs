@@ -88,7 +88,7 @@ impl Witness {
             Some((tally, _)) => self.reply(turn, aggregator, batch, tally),
             None if orders.iter().all(|order| self.books.can_show_settled(order)) => {
                 let keys = orders.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
-                self.tell(turn, aggregator, keys.collect(), &[]);
+                self.tell(turn, aggregator, keys.take(1).collect(), &[batch]);
             }
             None => return false,
         }

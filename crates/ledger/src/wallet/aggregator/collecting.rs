@@ -55,7 +55,7 @@ impl Collection {
 impl Aggregator {
     pub(super) fn open_collection(&mut self, turn: &mut Turn, pacing: &Pacing, was_ignored: bool) {
         let (to, patience) = (Address::Ward(self.ward), pacing.patience(turn, self.ward));
-        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5) + LEASE_SLACK;
+        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5) + LEASE_SLACK + patience / 2;
         self.collection.get_or_insert(Collection {
             orders: Vec::new(),
             tiebreak: turn.dice.random(),
@@ -117,7 +117,7 @@ impl Aggregator {
         let (Some(until), Some(it)) = (self.held_until(turn, ready_at), &mut self.collection) else { return };
         (it.leaves_at, it.ready_at) = (until, Some(ready_at));
         self.leases.extend(payers.iter().map(|&payer| Lease { payer, until: until + allowance }));
-        self.renew(turn, payers, until + allowance, turn.now);
+        self.renew(turn, payers, until + allowance, None);
     }
 
     pub(super) fn release_collection(&mut self, turn: &mut Turn) -> bool {
