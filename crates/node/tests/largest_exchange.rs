@@ -14,7 +14,7 @@ use harrow_charter::{
     Relay, RelayId, Site, SiteId, Survey, Ward, WardId,
 };
 use harrow_ledger::message::{
-    BlockAck, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Token, Trip, Want,
+    BlockAck, Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Summary, Token, Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -151,6 +151,14 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
+        Message::AskSummary { member, nonce: tag },
+        Message::AskPaid { ward, asker: ward, nonce: tag, members: vec![member] },
+        Message::Paid { ward, payer: ward, nonce: tag, paid: vec![Checksum::of(-1)] },
+        Message::Summary {
+            member,
+            nonce: tag,
+            summary: Summary { used: seq, paid: vec![Some(Checksum::of(-1))] },
+        },
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
         Message::Want { ward, want },
