@@ -53,6 +53,11 @@ pub trait Carrier {
         false
     }
 
+    /// Whether this node has lately heard anyone speak at a market nearby.
+    fn hears_market(&self) -> bool {
+        false
+    }
+
     /// Whether the parcel with this key is still waiting to leave.
     fn holds(&self, _key: Key) -> bool {
         false

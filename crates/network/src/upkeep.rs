@@ -114,7 +114,8 @@ impl Network {
         is_stirred
     }
 
-    pub(crate) fn hears_market(&self, now: Time) -> bool {
+    /// Whether a frame from a market in earshot was heard lately.
+    pub fn hears_market(&self, now: Time) -> bool {
         self.market_heard_at.is_some_and(|at| now.since(at) < crate::params::MARKET_SILENCE)
     }
 

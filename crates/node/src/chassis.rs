@@ -60,6 +60,10 @@ impl Carrier for NetworkAt<'_> {
         self.0.is_at_market()
     }
 
+    fn hears_market(&self) -> bool {
+        self.0.hears_market(self.1)
+    }
+
     fn holds(&self, key: Key) -> bool {
         self.0.holds(key)
     }

@@ -131,7 +131,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Offer { order },
         Message::Taken { ack },
-        Message::Delayed { renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, payers: vec![member] } },
+        Message::Delayed { renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, waited_s: 3600, payers: vec![member] } },
         Message::Answered { ward, congestion: Some(Congestion::MAX) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },

@@ -29,6 +29,10 @@ impl Carrier for Network<'_> {
         self.exchange.is_at_market(self.node)
     }
 
+    fn hears_market(&self) -> bool {
+        self.is_at_market()
+    }
+
     fn holds(&self, key: Key) -> bool {
         self.exchange.in_flight.iter().any(|it| it.from == self.node && it.parcel.key == Some(key))
     }

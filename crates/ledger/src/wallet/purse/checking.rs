@@ -35,7 +35,7 @@ pub(super) struct Check {
 }
 
 fn is_idle(turn: &Turn) -> bool {
-    !turn.carrier.is_at_market() && turn.carrier.load() < IDLE_LOAD_MAX
+    !turn.carrier.hears_market() && turn.carrier.load() < IDLE_LOAD_MAX
 }
 
 fn spread(turn: &Turn, ward: WardId, each: Duration) -> Duration {
