@@ -99,14 +99,14 @@ impl Attempt {
         self.is_unlocking
     }
 
-    /// Whether its certificate may be announced at any moment.
+    /// Whether it has asked the stalls for its certificate. The aggregator's own announcement is heard on any channel.
     pub fn awaits_broadcast(&self) -> bool {
-        self.may_be_settled && !self.is_unlocking
+        self.may_be_settled && !self.is_unlocking && self.asks_nearby > 0
     }
 
     /// The payee has heard the certificate. If no later copy comes, the payer asks for it.
     pub fn expect_announcement(&mut self, turn: &mut Turn) {
-        if self.awaits_broadcast() {
+        if self.may_be_settled && !self.is_unlocking {
             (self.due, self.asks_nearby) = (self.due.min(turn.after_about(ASK_NEARBY.after(1))), 0);
         }
     }

@@ -251,7 +251,7 @@ impl Wallet {
     /// Where the handset has to listen, if anywhere. It has one receiver.
     pub fn channel(&self) -> Option<Channel> {
         let rendezvous = self.aggregators.iter().find(|it| it.is_on_rendezvous());
-        let is_trading = self.sold_at.is_some() || self.purses.iter().any(Purse::awaits_broadcast);
+        let is_trading = self.sold_at.is_some() || self.purses.iter().any(Purse::awaits_broadcast) || self.aggregators.iter().any(Aggregator::awaits_reply);
         rendezvous.map(|it| Channel::Rendezvous(it.ward)).or(is_trading.then_some(Channel::Trade))
     }
 

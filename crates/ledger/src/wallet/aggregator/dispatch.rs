@@ -178,6 +178,8 @@ impl Aggregator {
         self.repeat(turn, channel, message(congestion), &ANNOUNCEMENTS[..2]);
         self.repeat(turn, channel, message(None), &ANNOUNCEMENTS[2..]);
         if channel == Channel::Trade && congestion.is_some() {
+            // A market's lookouts stay on the common channel while they wait.
+            self.repeat(turn, Channel::Common, message(None), &ANNOUNCEMENTS[1..]);
             let ward = certificate.batch.ward;
             self.repeat(turn, Channel::Rendezvous(ward), Message::Answered { ward, congestion }, &ANNOUNCEMENTS[..1]);
         }

@@ -27,10 +27,12 @@ impl Aggregator {
             let message = Message::Delayed { renewal: Renewal { payers: Vec::new(), ..renewal.clone() } };
             self.repeat(turn, Channel::Rendezvous(self.ward), message, &ANNOUNCEMENTS[..2]);
         }
+        let (is_shared, message) = (renewal.payers.len() > 1, Message::Delayed { renewal });
+        if is_shared {
+            turn.send(Address::Broadcast(Channel::Common), Class::Standard, &message);
+        }
         if turn.carrier.is_at_market() {
-            self.repeat(turn, Channel::Trade, Message::Delayed { renewal }, &ANNOUNCEMENTS[..2]);
-        } else if renewal.payers.len() > 1 {
-            turn.send(Address::Broadcast(Channel::Common), Class::Standard, &Message::Delayed { renewal });
+            self.repeat(turn, Channel::Trade, message, &ANNOUNCEMENTS[..2]);
         }
     }
 
