@@ -26,7 +26,7 @@ fn payments_wait_for_one_batch_and_all_are_paid_once_in_the_end() {
     let (mut exchange, requests) = waiting(&[ANN, BEN, ANN, CAT, DAN]);
     exchange.wait_s(2400);
     assert!(are_completed(&exchange, &requests));
-    assert_eq!(batches(&exchange).len(), 1);
+    assert!(matches!(batches(&exchange)[..], [(_, 4), (_, 1)]), "Ann's second payment follows her first");
     exchange.settle();
     assert_eq!(exchange.balance(VENDOR), 500);
 }

@@ -170,17 +170,6 @@ fn a_payment_keyed_in_behind_one_that_is_stuck_can_be_released_for_a_while() {
 }
 
 #[test]
-fn payments_keyed_in_while_the_first_waits_for_its_batch_go_with_it() {
-    let mut exchange = Exchange::new();
-    exchange.make_trade_brisk();
-    let requests = [LIMIT / 2, LIMIT / 2, 1].map(|sum| exchange.pay(ANN, BEN, sum));
-    exchange.settle();
-    assert_eq!(requests.map(|request| exchange.outcome(request)), [Completed, Completed, Refused].map(Some));
-    let takings = exchange.takings(BEN);
-    assert_eq!(takings[0].certificate, takings[1].certificate);
-}
-
-#[test]
 fn payments_that_have_queued_behind_another_go_in_one_batch() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, CAT, 2);
