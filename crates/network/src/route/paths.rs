@@ -25,8 +25,8 @@ const RETURN_COST_S: f32 = 0.6;
 /// What a hop to a higher rank costs besides. Prices alone are never worth one, and only a way that is cut is.
 const UPHILL_COST_S: f32 = 5.0;
 const LAST_HOP_DOUBT_MAX: f32 = 2.0;
-/// What two copies of a packet cost before they meet again.
-const DUPLICATE_COST_S: f32 = 0.3;
+/// What a second copy of a packet costs, in rests of its path. It may reach another seat, and be answered too.
+const DUPLICATE_SHARE: f32 = 2.0;
 /// From a try that no candidate heard to the next.
 const RETRY_S: f32 = 2.0;
 
@@ -231,7 +231,7 @@ impl Router<'_> {
             for (later, backup) in candidates.iter().enumerate().skip(rank + 1) {
                 let snr_db = self.atlas.snr_db(it.site, backup.site);
                 let is_suppressed = Radios::Relay.chance(band, snr_db, SpreadingFactor::Sf7);
-                cost += chance(later) * (1.0 - is_suppressed) * DUPLICATE_COST_S * backup.price;
+                cost += chance(later) * (1.0 - is_suppressed) * backup.onward.cost * harrow_base::knob(34, DUPLICATE_SHARE);
                 if later == candidates.len() - 1 && unacked > 1.0 - crate::receive::ACK_HELP_CHANCE {
                     cost += chance(later) * band.time_on_air(SpreadingFactor::Sf7, 9).as_secs_f32() * backup.price;
                     unacked *= 1.0 - chance(later) * backup.hop.ack_chance;
