@@ -14,7 +14,7 @@ use harrow_charter::{
     Relay, RelayId, Site, SiteId, Survey, Ward, WardId,
 };
 use harrow_ledger::message::{
-    BlockAck, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Token, Trip, Want,
+    BlockAck, Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Summary, Token, Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -131,7 +131,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Offer { order },
         Message::Taken { ack },
-        Message::Delayed { renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, payers: vec![member] } },
+        Message::Delayed { renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, waited_s: 3600, payers: vec![member] } },
         Message::Answered { ward, congestion: Some(Congestion::MAX) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
@@ -151,6 +151,14 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
+        Message::AskSummary { member, nonce: tag },
+        Message::AskPaid { ward, asker: ward, nonce: tag, members: vec![member] },
+        Message::Paid { ward, payer: ward, nonce: tag, paid: vec![Checksum::of(-1)] },
+        Message::Summary {
+            member,
+            nonce: tag,
+            summary: Summary { used: seq, paid: vec![Some(Checksum::of(-1))] },
+        },
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
         Message::Want { ward, want },

@@ -1,8 +1,8 @@
 //! What one member has been paid.
 //!
 //! The till holds the certificates that reached this device. After a restart it cannot know whether it
-//! has forgotten some, so it asks every ward for a statement. Until one comes that is exact, it has only
-//! bounds: it spends by the lower and refuses by the upper.
+//! has forgotten some. Until a ward's statement comes that is exact, it has only bounds: it spends by the
+//! lower and refuses by the upper.
 
 use alloc::vec::Vec;
 
@@ -28,6 +28,9 @@ const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
+/// How often a question that no payment waits for is asked as bulk, and the load below which it is hurried after that.
+const PATIENT_TRIES: u32 = 2;
+const HURRY_LOAD_MAX: f32 = 0.5;
 
 pub struct Till {
     member: MemberId,
@@ -67,9 +70,6 @@ impl Till {
         {
             drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
         }
-        if is_restart && !is_guest {
-            drawers.iter_mut().for_each(|drawer| _ = drawer.doubt(turn, FIRST_ASK));
-        }
         let (links, started_at) = (Links::load(member, disk)?, turn.now);
         Ok(Self {
             member,
@@ -104,6 +104,13 @@ impl Till {
     /// Certificates go to the member's own handset, so a guest's upper bound is good for one request only.
     pub fn forget_ceilings(&mut self) {
         self.drawers.iter_mut().for_each(|drawer| (drawer.ceiling, drawer.question) = (None, None));
+    }
+
+    /// Asks for this ward's statement at leisure, unless one has come since the start.
+    pub fn prove(&mut self, turn: &mut Turn, ward: WardId) {
+        if let Some(drawer) = self.drawers.get_mut(ward.index()).filter(|drawer| drawer.ceiling.is_none()) {
+            drawer.doubt(turn, FIRST_ASK);
+        }
     }
 
     /// A payment is waiting for this ward's statement.
@@ -279,6 +286,8 @@ impl Till {
             // The nearest seat may be the trouble, so later tries go to one picked by chance.
             let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
             let to = if is_first { Address::Ward(ward) } else { Address::Relay(any_seat) };
+            // A draft that can wait may wait for hours on a dead seat. An urgent one is sent round it.
+            let is_urgent = is_urgent || tries >= PATIENT_TRIES && turn.carrier.load() < HURRY_LOAD_MAX;
             let class = if is_urgent { Class::Expedited } else { Class::Bulk };
             turn.send(
                 to,

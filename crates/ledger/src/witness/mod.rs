@@ -14,6 +14,7 @@ mod nudges;
 pub(crate) mod position;
 mod repair;
 mod statements;
+mod summaries;
 mod terms;
 mod trips;
 mod voting;
@@ -32,6 +33,7 @@ use self::closing::Closer;
 use self::copying::Copyist;
 use self::locks::{Locks, Paper};
 use self::nudges::Nudges;
+use self::summaries::Summaries;
 use self::trips::Trips;
 use self::voting::Waiting;
 use self::batches::Batches;
@@ -56,6 +58,7 @@ pub struct Witness {
     closer: Closer,
     copyist: Option<Copyist>,
     nudges: Nudges,
+    summaries: Summaries,
     allowances: Allowances,
     payers_allowances: Allowances,
     #[cfg(feature = "lying")]
@@ -89,6 +92,7 @@ impl Witness {
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
             nudges: Nudges::default(),
+            summaries: Summaries::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
             #[cfg(feature = "lying")]
@@ -137,6 +141,7 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
+        self.handle_counterpart(turn, from, message);
         if is_device(from) {
             if self.allowances.draw(turn.now, from.handset().map_or(from, Address::Handset)) || self.draw_on_payer(turn, message) {
                 match message {
@@ -167,6 +172,7 @@ impl Witness {
                     turn.send(from, Class::Expedited, &Message::Paper { submission });
                 }
             }
+            Message::AskSummary { member, nonce } => self.gather_question(turn, member, from, nonce),
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
@@ -275,6 +281,7 @@ impl Witness {
         self.tend_closing(turn);
         self.tend_copying(turn);
         self.send_nudges(turn);
+        self.tend_summaries(turn);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -285,6 +292,7 @@ impl Witness {
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
+            self.summaries.due(),
         ])
     }
 
@@ -294,6 +302,8 @@ impl Witness {
             Message::Token { ward, .. }
             | Message::Votes { ward, .. }
             | Message::AskStatement { ward, .. }
+            | Message::AskPaid { ward, .. }
+            | Message::Paid { ward, .. }
             | Message::Want { ward, .. }
             | Message::Closed { ward, .. }
             | Message::WantTotals { ward, .. }
@@ -307,6 +317,7 @@ impl Witness {
             Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
                 turn.charter.member(*payer).ward
             }
+            Message::AskSummary { member, .. } => turn.charter.member(*member).ward,
             Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
