@@ -85,6 +85,8 @@ pub const ADMISSION_POLL: Duration = secs(5);
 
 /// From one broadcast question at a market to the next, and how many are asked before the relays are troubled.
 pub const ASK_NEARBY: Backoff = Backoff::secs(4, 60);
+/// How far each question that is overheard puts off a payer's next.
+pub const QUESTION_SPACING: Duration = millis(700);
 pub const ASKS_NEARBY: u32 = 6;
 /// From an objection, or an order's lease running out, to the next try.
 pub const REORDER: Backoff = Backoff::secs(2, 900);

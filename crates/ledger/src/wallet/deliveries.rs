@@ -15,7 +15,7 @@ use harrow_charter::{Address, Channel, Class, MemberId};
 use super::receipts::ReceiptTags;
 use crate::message::{Message, Nonce, Subject};
 use crate::papers::{Certificate, Memo, Order, Record, SaleLink};
-use crate::params::{ASK_NEARBY, ASKS_NEARBY};
+use crate::params::{ASK_NEARBY, ASKS_NEARBY, QUESTION_SPACING};
 use crate::rules::Seq;
 use crate::turn::Turn;
 
@@ -32,6 +32,8 @@ struct Delivery {
     receipt: ReceiptTags,
     /// The payee has most likely heard the certificate announced, so it is asked for the receipt and not shown it.
     is_likely_held: bool,
+    /// The payee has been heard to make a sale nearby since the last question.
+    is_trading: bool,
     due: Time,
     asks_nearby: u32,
     sendings: u32,
@@ -57,9 +59,13 @@ impl Delivery {
 
     fn try_again(&mut self, turn: &mut Turn) {
         let key = self.subject().key();
+        let is_trading = core::mem::take(&mut self.is_trading);
+        if is_trading {
+            self.asks_nearby = self.asks_nearby.min(ASKS_NEARBY / 2 - 1);
+        }
         if turn.carrier.is_at_market() && self.is_likely_held && self.asks_nearby < ASKS_NEARBY {
             // A stall that has sold nothing yet is on the common channel.
-            let channel = if self.asks_nearby == 3 { Channel::Common } else { Channel::Trade };
+            let channel = if self.asks_nearby == ASKS_NEARBY - 2 { Channel::Common } else { Channel::Trade };
             turn.send(Address::Broadcast(channel), Class::Bulk, &self.question()).key = Some(key);
             harrow_base::count("ask nearby", self.asks_nearby + 10 * u32::from(self.request.is_none()), 0.0);
             self.asks_nearby += 1;
@@ -124,7 +130,7 @@ impl Deliveries {
         let receipt = ReceiptTags::of(&order, secret, payee, turn.charter);
         let link = memo.and_then(|memo| make_link(turn, &order, memo, secret));
         let delivery =
-            Delivery { order, certificate, payee, request, link, receipt, is_likely_held, due, asks_nearby: 0, sendings: 0 };
+            Delivery { order, certificate, payee, request, link, receipt, is_likely_held, is_trading: false, due, asks_nearby: 0, sendings: 0 };
         self.open.insert(order.seq, delivery);
     }
 
@@ -154,6 +160,21 @@ impl Deliveries {
         }
         turn.cancel(key);
         Some(request)
+    }
+
+    /// Another payer has broadcast a link, which is a question if it `wants_receipt` and a new sale if not.
+    ///
+    /// Each question puts this payer's own off a little, so that however many wait, the channel carries few. A new sale
+    /// shows that its payee is trading here, and need not be looked for through the relays.
+    pub fn overhear_link(&mut self, order: &Order, wants_receipt: bool) {
+        let payee = order.payment().map(|(payee, _)| payee);
+        for delivery in self.open.values_mut().filter(|it| it.is_likely_held && it.sendings == 0) {
+            if wants_receipt && delivery.asks_nearby > 0 {
+                delivery.due = delivery.due + QUESTION_SPACING;
+            } else if !wants_receipt && payee == Some(delivery.payee) {
+                delivery.is_trading = true;
+            }
+        }
     }
 
     /// The payee says that the certificate never came.

@@ -249,6 +249,9 @@ impl Purse {
 
     /// Says whether the message was for this member.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        if let (Message::Link { order, wants_receipt, .. }, Address::Broadcast(_)) = (message, from) {
+            self.deliveries.overhear_link(order, *wants_receipt);
+        }
         match message {
             Message::Receipt { tag } => self.hear_receipt(turn, *tag),
             Message::Receipts { paid } if paid.iter().any(|it| it.payer == self.member) => {
