@@ -149,7 +149,9 @@ impl Packet {
     pub fn id(&self) -> u64 {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.source.name().to_be_bytes()).update(&self.destination.name().to_be_bytes());
-        let index = self.fragment.map_or(0, |fragment| fragment.index);
+        // Two parcels can have a fragment's bytes in common, and each needs its own.
+        let (parcel, index) = self.fragment.map_or((0, 0), |fragment| (fragment.parcel, fragment.index));
+        hasher.update(&parcel.to_be_bytes());
         let hash = hasher.update(&[self.port as u8, self.class as u8, index]).update(&self.payload).finalize();
         let content = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         content / u64::from(Self::SERIALS) * u64::from(Self::SERIALS) + u64::from(self.serial)
