@@ -94,6 +94,10 @@ impl Network {
                     self.view.note_report(&self.atlas, now, self.site, frame.site, report);
                     self.clock.note_report(now, frame.site, report.time_s);
                 }
+                // A beacon that was lost by chance must not leave a handset deaf to its crowd, which listens at SF7.
+                if self.listens != Sf7 && heard.snr_db >= Sf7.snr_floor_db() + 2.0 * self.atlas.band().fading_db {
+                    (self.listens, is_stirred) = (Sf7, true);
+                }
                 is_stirred |= self.note_relay(now, frame.report.is_some(), heard.tuning);
             }
             Speaker::Handset { listens, solicits } if self.is_relay() => {
