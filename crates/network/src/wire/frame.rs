@@ -28,7 +28,9 @@ impl AckId {
 
     pub fn of(packet_id: u64, sender: SiteId, detours: u8) -> Self {
         let hop = u64::from(sender.0) << 8 | u64::from(detours);
-        Self(((packet_id ^ hop << 16).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - Self::BITS)) as u16)
+        // Mixed twice, or two packets that share a name on one hop would share one on most hops.
+        let mix = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Self((mix(mix(packet_id ^ hop << 16)) >> (64 - Self::BITS)) as u16)
     }
 }
 
