@@ -125,7 +125,10 @@ impl Network {
     fn suppress(&mut self, now: Time, speaker: SiteId, is_taken: impl Fn(&Arrival) -> bool) -> bool {
         let Some(place) = self.standing_by.iter().position(|(_, arrival)| is_taken(arrival)) else { return false };
         let (_, arrival) = self.standing_by.swap_remove(place);
-        self.seen.note(now, arrival.id, &self.as_taken(&arrival));
+        // A speaker that is further from the goal may yet hand the packet to this node, and that is no duplicate.
+        if self.is_nearer(speaker, self.site, &arrival.packet) {
+            self.seen.note(now, arrival.id, &self.as_taken(&arrival));
+        }
         let sender = self.atlas.radios(arrival.from.site, SpreadingFactor::Sf7);
         let snr_db = self.atlas.best_snr_db(speaker, arrival.from.site);
         if arrival.is_last && sender.chance(self.atlas.band(), snr_db, SpreadingFactor::Sf7) < ACK_HELP_CHANCE {
