@@ -35,6 +35,7 @@ pub struct Held {
     pub tries: u32,
     /// Every hop that it has been sent on, the latest last.
     pub sent: Vec<AckId>,
+    pub sent_at: Time,
     /// The latest try, while its ack is awaited.
     pub flight: Option<Route>,
     pub last_route: Option<Route>,
@@ -66,6 +67,7 @@ impl Held {
             expires: now + lifetime,
             tries: 0,
             sent: Vec::new(),
+            sent_at: now,
             flight: None,
             last_route: None,
             is_guess: false,

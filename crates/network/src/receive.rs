@@ -27,6 +27,8 @@ const ACK_HEADROOM: Duration = Duration::from_millis(90);
 const CROWD_HEADROOM_MIN: Duration = Duration::from_secs(5);
 /// A handset has been looking for a recipient for some minutes when their packet shows so many detours.
 const SEARCH_DETOURS: u8 = 2;
+/// An ack that has not left after this long is dropped.
+const ACK_LIFETIME: Duration = HOLD_MAX.saturating_mul(4);
 const OVERHEARD_REMEMBERED: usize = 64;
 
 /// A packet, and the hop that it came by.
@@ -86,9 +88,17 @@ impl Network {
     }
 
     fn hear_ack(&mut self, now: Time, speaker: SiteId, ack: Ack) -> bool {
+        // An ack's name is short, and other packets share it by chance. So it counts only while one may be on its way,
+        // and only from a node that was asked. A handset may be wrong about its spot, so any crowd stands for another.
+        let (atlas, own) = (self.atlas.clone(), self.site);
+        let is_speaker = |&site: &SiteId| site == speaker || !atlas.is_relay(site) && !atlas.is_relay(speaker);
         let is_released = self.release(now, speaker, |held, is_goal| {
+            let is_candidate = held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
+            let was_asked = is_goal || is_candidate || is_speaker(&own);
+            let is_for_this_hop = was_asked && now.since(held.sent_at) < ACK_LIFETIME && held.sent.contains(&ack.id);
             // A recipient that overheard the hop before has acked that one.
-            held.sent.contains(&ack.id) || is_goal && held.came_from.is_some_and(|it| it.1 == ack.id && it.0 != speaker)
+            let is_for_hop_before = held.came_from.is_some_and(|it| it.1 == ack.id && it.0 != speaker);
+            is_for_this_hop || is_goal && is_for_hop_before && now.since(held.since) < HOLD_MAX
         });
         let is_suppressed = self.suppress(now, speaker, |arrival| arrival.ack_id() == ack.id);
         // A repeater's claim shows that a multicast needs no second try.
@@ -404,7 +414,7 @@ impl Network {
             chances: SpreadingFactor::ALL.map(|sf| radios.chance(band, snr_db, sf)),
             due: now + wait,
             tolerated: if self.is_relay() { RELAY_TOLERANCE } else { HANDSET_TOLERANCE },
-            expires: now + if arrival.packet.class == Class::Expedited { CANDIDATE_SLOT * 16 } else { HOLD_MAX * 4 },
+            expires: now + if arrival.packet.class == Class::Expedited { CANDIDATE_SLOT * 16 } else { ACK_LIFETIME },
             missed: 1.0,
             sendings: 0,
         }

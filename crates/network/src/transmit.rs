@@ -475,6 +475,7 @@ impl Network {
             let ack = AckId::of(held.id, self.site, held.packet.detours);
             held.sent.retain(|&other| other != ack);
             held.sent.push(ack);
+            held.sent_at = now;
             held.last_route = Some(route.clone());
             (held.tries, held.ready, held.flight) = (held.tries + 1, overdue, Some(route));
         }
