@@ -67,8 +67,8 @@ impl Exchange {
     fn listeners(&self, speaker: Address, channel: Channel) -> Vec<Address> {
         let is_tuned = |machine: &Machine| match machine {
             Machine::Wallet(wallet) => {
-                let is_open = |&it: &Channel| it != Channel::Trade || self.is_at_market(speaker);
-                wallet.channel().filter(is_open).unwrap_or(Channel::Common) == channel
+                let usual = if self.is_at_market(speaker) { Channel::Trade } else { Channel::Common };
+                wallet.channel().filter(|&it| it != Channel::Trade).unwrap_or(usual) == channel
             }
             Machine::Witness(_) => false,
         };
