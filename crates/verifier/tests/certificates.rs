@@ -149,7 +149,8 @@ fn after_a_relay_is_replaced_a_later_directory_proves_both_old_and_new_takings()
         stall.takings().into_iter().filter(is_proved).count()
     };
     assert_eq!(proved_by(exported(stall.charter())), stall.takings().len());
-    assert!((1..stall.takings().len()).contains(&proved_by(exported(&scenario.charter))));
+    let (old, all) = (proved_by(exported(&scenario.charter)), stall.takings().len());
+    assert!((1..all).contains(&old), "the first directory proves {old} of {all}");
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl State {
         let mut next = self.clone();
         for answer in next.ask(request, charter) {
             match (request, answer) {
-                (Message::Submit { submission, .. }, Message::Token { token, .. }) => {
+                (Message::Submit { submission, .. }, Message::Batch { token: Some(token), .. }) => {
                     next.note_votes(&submission.batch, &token.tally)
                 }
                 (Message::Submit { submission, .. }, Message::Votes { tally, .. }) => {

@@ -18,7 +18,7 @@ const PENALTY_MAX: f32 = 6.0;
 const SURPRISE: f32 = 2.0;
 /// Each later sample, and each such span of time, leaves this much of a sample's weight.
 const KEPT: f32 = 0.7;
-const SAMPLE_SPAN: Duration = Duration::from_secs(40);
+const SAMPLE_SPAN: Duration = Duration::from_secs(150);
 /// Another handset may itself be wrong about where it is.
 const HANDSET_WEIGHT: f32 = 0.6;
 /// The log-odds in favour of staying put, of being at home, and of being at a market.
