@@ -36,7 +36,6 @@ macro_rules! messages {
             /// The number of each kind.
             pub const NUMBERS: &[u64] = &[$($number),*];
 
-            pub fn name(&self) -> &'static str { match self { $(Self::$name { .. } => stringify!($name),)* } }
             pub fn purpose(&self) -> Purpose {
                 match self {
                     // An order is waiting for it.
@@ -189,7 +188,9 @@ impl Message {
         let subject = match *self {
             Self::Offer { order } => Subject::Offer(order.order.payer),
             Self::Taken { ref ack } => Subject::Taken(ack.ward),
-            Self::Submit { ref submission, .. } if matches!(to, Address::Ward(_) | Address::AnySeat { .. }) => {
+            Self::Submit { ref submission, .. }
+                if matches!(to, Address::Ward(_) | Address::AnySeat { .. }) =>
+            {
                 Subject::Batch(submission.batch.reference())
             }
             Self::Certified { ref certificate, .. } => Subject::Certified(certificate.batch.reference(), to),

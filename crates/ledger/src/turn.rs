@@ -10,7 +10,9 @@ use rand::Rng;
 
 use crate::message::Message;
 use crate::papers::Wire;
-use crate::params::{ANSWER_TIME, DRY_WAIT, IDLE_RETRY_WAIT_MAX, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN};
+use crate::params::{
+    ANSWER_TIME, DRY_WAIT, IDLE_RETRY_WAIT_MAX, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN,
+};
 use crate::wallet::Notice;
 
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
@@ -83,7 +85,6 @@ impl Turn<'_> {
     /// Returns the parcel, so that the caller can give it a deadline or a key.
     pub(crate) fn send(&mut self, to: Address, class: Class, message: &Message) -> &mut Parcel {
         let parcel = Parcel::new(to, class, message.purpose(), message.to_bytes(self.charter));
-        harrow_base::count(message.name(), class as u32 + 10 * u32::from(matches!(to, Address::Broadcast(_))), parcel.bytes.len() as f64);
         self.effects.parcels.push_mut(Parcel { key: message.key(to), ..parcel })
     }
 
@@ -110,11 +111,16 @@ impl Turn<'_> {
         let first = match class {
             Class::Expedited => {
                 let Path { delay, congestion } = self.carrier.path(to);
-                ANSWER_TIME + delay.mul_f32(harrow_base::knob(20, ROUND_TRIP_MARGIN)) + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
+                ANSWER_TIME
+                    + delay.mul_f32(ROUND_TRIP_MARGIN)
+                    + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
             }
-            Class::Standard | Class::Bulk => IDLE_WAIT + LOADED_WAIT.mul_f32(libm::powf(self.carrier.load(), 3.0)),
+            Class::Standard | Class::Bulk => {
+                IDLE_WAIT + LOADED_WAIT.mul_f32(libm::powf(self.carrier.load(), 3.0))
+            }
         };
-        let longest = IDLE_RETRY_WAIT_MAX.max(RETRY_WAIT_MAX.mul_f32(self.carrier.load().min(1.0))).max(first);
+        let longest =
+            IDLE_RETRY_WAIT_MAX.max(RETRY_WAIT_MAX.mul_f32(self.carrier.load().min(1.0))).max(first);
         self.after_about(Backoff { first, longest: longest.min(RETRY_WAIT_MAX) }.after(tries))
     }
 

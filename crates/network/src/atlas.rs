@@ -6,9 +6,9 @@
 
 use alloc::collections::BinaryHeap;
 use alloc::sync::Arc;
-use core::cmp::Reverse;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::{Charter, HandsetId, RelayId, SiteId};
@@ -99,8 +99,10 @@ impl Atlas {
                 (0..charter.founded().relays).map(RelayId::at).filter(|&it| site != it.into()).collect();
             reported.sort_by(|&a, &b| by_distance(&a.into(), &b.into()));
             reported.truncate(REPORTED_RELAYS);
-            let is_loud = nearest_market.is_some_and(|market| atlas.snr_db(site, market) > harrow_base::knob(17, MARKET_NEIGHBOUR_DB));
-            let is_transit = atlas.is_relay(site) || !is_loud && atlas.listeners(site) >= TRANSIT_LISTENERS_MIN;
+            let is_loud =
+                nearest_market.is_some_and(|market| atlas.snr_db(site, market) > MARKET_NEIGHBOUR_DB);
+            let is_transit =
+                atlas.is_relay(site) || !is_loud && atlas.listeners(site) >= TRANSIT_LISTENERS_MIN;
             let entry = &mut atlas.sites[site.index()];
             entry.is_transit = is_transit;
             (entry.hops_in, entry.reported, entry.nearest_market) = (hops_in, reported, nearest_market);
@@ -120,7 +122,8 @@ impl Atlas {
             }
             for (from, hop) in self.hops_into(site) {
                 let km = self.km(*from, site);
-                let cost = hop.cost(price(*from), price(site), EXPEDITED_DELAY_PRICE).max(harrow_base::knob(15, DISTANCE_PER_KM) * km);
+                let cost =
+                    hop.cost(price(*from), price(site), EXPEDITED_DELAY_PRICE).max(DISTANCE_PER_KM * km);
                 let distance = f32::from_bits(bits) + cost;
                 if distance < distances[from.index()] {
                     distances[from.index()] = distance;
@@ -210,7 +213,9 @@ impl Atlas {
 
     /// Whether a handset at this spot will seldom hear any relay at SF7.
     pub(crate) fn is_faint(&self, spot: SiteId) -> bool {
-        self.charter.relays_in_service().all(|relay| self.snr_db(relay.into(), spot) < SpreadingFactor::Sf7.snr_floor_db())
+        self.charter
+            .relays_in_service()
+            .all(|relay| self.snr_db(relay.into(), spot) < SpreadingFactor::Sf7.snr_floor_db())
     }
 
     pub(crate) fn is_in_earshot(&self, one: SiteId, other: SiteId) -> bool {
@@ -219,7 +224,11 @@ impl Atlas {
 
     /// The SNR at the best placed of those who listen at `to`.
     pub(crate) fn best_snr_db(&self, from: SiteId, to: SiteId) -> f32 {
-        if self.is_market(to) { self.pair_snrs(from, to).fold(UNHEARD_DB, f32::max) } else { self.snr_db(from, to) }
+        if self.is_market(to) {
+            self.pair_snrs(from, to).fold(UNHEARD_DB, f32::max)
+        } else {
+            self.snr_db(from, to)
+        }
     }
 
     fn pair_snrs(&self, from: SiteId, to: SiteId) -> impl Iterator<Item = f32> {
@@ -229,11 +238,21 @@ impl Atlas {
     }
 
     pub(crate) fn radios(&self, site: SiteId, listens: SpreadingFactor) -> Radios {
-        if self.is_relay(site) { Radios::Relay } else { Radios::Crowd { listeners: self.listeners(site), listens } }
+        if self.is_relay(site) {
+            Radios::Relay
+        } else {
+            Radios::Crowd { listeners: self.listeners(site), listens }
+        }
     }
 
     /// The best way to make a hop whose link is `bias_db` stronger than surveyed. `listens` is for a crowd at either end.
-    pub(crate) fn hop(&self, from: SiteId, to: SiteId, bias_db: f32, listens: SpreadingFactor) -> Option<Hop> {
+    pub(crate) fn hop(
+        &self,
+        from: SiteId,
+        to: SiteId,
+        bias_db: f32,
+        listens: SpreadingFactor,
+    ) -> Option<Hop> {
         let (out_db, back_db) = (self.best_snr_db(from, to) + bias_db, self.best_snr_db(to, from) + bias_db);
         Hop::best(self.band(), self.radios(from, listens), self.radios(to, listens), out_db, back_db)
     }

@@ -37,13 +37,16 @@ pub struct Reassembly(VecDeque<(Key, Vec<Option<Vec<u8>>>)>);
 impl Reassembly {
     /// The whole parcel, if this packet completes it.
     pub fn add(&mut self, packet: &Packet) -> Option<Vec<u8>> {
-        let Some(Fragment { parcel, index, count }) = packet.fragment else { return Some(packet.payload.clone()) };
+        let Some(Fragment { parcel, index, count }) = packet.fragment else {
+            return Some(packet.payload.clone());
+        };
         let key = (packet.source.name(), parcel, count);
         let known = self.0.iter().position(|(other, _)| *other == key).and_then(|place| self.0.remove(place));
         let mut parts = known.map_or_else(|| vec![None; count.into()], |(_, parts)| parts);
         parts[usize::from(index)] = Some(packet.payload.clone());
         if parts.iter().all(Option::is_some) {
-            return Some(parts.into_iter().flatten().flatten().collect::<Vec<_>>()).filter(|it| name(it) == parcel);
+            return Some(parts.into_iter().flatten().flatten().collect::<Vec<_>>())
+                .filter(|it| name(it) == parcel);
         }
         if self.0.len() == PARCELS_MAX {
             self.0.pop_front();

@@ -5,7 +5,7 @@
 //! come twice, late or out of order, and now and then not at all.
 //!
 //! To follow a packet, read `send`, `transmit` and `receive`. `route` says where it goes next, `link` when and how
-//! it may be sent, and `wire` what it looks like on the air. Every timer is in `params`. See `docs/network.md`.
+//! it may be sent, and `wire` what it looks like on the air. The main timers are in `params`. See `docs/network.md`.
 #![no_std]
 
 extern crate alloc;
@@ -31,7 +31,8 @@ use alloc::vec::Vec;
 pub use atlas::Atlas;
 use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_charter::{Address, Channel, Class, Congestion, HandsetId, Key, MemberId, Parcel, Path, RelayId, SiteId};
+use harrow_charter::parcel::{Address, Channel, Class, Congestion, Key, Parcel, Path};
+use harrow_charter::{HandsetId, MemberId, RelayId, SiteId};
 pub use link::duty::Duty;
 use rand::Rng;
 
@@ -66,7 +67,10 @@ pub enum Port {
 pub enum Role {
     Relay(RelayId),
     /// One that `forwards` does its share of its crowd's work for others.
-    Handset { id: HandsetId, forwards: bool },
+    Handset {
+        id: HandsetId,
+        forwards: bool,
+    },
     /// Another device with a member's key.
     Guest(MemberId),
 }
@@ -203,8 +207,13 @@ impl Network {
     }
 
     pub fn congestion_of(&self, now: Time, relay: RelayId) -> Congestion {
-        let reported = || self.view.load(now, relay.into()).filter(|&it| it != Load::DOWN).map_or(0.0, Load::congestion);
-        Congestion::from_share(if self.role == Role::Relay(relay) { self.airtime.congestion(now) } else { reported() })
+        let reported =
+            || self.view.load(now, relay.into()).filter(|&it| it != Load::DOWN).map_or(0.0, Load::congestion);
+        Congestion::from_share(if self.role == Role::Relay(relay) {
+            self.airtime.congestion(now)
+        } else {
+            reported()
+        })
     }
 
     /// How much of their budget the relays around are using: 0 when idle, 1 when spent, and more with a backlog.
@@ -275,7 +284,8 @@ impl Network {
             End::Relay(relay) if is_left_out(relay.into()) => None,
             End::Seats(ward, wanted) => {
                 let seats = self.atlas.charter().ward(ward).seats.iter().enumerate();
-                let left = seats.fold(wanted, |left, (seat, &it)| left & !(u8::from(is_left_out(it.into())) << seat));
+                let left = seats
+                    .fold(wanted, |left, (seat, &it)| left & !(u8::from(is_left_out(it.into())) << seat));
                 (left != 0).then_some(End::Seats(ward, left))
             }
             _ => Some(end),
@@ -286,39 +296,4 @@ impl Network {
         let (atlas, view, links) = (&*self.atlas, &self.view, &self.links);
         Router { atlas, view, links, now, site: self.site, load: self.radio.load, listens: self.listens }
     }
-}
-
-#[allow(clippy::too_many_arguments)]
-fn debug_sent(net: &Network, _now: Time, held: &queue::Held, route: &Option<route::paths::Route>, tuning: Tuning, airtime: Duration, weight: u16, bytes: usize) {
-    let p = &held.packet;
-    let share = airtime.as_secs_f64() * (f64::from(weight) / (bytes as f64 - 6.0).max(1.0)).min(1.0);
-    if net.is_relay() {
-        let name = match (p.port, p.class, held.tries > 0) {
-            (Port::Location, ..) => "R location",
-            (Port::Texts, Class::Standard, false) => "R text",
-            (Port::Texts, Class::Standard, true) => "R text retry",
-            (Port::Texts, _, false) => "R text bulk",
-            (Port::Texts, _, true) => "R text bulk retry",
-            (_, _, false) => "R pay",
-            (_, _, true) => "R pay retry",
-        };
-        let sub = if p.port == Port::Payments { p.class as u32 * 100 + p.payload.first().map_or(0, |b| harrow_base::bits::Reader::new(&[*b, *p.payload.get(1).unwrap_or(&0)]).number(2).unwrap_or(99) as u32) * u32::from(p.fragment.is_none()) + 98 * u32::from(p.fragment.is_some()) } else { route.as_ref().map_or(2, |r| u32::from(!net.atlas.is_relay(r.candidates[0]))) };
-        harrow_base::count(name, sub, share);
-        if let (Class::Expedited, Some(r)) = (p.class, route) { harrow_base::count("X try by taker(0 crowd,n relays)", held.tries.min(4) + 10 * if net.atlas.is_relay(r.candidates[0]) { r.candidates.len() as u32 } else { 0 }, share); }
-    }
-    harrow_base::trace!("{:?}@{} tx {:06x} {:?} {:?} k{} {:?}->{:?} d{} len{} try{} ch{} {:?} via {:?} c{}", net.role, net.site.0, held.id >> 40, p.port, p.class, harrow_base::bits::Reader::new(&p.payload).number(2).unwrap_or(99), p.source, p.destination, p.detours, p.payload.len(), held.tries, tuning.channel, tuning.sf, route.as_ref().map(|r| r.candidates.iter().map(|s| s.0).collect::<Vec<_>>()), p.congestion.0);
-}
-
-fn debug_hop(atlas: &Atlas, own: SiteId, held: &queue::Held, route: &route::paths::Route, is_acked: bool) {
-    let was_taken = harrow_base::TAKEN.lock().unwrap().remove(&(held.id, own.0));
-    if held.tries != 1 { return; }
-    let to = route.candidates[0];
-    let is_last = held.packet.destination.spot() == Some(to);
-    let names = if held.packet.class == Class::Expedited {
-        ["H E r>r", "H E r>c", "H E r>market", "H E r>last", "H E c>r", "H E market>r", "H E c>c", "H E local"] } else {
-        ["H S r>r", "H S r>c", "H S r>market", "H S r>last", "H S c>r", "H S market>r", "H S c>c", "H S local"] };
-    let name = match (atlas.is_relay(own), atlas.is_relay(to)) {
-        (true, true) => 0, (true, false) if atlas.is_market(to) => 2, (true, false) if is_last => 3, (true, false) => 1,
-        (false, true) if atlas.is_market(own) => 5, (false, true) => 4, _ if own == to => 7, _ => 6 };
-    harrow_base::count(names[name], if is_acked { 0 } else if was_taken { 1 } else { 2 }, route.chance.into());
 }

@@ -1,4 +1,4 @@
-//! Every timer and weight of the link and network layers. None of them bears on a promise.
+//! The main timers and weights of the link and network layers. None of them bears on a promise.
 
 use harrow_base::Duration;
 
@@ -37,16 +37,18 @@ pub const CANDIDATE_SLOT: Duration = millis(450);
 /// How long an idle and a fully loaded relay hold an ack or a standard packet, so that it shares a frame.
 pub const HOLD_MIN: Duration = millis(200);
 pub const HOLD_MAX: Duration = secs(30);
-/// A packet is tried this often in quick succession. After that it rests before each try, three times as long each time.
+/// A packet is tried this often in quick succession. After that it rests before each try, `REST_GROWTH` times as long each time.
 pub const QUICK_TRIES: u32 = 4;
 pub const REST_MIN: Duration = secs(10);
+pub const REST_GROWTH: u32 = 3;
 pub const REST_MAX: Duration = minutes(30);
 /// How long one node keeps an expedited packet. Its sender has tried again by then.
 pub const EXPEDITED_LIFETIME: Duration = secs(240);
 /// An expedited packet that wanders, or is not acked, is given up. Copies of it would cost more than a retry.
 pub const EXPEDITED_DETOURS_MAX: u8 = 5;
-/// By a relay. A handset tries twice as often. The rest between tries grows by `EXPEDITED_REST` each time.
+/// After its quick tries it rests this much longer each time.
 pub const EXPEDITED_REST: Duration = millis(1000);
+/// How often a relay tries it. A handset tries twice as often.
 pub const EXPEDITED_TRIES_MAX: u32 = 6;
 /// How long one node keeps any other packet.
 pub const CUSTODY_LIFETIME: Duration = minutes(12 * 60);

@@ -5,7 +5,8 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_base::radio::{Purpose, SpreadingFactor};
-use harrow_charter::{Class, Key, Parcel, SiteId, WardId};
+use harrow_charter::parcel::{Class, Key, Parcel};
+use harrow_charter::{SiteId, WardId};
 
 use crate::Port;
 use crate::params::{CUSTODY_LIFETIME, DUPLICATE_MEMORY, EXPEDITED_LIFETIME};

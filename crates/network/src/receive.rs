@@ -2,7 +2,8 @@
 
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Channel, Class, Congestion, SiteId};
+use harrow_charter::parcel::{Address, Channel, Class, Congestion};
+use harrow_charter::{RelayId, SiteId};
 use rand::Rng;
 
 use crate::link::acks::Owed;
@@ -70,7 +71,8 @@ impl Network {
         }
         let mut is_stirred = self.learn_from(now, &frame, &heard) || self.election.is_running();
         if self.election.is_running() {
-            self.election.note_frame(now, now - self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len()));
+            self.election
+                .note_frame(now, now - self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len()));
         }
         let listens = match frame.speaker {
             Speaker::Relay(_) => None,
@@ -91,18 +93,21 @@ impl Network {
         // An ack's name is short, and other packets share it by chance. So it counts only while one may be on its way,
         // and only from a node that was asked. A handset may be wrong about its spot, so any crowd stands for another.
         let (atlas, own) = (self.atlas.clone(), self.site);
-        let is_speaker = |&site: &SiteId| site == speaker || !atlas.is_relay(site) && !atlas.is_relay(speaker);
+        let is_speaker =
+            |&site: &SiteId| site == speaker || !atlas.is_relay(site) && !atlas.is_relay(speaker);
         let is_released = self.release(now, speaker, |held, is_goal| {
-            let is_candidate = held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
+            let is_candidate =
+                held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
             let was_asked = is_goal || is_candidate || is_speaker(&own);
-            let is_for_this_hop = was_asked && now.since(held.sent_at) < ACK_LIFETIME && held.sent.contains(&ack.id);
+            let is_for_this_hop =
+                was_asked && now.since(held.sent_at) < ACK_LIFETIME && held.sent.contains(&ack.id);
             // A recipient that overheard the hop before has acked that one.
             let is_for_hop_before = held.came_from.is_some_and(|it| it.1 == ack.id && it.0 != speaker);
             is_for_this_hop || is_goal && is_for_hop_before && now.since(held.since) < HOLD_MAX
         });
         let is_suppressed = self.suppress(now, speaker, |arrival| arrival.ack_id() == ack.id);
         // A repeater's claim shows that a multicast needs no second try.
-        for held in self.queue.0.iter_mut().filter(|held| held.sent.contains(&AckId(ack.id.0 ^ 1))) {
+        for held in self.queue.0.iter_mut().filter(|held| held.sent.contains(&ack.id.for_repeater())) {
             held.copy_to = None;
         }
         if let Some(CrowdDuty::Forward(arrival)) = self.election.withdraw(ack.id) {
@@ -115,10 +120,15 @@ impl Network {
     /// Lets go of the packets that another node has. The test is told whether the speaker is where each is going.
     fn release(&mut self, now: Time, speaker: SiteId, has_it: impl Fn(&Held, bool) -> bool) -> bool {
         let own = self.site;
-        let is_goal = |end| speaker != own && (end == End::Relay(harrow_charter::RelayId(speaker.0)) || End::spot(end) == Some(speaker));
+        let is_goal = |end| {
+            speaker != own && (end == End::Relay(RelayId(speaker.0)) || End::spot(end) == Some(speaker))
+        };
         let mut is_any = false;
-        for held in self.queue.0.extract_if(.., |it| it.way == Way::Routed && has_it(it, is_goal(it.packet.destination))) {
-            if let Some(route) = &held.flight { crate::debug_hop(&self.atlas, own, &held, route, true); }
+        for held in self
+            .queue
+            .0
+            .extract_if(.., |it| it.way == Way::Routed && has_it(it, is_goal(it.packet.destination)))
+        {
             if let Some(route) = held.flight.filter(|route| route.candidates[0] != own) {
                 // An ack from elsewhere means that a later candidate took it, unless the first's needed help.
                 let is_first = speaker == route.candidates[0] || speaker == own;
@@ -133,7 +143,9 @@ impl Network {
 
     /// Stands down as a candidate for what the speaker has taken.
     fn suppress(&mut self, now: Time, speaker: SiteId, is_taken: impl Fn(&Arrival) -> bool) -> bool {
-        let Some(place) = self.standing_by.iter().position(|(_, arrival)| is_taken(arrival)) else { return false };
+        let Some(place) = self.standing_by.iter().position(|(_, arrival)| is_taken(arrival)) else {
+            return false;
+        };
         let (_, arrival) = self.standing_by.swap_remove(place);
         // A speaker that is further from the goal may yet hand the packet to this node, and that is no duplicate.
         if self.is_nearer(speaker, self.site, &arrival.packet) {
@@ -141,7 +153,8 @@ impl Network {
         }
         let sender = self.atlas.radios(arrival.from.site, SpreadingFactor::Sf7);
         let snr_db = self.atlas.best_snr_db(speaker, arrival.from.site);
-        if arrival.is_last && sender.chance(self.atlas.band(), snr_db, SpreadingFactor::Sf7) < ACK_HELP_CHANCE {
+        if arrival.is_last && sender.chance(self.atlas.band(), snr_db, SpreadingFactor::Sf7) < ACK_HELP_CHANCE
+        {
             self.owe_ack(now, &arrival, 1.0);
         }
         true
@@ -164,7 +177,7 @@ impl Network {
         let is_last = rank == Some(candidates.len().wrapping_sub(1));
         let arrival = Arrival { id: packet.id(), packet, from, is_last };
         if is_repeater {
-            let id = AckId(arrival.ack_id().0 ^ 1);
+            let id = arrival.ack_id().for_repeater();
             is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone()));
         }
         if !candidates.is_empty() {
@@ -179,7 +192,9 @@ impl Network {
         let is_for_recipient = from.site == self.site && arrival.packet.destination.spot() == Some(self.site);
         match rank {
             Some(rank) if self.is_relay() => self.stand_by(now, arrival, rank, candidates.len()),
-            Some(_) if !is_for_recipient || is_seeking => _ = self.contend(now, arrival.ack_id(), CrowdDuty::Forward(arrival)),
+            Some(_) if !is_for_recipient || is_seeking => {
+                _ = self.contend(now, arrival.ack_id(), CrowdDuty::Forward(arrival))
+            }
             // Nobody at the recipient's home has known where they went, and this relay does.
             None if self.is_relay()
                 && candidates == [from.site]
@@ -207,12 +222,20 @@ impl Network {
         let Some(bytes) = self.arriving.add(packet) else { return false };
         let is_trade = tuning.channel == channels::number(&self.atlas, Channel::Trade);
         let from = match from.listens {
-            None => Address::Relay(harrow_charter::RelayId(from.site.0)),
-            Some(_) => Address::Broadcast(if self.is_relay() && is_trade { Channel::Trade } else { self.channel }),
+            None => Address::Relay(RelayId(from.site.0)),
+            Some(_) => {
+                Address::Broadcast(if self.is_relay() && is_trade { Channel::Trade } else { self.channel })
+            }
         };
         self.events.push_back(match self.is_relay() {
             true => Event::Overheard { from, bytes },
-            false => Event::Arrived { port: packet.port, from, class: packet.class, congestion: packet.congestion, bytes },
+            false => Event::Arrived {
+                port: packet.port,
+                from,
+                class: packet.class,
+                congestion: packet.congestion,
+                bytes,
+            },
         });
         true
     }
@@ -229,7 +252,8 @@ impl Network {
         self.release(now, speaker, |held, _| {
             let was_named = held.flight.as_ref().is_some_and(|route| route.candidates.contains(&speaker));
             held.id == arrival.id
-                && (is_nearer && *detours >= held.packet.detours || was_named && *detours > held.packet.detours)
+                && (is_nearer && *detours >= held.packet.detours
+                    || was_named && *detours > held.packet.detours)
         }) || is_suppressed
     }
 
@@ -251,7 +275,6 @@ impl Network {
 
     /// The packet has arrived.
     fn receive(&mut self, now: Time, arrival: &Arrival, needs_ack: bool, tuning: Tuning) {
-        harrow_base::TAKEN.lock().unwrap().insert((arrival.id, arrival.from.site.0));
         if needs_ack && self.is_relay() {
             self.owe_ack(now, arrival, 1.0);
         } else if needs_ack {
@@ -267,13 +290,20 @@ impl Network {
             self.directory.learn(now - crate::params::LOCATION_MEMORY.mul_f32(0.85), handset, spot);
         }
         let (port, from, congestion) = (packet.port, address_of(packet.source), self.mark(now, packet));
-        self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived { port, from, class: packet.class, congestion, bytes }));
+        self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived {
+            port,
+            from,
+            class: packet.class,
+            congestion,
+            bytes,
+        }));
     }
 
     /// Explicit congestion notification: a relay raises the mark to its own level.
     pub(crate) fn mark(&self, now: Time, packet: &Packet) -> Congestion {
         let is_marked = self.is_relay() && packet.class == Class::Expedited;
-        let own = if is_marked { Congestion::from_share(self.airtime.congestion(now)) } else { Congestion(0) };
+        let own =
+            if is_marked { Congestion::from_share(self.airtime.congestion(now)) } else { Congestion(0) };
         packet.congestion.max(own)
     }
 
@@ -321,7 +351,9 @@ impl Network {
                 return self.take(now, arrival);
             }
             CrowdDuty::RepeatPacket(packet) => {
-                COPIES.iter().for_each(|&sf| self.queue.push(Held::new(now, packet.clone(), Way::Broadcast(None, sf))));
+                COPIES.iter().for_each(|&sf| {
+                    self.queue.push(Held::new(now, packet.clone(), Way::Broadcast(None, sf)))
+                });
             }
             CrowdDuty::RepeatAck => {}
         }
@@ -340,23 +372,32 @@ impl Network {
 
     /// Takes custody.
     fn take(&mut self, now: Time, arrival: Arrival) {
-        harrow_base::TAKEN.lock().unwrap().insert((arrival.id, arrival.from.site.0));
         let mut packet = self.as_taken(&arrival);
         if self.is_relay() && self.goals_of(&packet).contains(&self.site) {
             return self.receive(now, &arrival, true, self.common_tuning());
         }
         // To take a packet without acking it would have its sender make a second copy.
-        if self.airtime.headroom(now) < ACK_HEADROOM || self.queue.0.len() >= if packet.class == Class::Expedited { 2 * PACKETS_MAX } else { PACKETS_MAX } {
+        if self.airtime.headroom(now) < ACK_HEADROOM
+            || self.queue.0.len()
+                >= if packet.class == Class::Expedited { 2 * PACKETS_MAX } else { PACKETS_MAX }
+        {
             return;
         }
         if self.is_relay() {
             self.owe_ack(now, &arrival, 1.0);
         }
-        if self.is_duplicate(now, &arrival) || packet.detours > if packet.class == Class::Expedited { harrow_base::knob(29, crate::params::EXPEDITED_DETOURS_MAX as f32) as u8 } else { Packet::DETOURS_MAX } {
-            harrow_base::count("duplicate at relay/handset", u32::from(!self.is_relay()) * 10 + packet.class as u32 + 100 * u32::from(!self.atlas.is_relay(arrival.from.site)), 0.0);
+        if self.is_duplicate(now, &arrival)
+            || packet.detours
+                > if packet.class == Class::Expedited {
+                    crate::params::EXPEDITED_DETOURS_MAX
+                } else {
+                    Packet::DETOURS_MAX
+                }
+        {
             return;
         }
-        let has_looped = self.seen.get(now, arrival.id).is_some_and(|(_, spot)| spot == packet.destination.spot());
+        let has_looped =
+            self.seen.get(now, arrival.id).is_some_and(|(_, spot)| spot == packet.destination.spot());
         self.seen.note(now, arrival.id, &packet);
         if packet.destination == End::Spot(self.site) {
             return self.announce(now, packet);
@@ -364,11 +405,11 @@ impl Network {
         // A backup has taken what its goal did not. Nobody else will find a relay that is down either.
         if packet.class == Class::Expedited && packet.detours > arrival.packet.detours {
             let goals = self.goals_of(&packet);
-            let is_down = |site| goals.contains(&site) && self.view.load(now, site) == Some(crate::wire::Load::DOWN);
+            let is_down =
+                |site| goals.contains(&site) && self.view.load(now, site) == Some(crate::wire::Load::DOWN);
             let Some(destination) = self.without(packet.destination, is_down) else { return };
             packet.destination = destination;
         }
-        if has_looped { harrow_base::count("looped", packet.class as u32, f64::from(packet.detours)); }
         // Views differ, or a way is cut. Either mends in time, so a packet that has come round waits for that.
         let rest = Duration::from_millis(250 << packet.detours.min(16)).min(REST_MAX);
         let ready = if has_looped { now + rest } else { now };
@@ -414,7 +455,8 @@ impl Network {
             chances: SpreadingFactor::ALL.map(|sf| radios.chance(band, snr_db, sf)),
             due: now + wait,
             tolerated: if self.is_relay() { RELAY_TOLERANCE } else { HANDSET_TOLERANCE },
-            expires: now + if arrival.packet.class == Class::Expedited { CANDIDATE_SLOT * 16 } else { ACK_LIFETIME },
+            expires: now
+                + if arrival.packet.class == Class::Expedited { CANDIDATE_SLOT * 16 } else { ACK_LIFETIME },
             missed: 1.0,
             sendings: 0,
         }

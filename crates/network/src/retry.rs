@@ -2,10 +2,14 @@
 //! on whatever route is best by then, and rests between rounds.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Class, SiteId};
+use harrow_charter::SiteId;
+use harrow_charter::parcel::Class;
 use rand::Rng;
 
-use crate::params::{CANDIDATE_SLOT, ELECTION_SLOTS, EXPEDITED_REST, EXPEDITED_TRIES_MAX, REST_MAX, REST_MIN, SLOT, QUICK_TRIES};
+use crate::params::{
+    CANDIDATE_SLOT, ELECTION_SLOTS, EXPEDITED_REST, EXPEDITED_TRIES_MAX, QUICK_TRIES, REST_GROWTH, REST_MAX,
+    REST_MIN, SLOT,
+};
 use crate::queue::{Held, Way};
 use crate::route::paths::Route;
 use crate::wire::{End, Load, Packet};
@@ -52,9 +56,7 @@ impl Network {
 
     pub(crate) fn expire(&mut self, now: Time) {
         for held in self.queue.0.extract_if(.., |held| held.expires <= now) {
-            harrow_base::count("expired", held.packet.class as u32, 0.0);
             let port = held.packet.port;
-            harrow_base::trace!("{:?}@{} EXPIRED {:06x} {:?} k{} {:?} tries {} {:?}", self.role, self.site.0, held.id >> 40, held.packet.class, harrow_base::bits::Reader::new(&held.packet.payload).number(2).unwrap_or(99), held.packet.destination, held.tries, held.last_route.as_ref().map(|r| r.candidates.clone()));
             self.events.extend(held.parcel.map(|parcel| Event::Stranded { port, parcel }));
         }
         // One lost frame counts once against its link, however many packets it held.
@@ -63,25 +65,34 @@ impl Network {
             let held = &mut self.queue.0[index];
             let Some(route) = (held.ready <= now).then(|| held.flight.take()).flatten() else { continue };
             let first = route.candidates[0];
-            crate::debug_hop(&self.atlas, self.site, held, &route, false);
             let is_last_hop = held.packet.destination.spot() == Some(first);
             if first != self.site && blamed.replace(first) != Some(first) {
                 route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
             }
             // Nobody is answering at that spot, so its other packets need not find that out again.
-            let is_worth_trying = held.packet.class == Class::Expedited && !matches!(self.role, crate::Role::Relay(_));
-            if is_last_hop && first != self.site && !is_worth_trying && self.links.has_stopped_answering(now, first) {
+            let is_worth_trying =
+                held.packet.class == Class::Expedited && !matches!(self.role, crate::Role::Relay(_));
+            if is_last_hop
+                && first != self.site
+                && !is_worth_trying
+                && self.links.has_stopped_answering(now, first)
+            {
                 held.tries = held.tries.max(QUICK_TRIES + ROUNDS_AWAY);
             }
             // Nor need the other packets for a handset that has let a whole round go by.
             let (destination, tries) = (held.packet.destination, held.tries);
             if is_last_hop && tries >= QUICK_TRIES && !held.is_guess {
-                let others = self.queue.0.iter_mut().filter(|it| it.packet.destination == destination && it.way == Way::Routed);
+                let others = self
+                    .queue
+                    .0
+                    .iter_mut()
+                    .filter(|it| it.packet.destination == destination && it.way == Way::Routed);
                 others.for_each(|it| it.tries = it.tries.max(tries));
             }
             let held = &self.queue.0[index];
             let was_at_goal = self.atlas.is_relay(first) && self.goals_of(&held.packet).contains(&first);
-            let is_down = self.links.has_stopped_answering(now, first) || self.view.load(now, first) == Some(Load::DOWN);
+            let is_down = self.links.has_stopped_answering(now, first)
+                || self.view.load(now, first) == Some(Load::DOWN);
             if held.tries > 1 && held.packet.class == Class::Expedited && was_at_goal && is_down {
                 self.pass_over(now, index, first);
             } else if held.tries >= QUICK_TRIES {
@@ -121,7 +132,7 @@ impl Network {
         let tries_max = if self.is_relay() { EXPEDITED_TRIES_MAX } else { 2 * EXPEDITED_TRIES_MAX };
         let held = &mut self.queue.0[index];
         let rounds = held.tries - QUICK_TRIES;
-        let rest = REST_MIN.saturating_mul((harrow_base::knob(33, 3.0) as u32).pow(rounds.min(8))).min(REST_MAX);
+        let rest = REST_MIN.saturating_mul(REST_GROWTH.pow(rounds.min(8))).min(REST_MAX);
         let rest = if held.packet.class == Class::Expedited { EXPEDITED_REST * (1 + rounds) } else { rest };
         held.ready = now + rest.mul_f32(self.dice.random_range(1.0..1.5));
         if held.packet.class == Class::Expedited && held.tries >= tries_max {
@@ -129,10 +140,15 @@ impl Network {
             return;
         }
         // Whoever takes it next learns that it has been trying for a while, and is as slow.
-        held.packet.detours = (held.packet.detours + u8::from(rounds > 1)).min(Packet::DETOURS_MAX / 2).max(held.packet.detours);
+        held.packet.detours = (held.packet.detours + u8::from(rounds > 1))
+            .min(Packet::DETOURS_MAX / 2)
+            .max(held.packet.detours);
         let End::Handset(handset, spot) = held.packet.destination else {
             // Word of a move is for those who are there.
-            if is_last_hop && rounds > if has_other_way { ROUNDS_AWAY } else { 0 } && held.packet.port == Port::Location {
+            if is_last_hop
+                && rounds > if has_other_way { ROUNDS_AWAY } else { 0 }
+                && held.packet.port == Port::Location
+            {
                 held.expires = now;
             }
             return;
@@ -146,8 +162,10 @@ impl Network {
             held.redirect(now, known.unwrap_or(home));
             // Only the guess failed, and not a hop.
             held.packet.detours = 0;
-        } else if spot != home && rounds >= ROUNDS_AWAY && (held.packet.class != Class::Expedited || held.tries + 2 >= tries_max) {
-            harrow_base::count("missed away", held.packet.class as u32, 0.0);
+        } else if spot != home
+            && rounds >= ROUNDS_AWAY
+            && (held.packet.class != Class::Expedited || held.tries + 2 >= tries_max)
+        {
             held.redirect(now, home);
             held.packet.was_missed = true;
         } else if rounds >= ROUNDS_AT_HOME {

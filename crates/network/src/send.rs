@@ -2,7 +2,8 @@
 
 use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_charter::{Address, Parcel, SEATS};
+use harrow_charter::parcel::{Address, Parcel};
+use harrow_charter::{SEATS, SiteId};
 
 use crate::link::channels;
 use crate::queue::{Held, Way};
@@ -33,8 +34,11 @@ impl Network {
             }
             // Fragments go to the nearest seat that they name, so the nearer ones that cost more are left out.
             (End::Seats(..), _) if parts.len() > 1 && way == Way::Routed => {
-                let km = self.cheapest_seat(now, destination, &parcel).map_or(0.0, |it| self.atlas.km(self.site, it));
-                destination = self.without(destination, |it| self.atlas.km(self.site, it) < km).unwrap_or(destination);
+                let km = self
+                    .cheapest_seat(now, destination, &parcel)
+                    .map_or(0.0, |it| self.atlas.km(self.site, it));
+                destination =
+                    self.without(destination, |it| self.atlas.km(self.site, it) < km).unwrap_or(destination);
             }
             _ => {}
         }
@@ -42,8 +46,18 @@ impl Network {
         let Parcel { class, congestion, key, deadline, purpose, .. } = parcel;
         let mut whole = (parts.len() == 1 && way == Way::Routed).then_some(parcel);
         for (fragment, payload) in parts {
-            let mut packet =
-                Packet { port, class, source, destination, serial: 0, fragment, detours: 0, was_missed: false, congestion, payload };
+            let mut packet = Packet {
+                port,
+                class,
+                source,
+                destination,
+                serial: 0,
+                fragment,
+                detours: 0,
+                was_missed: false,
+                congestion,
+                payload,
+            };
             if destination != End::Anyone {
                 packet.serial = self.next_serial(packet.id());
             }
@@ -60,7 +74,9 @@ impl Network {
             Address::Ward(ward) => End::Seats(ward, ALL_SEATS),
             Address::AnySeat { ward, seats } => End::Seats(ward, seats & ALL_SEATS),
             Address::Seats(ward) => End::Seats(ward, 0),
-            Address::Handset(id) => End::Handset(id, self.directory.find(now, id).map_or(self.atlas.home(id), |it| it.0)),
+            Address::Handset(id) => {
+                End::Handset(id, self.directory.find(now, id).map_or(self.atlas.home(id), |it| it.0))
+            }
             Address::HandsetAt { handset, near } => End::Handset(handset, self.spot(near)),
             Address::Guest { near, number } => End::Guest(number, self.spot(near)),
             Address::Broadcast(_) => End::Anyone,
@@ -68,12 +84,16 @@ impl Network {
     }
 
     /// An address that came in a message may name a relay's site. Nothing is sent to one as if it were a spot.
-    fn spot(&self, site: harrow_charter::SiteId) -> harrow_charter::SiteId {
+    fn spot(&self, site: SiteId) -> SiteId {
         let nearest = |a: &_, b: &_| self.atlas.km(site, *a).total_cmp(&self.atlas.km(site, *b));
-        if self.atlas.is_relay(site) { self.atlas.spots().min_by(nearest).unwrap_or(site) } else { self.atlas.merged(site) }
+        if self.atlas.is_relay(site) {
+            self.atlas.spots().min_by(nearest).unwrap_or(site)
+        } else {
+            self.atlas.merged(site)
+        }
     }
 
-    fn cheapest_seat(&mut self, now: Time, seats: End, parcel: &Parcel) -> Option<harrow_charter::SiteId> {
+    fn cheapest_seat(&mut self, now: Time, seats: End, parcel: &Parcel) -> Option<SiteId> {
         let plane = rand::Rng::random(&mut self.dice);
         let request = Request { goals: &self.goals(seats), class: parcel.class, plane, came_from: None };
         Some(self.router(now).route(&request)?.goal)
@@ -81,7 +101,9 @@ impl Network {
 
     fn next_serial(&mut self, content: u64) -> u8 {
         let earlier = self.serials.iter().position(|&(other, _)| other == content);
-        let serial = earlier.and_then(|place| self.serials.remove(place)).map_or(0, |(_, it)| (it + 1) % Packet::SERIALS);
+        let serial = earlier
+            .and_then(|place| self.serials.remove(place))
+            .map_or(0, |(_, it)| (it + 1) % Packet::SERIALS);
         self.serials.truncate(SERIALS_REMEMBERED - 1);
         self.serials.push_front((content, serial));
         serial

@@ -5,7 +5,8 @@ use alloc::vec::Vec;
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
 use harrow_base::radio::{Heard, Purpose, Tuning};
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::{Channel, Class, Congestion, Key, SiteId};
+use harrow_charter::SiteId;
+use harrow_charter::parcel::{Channel, Class, Congestion, Key};
 use rand::Rng;
 
 use crate::link::channels;
@@ -46,7 +47,11 @@ pub struct Upkeep {
 
 impl Upkeep {
     pub fn new(now: Time, role: Role, dice: &mut Dice) -> Self {
-        let silence = if let Role::Guest(_) = role { Duration::ZERO } else { SILENCE_MAX.mul_f32(dice.random_range(1.0..1.3)) };
+        let silence = if let Role::Guest(_) = role {
+            Duration::ZERO
+        } else {
+            SILENCE_MAX.mul_f32(dice.random_range(1.0..1.3))
+        };
         Self {
             reported_at: now,
             reported_to_market_at: now,
@@ -95,7 +100,9 @@ impl Network {
                     self.clock.note_report(now, frame.site, report.time_s);
                 }
                 // A beacon that was lost by chance must not leave a handset deaf to its crowd, which listens at SF7.
-                if self.listens != Sf7 && heard.snr_db >= Sf7.snr_floor_db() + 2.0 * self.atlas.band().fading_db {
+                if self.listens != Sf7
+                    && heard.snr_db >= Sf7.snr_floor_db() + 2.0 * self.atlas.band().fading_db
+                {
                     (self.listens, is_stirred) = (Sf7, true);
                 }
                 is_stirred |= self.note_relay(now, frame.report.is_some(), heard.tuning);
@@ -135,7 +142,10 @@ impl Network {
         let upkeep = &mut self.upkeep;
         if let Role::Relay(_) = self.role {
             // Another has answered the handset that asked.
-            if is_beacon && upkeep.beacon.1 == tuning.sf && upkeep.beacon.0 < upkeep.reported_at + BEACON_GAP / 2 {
+            if is_beacon
+                && upkeep.beacon.1 == tuning.sf
+                && upkeep.beacon.0 < upkeep.reported_at + BEACON_GAP / 2
+            {
                 upkeep.beacon = (upkeep.reported_at + BEACON_GAP, Sf7);
             }
             return false;
@@ -158,12 +168,12 @@ impl Network {
         if answered_at.is_none_or(|at| now.since(at) > ANSWER_GAP) {
             *answered_at = Some(now);
             let faintness = (1.0 - (heard.snr_db - sf.snr_floor_db()) / 20.0).clamp(0.0, 1.0);
-            self.upkeep.beacon = (now + ANSWER_SPREAD.mul_f32(0.8 * faintness + 0.2 * self.dice.random::<f32>()), sf);
+            self.upkeep.beacon =
+                (now + ANSWER_SPREAD.mul_f32(0.8 * faintness + 0.2 * self.dice.random::<f32>()), sf);
         }
     }
 
     fn move_to(&mut self, now: Time, site: SiteId) {
-        harrow_base::count("moves", 0, 0.0);
         if !self.atlas.is_in_earshot(self.site, site) {
             self.links = Estimator::default();
             self.wake_all(now);
@@ -181,7 +191,8 @@ impl Network {
     /// What this node would tell others of a relay.
     pub(crate) fn load_of(&self, now: Time, relay: SiteId) -> Option<Load> {
         let snr_db = self.atlas.snr_db(relay, self.site) + self.links.bias_db(relay);
-        let is_close = self.is_relay() && Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD;
+        let is_close =
+            self.is_relay() && Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD;
         let silence = now.since(self.links.heard_at(relay).unwrap_or(self.radio.started_at));
         if is_close && (silence > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay)) {
             return Some(Load::DOWN);
@@ -190,7 +201,7 @@ impl Network {
     }
 
     pub(crate) fn is_report_due(&self, now: Time) -> bool {
-        self.is_relay() && now.since(self.upkeep.reported_at) >= REPORT_GAP.mul_f32(harrow_base::knob(10, 1.0))
+        self.is_relay() && now.since(self.upkeep.reported_at) >= REPORT_GAP
     }
 
     pub(crate) fn report(&mut self, now: Time) -> Report {
@@ -199,7 +210,8 @@ impl Network {
         let router = self.router(now);
         let cost = |hop: &crate::link::hop::Hop| hop.cost(1.0, 0.0, 0.0);
         let weak = |to: SiteId| {
-            let surveyed = self.atlas.hop(self.site, to, 0.0, Sf7).filter(|hop| hop.chance * hop.ack_chance > 0.3)?;
+            let surveyed =
+                self.atlas.hop(self.site, to, 0.0, Sf7).filter(|hop| hop.chance * hop.ack_chance > 0.3)?;
             let measured = router.hop_to(to, None).map_or(f32::MAX, |hop| cost(&hop));
             let doublings = libm::log2f(measured / cost(&surveyed));
             (doublings >= 0.8).then_some(WeakLink { to, doublings: (doublings + 0.5).min(7.0) as u8 })
@@ -217,7 +229,9 @@ impl Network {
 
     /// A relay beside a market also reports on the trade channel, since most of those there hear no other.
     pub(crate) fn owes_market_a_report(&self, now: Time) -> bool {
-        self.is_relay() && self.hears_market(now) && now.since(self.upkeep.reported_to_market_at) >= REPORT_GAP
+        self.is_relay()
+            && self.hears_market(now)
+            && now.since(self.upkeep.reported_to_market_at) >= REPORT_GAP
     }
 
     pub(crate) fn note_reported(&mut self, now: Time, channel: u8) {
@@ -235,13 +249,18 @@ impl Network {
     /// When a relay's next beacon, or a handset's next solicitation, is due, and at what spreading factor.
     pub(crate) fn next_beacon(&self) -> (Time, SpreadingFactor) {
         let (due, step) = self.upkeep.solicitation;
-        if self.is_relay() { self.upkeep.beacon } else { (due, SOLICITATIONS.get(step).copied().unwrap_or(Sf7)) }
+        if self.is_relay() {
+            self.upkeep.beacon
+        } else {
+            (due, SOLICITATIONS.get(step).copied().unwrap_or(Sf7))
+        }
     }
 
     pub(crate) fn note_solicited(&mut self, now: Time, sf: SpreadingFactor) {
         let step = self.upkeep.solicitation.1 % (SOLICITATIONS.len() + 1);
         let wait = if step < SOLICITATIONS.len() { SOLICITATION_WAIT } else { SILENCE_MAX };
-        self.upkeep.solicitation = (now + wait.mul_f32(self.dice.random_range(1.0..1.3)), step % SOLICITATIONS.len() + 1);
+        self.upkeep.solicitation =
+            (now + wait.mul_f32(self.dice.random_range(1.0..1.3)), step % SOLICITATIONS.len() + 1);
         (self.upkeep.solicited_at, self.listens) = (Some(now), sf);
     }
 
@@ -251,7 +270,9 @@ impl Network {
 
     /// Tells this handset's home where it is, and the place that it was last said to be.
     pub(crate) fn send_location_update(&mut self, now: Time) {
-        let (Some(_), Role::Handset { id, .. }) = (self.upkeep.update_due.take_if(|due| *due <= now), self.role) else {
+        let (Some(_), Role::Handset { id, .. }) =
+            (self.upkeep.update_due.take_if(|due| *due <= now), self.role)
+        else {
             return;
         };
         let (atlas, home, told) = (self.atlas.clone(), self.atlas.home(id), self.upkeep.told_place);
@@ -291,7 +312,11 @@ impl Network {
     pub(crate) fn announce(&mut self, now: Time, packet: Packet) {
         for wait in [Duration::ZERO, SOLICITATION_WAIT] {
             let channel = if self.atlas.is_market(self.site) { Channel::Trade } else { Channel::Common };
-            let held = Held::new(now, packet.clone(), Way::Broadcast(Some(channels::number(&self.atlas, channel)), self.listens));
+            let held = Held::new(
+                now,
+                packet.clone(),
+                Way::Broadcast(Some(channels::number(&self.atlas, channel)), self.listens),
+            );
             self.queue.push(Held { ready: now + wait, purpose: Purpose::Upkeep, ..held });
         }
     }
@@ -313,7 +338,8 @@ impl Network {
             }
             is_awaited |= recipient == handset;
         }
-        let is_neighbour = || self.atlas.km(self.atlas.home(handset), self.home().unwrap_or(self.site)) < NEIGHBOURHOOD_KM;
+        let is_neighbour =
+            || self.atlas.km(self.atlas.home(handset), self.home().unwrap_or(self.site)) < NEIGHBOURHOOD_KM;
         if self.is_relay() || is_awaited || self.directory.find(now, handset).is_some() || is_neighbour() {
             self.directory.learn(now, handset, spot);
         }
@@ -328,11 +354,18 @@ impl Network {
         if packet.class == Class::Expedited && matches!(packet.source, End::Relay(_)) && spot != self.site {
             return None;
         }
-        Some(known).filter(|&known| spot == self.atlas.home(handset) && !self.atlas.is_in_earshot(known, spot))
+        Some(known)
+            .filter(|&known| spot == self.atlas.home(handset) && !self.atlas.is_in_earshot(known, spot))
     }
 
     /// Whether a neighbour is looking for a recipient here in vain.
-    pub(crate) fn knows_better(&self, now: Time, speaker: SiteId, packet: &Packet, candidates: &[SiteId]) -> bool {
+    pub(crate) fn knows_better(
+        &self,
+        now: Time,
+        speaker: SiteId,
+        packet: &Packet,
+        candidates: &[SiteId],
+    ) -> bool {
         speaker == self.site && candidates == [self.site] && self.better_place(now, packet).is_some()
     }
 }

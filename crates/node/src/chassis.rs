@@ -92,7 +92,12 @@ impl Chassis {
     }
 
     /// The same for a parcel that came in this class and with this mark.
-    pub fn with_turn_for<T>(&mut self, now: Time, (class, congestion): (Class, Congestion), act: impl FnOnce(&mut Turn) -> T) -> T {
+    pub fn with_turn_for<T>(
+        &mut self,
+        now: Time,
+        (class, congestion): (Class, Congestion),
+        act: impl FnOnce(&mut Turn) -> T,
+    ) -> T {
         let mut effects = Effects::default();
         let result = act(&mut Turn {
             now,

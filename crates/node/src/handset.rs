@@ -50,9 +50,7 @@ impl Handset {
                 let (first, _) = members.first().expect("a household has a member");
                 (Role::Handset { id: charter.member(*first).handset, forwards }, members)
             }
-            Owner::Guest(member, secret) => {
-                (Role::Guest(member), [(member, secret)].into())
-            }
+            Owner::Guest(member, secret) => (Role::Guest(member), [(member, secret)].into()),
         };
         let is_guest = matches!(role, Role::Guest(_));
         let mut chassis = Chassis::new(&boot, role);
@@ -168,7 +166,8 @@ impl Handset {
             }
             Port::Payments => {
                 if let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) {
-                    self.chassis.with_turn_for(now, marks, |turn| self.wallet.handle_message(turn, from, &message));
+                    self.chassis
+                        .with_turn_for(now, marks, |turn| self.wallet.handle_message(turn, from, &message));
                     // The batch may hold an order under a key that has been moved.
                     if let Message::Spoiled { .. } = message {
                         self.refresh_charter(now);
@@ -192,7 +191,9 @@ impl Handset {
                 Some(Event::Arrived { port, from, class, congestion, bytes }) => {
                     self.receive(now, port, from, (class, congestion), &bytes);
                 }
-                Some(Event::Sent(key)) => self.chassis.with_turn(now, |turn| self.wallet.handle_sent(turn, key)),
+                Some(Event::Sent(key)) => {
+                    self.chassis.with_turn(now, |turn| self.wallet.handle_sent(turn, key))
+                }
                 Some(Event::Stranded { port: Port::Texts, parcel }) => {
                     self.with_post(now, |post| post.handle_stranded(now, &parcel));
                     // The relay in earshot may have a new key.

@@ -7,8 +7,8 @@ use alloc::vec::Vec;
 use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Start, Time};
-use harrow_charter::{Class, Congestion};
 use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::{Class, Congestion};
 use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
@@ -58,7 +58,13 @@ impl Relay {
         self.witnesses.iter_mut().for_each(Witness::start_lying);
     }
 
-    fn tell_witnesses(&mut self, now: Time, marks: (Class, Congestion), bytes: &[u8], tell: impl Fn(&mut Witness, &mut Turn, &Message)) {
+    fn tell_witnesses(
+        &mut self,
+        now: Time,
+        marks: (Class, Congestion),
+        bytes: &[u8],
+        tell: impl Fn(&mut Witness, &mut Turn, &Message),
+    ) {
         if self.witnesses.is_empty() {
             return;
         }
@@ -81,15 +87,23 @@ impl Relay {
                     self.heed_failures(now, Some(from));
                 }
                 Event::Overheard { from, bytes, .. } => {
-                    self.tell_witnesses(now, (Class::Standard, Congestion::default()), &bytes, |witness, turn, message| {
-                        witness.handle_overheard(turn, from, message)
-                    });
+                    self.tell_witnesses(
+                        now,
+                        (Class::Standard, Congestion::default()),
+                        &bytes,
+                        |witness, turn, message| witness.handle_overheard(turn, from, message),
+                    );
                     self.heed_failures(now, Some(from));
                 }
                 Event::Stranded { port: Port::Payments, parcel } => {
-                    self.tell_witnesses(now, (parcel.class, parcel.congestion), &parcel.bytes, |witness, turn, message| {
-                        witness.handle_stranded(turn, parcel.to, message);
-                    });
+                    self.tell_witnesses(
+                        now,
+                        (parcel.class, parcel.congestion),
+                        &parcel.bytes,
+                        |witness, turn, message| {
+                            witness.handle_stranded(turn, parcel.to, message);
+                        },
+                    );
                 }
                 Event::Arrived { .. } | Event::Stranded { .. } | Event::Sent(_) => {}
             }

@@ -10,11 +10,12 @@ use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{
-    Address, Amount, Charter, Class, Congestion, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering,
-    Relay, RelayId, Site, SiteId, Survey, Ward, WardId,
+    Address, Amount, Charter, Class, Congestion, Counts, Handset, HandsetId, Link, Member, MemberId,
+    Numbering, Relay, RelayId, Site, SiteId, Survey, Ward, WardId,
 };
 use harrow_ledger::message::{
-    BlockAck, Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Summary, Token, Trip, Want,
+    BlockAck, Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Summary, Token,
+    Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -131,14 +132,20 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Offer { order },
         Message::Taken { ack },
-        Message::Delayed { renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, waited_s: 3600, payers: vec![member] } },
+        Message::Delayed {
+            renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, waited_s: 3600, payers: vec![member] },
+        },
         Message::Answered { ward, congestion: Some(Congestion::MAX) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
         Message::Submit { submission: submission.clone(), retry_lap: Some(13) },
         Message::WantPaper { payer, seq, round: u16::MAX },
         Message::Paper { submission: submission.clone() },
-        Message::Batch { submission, aggregator: Address::HandsetAt { handset: HANDSET, near: SPOT }, token: Some(token.clone()) },
+        Message::Batch {
+            submission,
+            aggregator: Address::HandsetAt { handset: HANDSET, near: SPOT },
+            token: Some(token.clone()),
+        },
         Message::Token { ward, token },
         Message::Certified { certificate: certificate.clone(), congestion: Some(Congestion::MAX) },
         Message::Votes { ward, batch, tally },

@@ -6,7 +6,7 @@ use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Parcel, Class};
+use harrow_charter::{Address, Charter, Class, MemberId, Parcel};
 
 use crate::Effects;
 use crate::compress::{compress, expand};

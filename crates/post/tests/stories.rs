@@ -2,7 +2,7 @@ mod valley;
 
 use harrow_base::radio::Purpose;
 use harrow_base::{RequestId, Time};
-use harrow_charter::{MemberId, Class};
+use harrow_charter::{Class, MemberId};
 use harrow_post::{Folder, Text, TextError};
 use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
 

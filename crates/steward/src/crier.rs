@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Class};
+use harrow_charter::{Address, Charter, Class, Parcel, RelayId};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Turn, Witness};
 use rand::Rng;
@@ -199,16 +199,20 @@ impl Crier {
             }
         }
         let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now);
-        let mut cries: Vec<_> =
-            notices.map(|(_, notice)| notice.to_parcel(Address::Broadcast(harrow_charter::Channel::Common), Class::Standard)).collect();
+        let mut cries: Vec<_> = notices
+            .map(|(_, notice)| {
+                notice.to_parcel(Address::Broadcast(harrow_charter::Channel::Common), Class::Standard)
+            })
+            .collect();
         if let Some((_, since)) = self.news.take_if(|(at, _)| *at <= turn.now)
             && let news = &turn.charter.amendments()[since as usize..]
             && news.len() <= CRIED_MAX
         {
             let class = class_for_handsets(turn.charter, since);
-            cries.extend(
-                news.iter().map(|it| Message::Amendment(it.clone()).to_parcel(Address::Broadcast(harrow_charter::Channel::Common), class)),
-            );
+            cries.extend(news.iter().map(|it| {
+                Message::Amendment(it.clone())
+                    .to_parcel(Address::Broadcast(harrow_charter::Channel::Common), class)
+            }));
         }
         cries
     }

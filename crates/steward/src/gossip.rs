@@ -8,7 +8,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
-use harrow_charter::{Address, Charter, HandsetId, Class};
+use harrow_charter::{Address, Charter, Class, HandsetId};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
 use rand::Rng;
@@ -53,7 +53,11 @@ pub fn accept(turn: &mut Turn, amendment: &Amendment) -> Result<Charter, Amendme
 /// replaced since. Any other amendment can wait its turn among the texts.
 pub fn class_for_handsets(charter: &Charter, edition: u32) -> Class {
     let mut later = charter.amendments().iter().skip(edition as usize);
-    if later.any(|it| matches!(it.change, Change::Replace { .. })) { Class::Expedited } else { Class::Standard }
+    if later.any(|it| matches!(it.change, Change::Replace { .. })) {
+        Class::Expedited
+    } else {
+        Class::Standard
+    }
 }
 
 struct Call {
@@ -138,11 +142,8 @@ impl Gossip {
         if let Some(amendment) =
             wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
         {
-            let class = if is_device(from) {
-                class_for_handsets(turn.charter, number - 1)
-            } else {
-                Class::Expedited
-            };
+            let class =
+                if is_device(from) { class_for_handsets(turn.charter, number - 1) } else { Class::Expedited };
             Message::Amendment(amendment.clone()).send(turn, from, class);
         }
         if let Some(call) = self.calls.get_mut(&from) {
@@ -186,8 +187,11 @@ impl Gossip {
         }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
-            let class =
-                if call.tries < URGENT_TRIES || !is_device(peer) { Class::Expedited } else { Class::Standard };
+            let class = if call.tries < URGENT_TRIES || !is_device(peer) {
+                Class::Expedited
+            } else {
+                Class::Standard
+            };
             Message::Edition { edition: turn.charter.edition(), is_question: true }.send(turn, peer, class);
             *call = Call { due: after_patience(turn, AGAIN.after(call.tries)), tries: call.tries + 1 };
             called.push((peer, call.tries));

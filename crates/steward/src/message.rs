@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, Class, WardId};
+use harrow_charter::{Address, Charter, Class, HandsetId, MemberId, Parcel, WardId};
 use harrow_ledger::message::{Nonce, Position};
 use harrow_ledger::papers::{Certificate, Closing, RecordKey, Stamp};
 use harrow_ledger::{NetPosition, Turn};

@@ -6,7 +6,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change, Move};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, Class};
+use harrow_charter::{Address, Charter, Class, HandsetId, MemberId, SEATS};
 use harrow_ledger::Turn;
 use rand::Rng;
 

@@ -116,9 +116,12 @@ impl Attempt {
         if !self.may_be_settled || self.is_unlocking {
             return false;
         }
-        if turn.carrier.is_at_market() && self.asks_nearby < if self.is_told_settled { ASKS_WHEN_SURE } else { ASKS_IN_DOUBT } {
+        if turn.carrier.is_at_market()
+            && self.asks_nearby < if self.is_told_settled { ASKS_WHEN_SURE } else { ASKS_IN_DOUBT }
+        {
             ask_nearby(turn, order);
-            (self.asks_nearby, self.due) = (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.after(self.asks_nearby)));
+            (self.asks_nearby, self.due) =
+                (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.after(self.asks_nearby)));
             return true;
         }
         // A payer who has left the market would not have heard the certificate announced.
@@ -128,7 +131,8 @@ impl Attempt {
             // The answer is a whole batch's certificate, and the payee most likely has that already.
             let class = Class::Standard;
             turn.send(to, class, &Message::Missed { payer: order.payer, seq: order.seq });
-            (self.was_at_market, self.due) = (false, turn.overdue_at(to, class, self.tries.saturating_sub(1)));
+            (self.was_at_market, self.due) =
+                (false, turn.overdue_at(to, class, self.tries.saturating_sub(1)));
             return true;
         }
         false
@@ -144,7 +148,8 @@ fn ask_nearby(turn: &mut Turn, order: &Order) {
 impl Purse {
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let Some(order) = self.account.signed else { return };
-        let must_unlock = self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
+        let must_unlock =
+            self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
         if turn.now < attempt.due {
             return;
@@ -157,7 +162,6 @@ impl Purse {
         let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
         attempt.tried_at = turn.now;
         (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
-        harrow_base::count("attempt try", attempt.tries.min(5) + 10 * u32::from(attempt.is_unlocking), 0.0);
         if attempt.is_unlocking {
             return self.open_round(turn, pacing);
         }
@@ -171,7 +175,8 @@ impl Purse {
     fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool) {
         let Some(attempt) = &mut self.attempt else { return };
         // The aggregator's lease sets the next time.
-        (attempt.due, attempt.may_be_settled, attempt.was_at_market) = (Time::NEVER, true, turn.carrier.is_at_market());
+        (attempt.due, attempt.may_be_settled, attempt.was_at_market) =
+            (Time::NEVER, true, turn.carrier.is_at_market());
         let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
         self.handover = Some(Handover::Order { order, is_alone, is_repeated: attempt.is_repeated() });
     }
@@ -183,7 +188,8 @@ impl Purse {
             if until < turn.now && attempt.due < Time::NEVER {
                 return;
             }
-            attempt.due = until + turn.after_about(REORDER.after(attempt.tries.saturating_sub(1))).since(turn.now);
+            attempt.due =
+                until + turn.after_about(REORDER.after(attempt.tries.saturating_sub(1))).since(turn.now);
         }
     }
 
@@ -196,11 +202,14 @@ impl Purse {
         if !is_current || !heard.is_genuine(turn) {
             return;
         }
-        harrow_base::count("refusal", objections.first().map_or(9, |o| *o as u32), 0.0);
         let is_repeated = attempt.objections > 0;
         attempt.is_told_settled = objections.contains(&Objection::Settled);
         (attempt.may_be_settled, attempt.asks_nearby) = (attempt.is_told_settled, 0);
-        attempt.due = if objections.is_empty() { turn.now } else { turn.after_about(REORDER.after(attempt.objections)) };
+        attempt.due = if objections.is_empty() {
+            turn.now
+        } else {
+            turn.after_about(REORDER.after(attempt.objections))
+        };
         (attempt.began, attempt.objections) = (None, attempt.objections + u32::from(!objections.is_empty()));
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Settled) && is_repeated {
@@ -238,7 +247,8 @@ impl Purse {
             self.show_last(turn, to);
             self.ask_if_closed(turn);
         }
-        turn.send(to, Class::Expedited, &Message::Open { opening }).key = Some(Subject::Number(self.member).key());
+        turn.send(to, Class::Expedited, &Message::Open { opening }).key =
+            Some(Subject::Number(self.member).key());
     }
 
     pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {

@@ -67,7 +67,6 @@ impl Delivery {
             // A stall that has sold nothing yet is on the common channel.
             let channel = if self.asks_nearby == ASKS_NEARBY - 2 { Channel::Common } else { Channel::Trade };
             turn.send(Address::Broadcast(channel), Class::Bulk, &self.question()).key = Some(key);
-            harrow_base::count("ask nearby", self.asks_nearby + 10 * u32::from(self.request.is_none()), 0.0);
             self.asks_nearby += 1;
             self.due = turn.after_about(ASK_NEARBY.after(self.asks_nearby));
             return;
@@ -118,7 +117,11 @@ impl Deliveries {
         was_announced: bool,
     ) {
         let (request, memo) = known.unzip();
-        let due = if was_announced && turn.carrier.is_at_market() { turn.after_about(ASK_NEARBY.after(2)) } else { turn.now };
+        let due = if was_announced && turn.carrier.is_at_market() {
+            turn.after_about(ASK_NEARBY.after(2))
+        } else {
+            turn.now
+        };
         let row = (order, certificate, request, memo.flatten());
         DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
         self.open(turn, secret, row, was_announced || request.is_none(), due);
@@ -129,8 +132,19 @@ impl Deliveries {
         let Some((payee, _)) = order.payment() else { return };
         let receipt = ReceiptTags::of(&order, secret, payee, turn.charter);
         let link = memo.and_then(|memo| make_link(turn, &order, memo, secret));
-        let delivery =
-            Delivery { order, certificate, payee, request, link, receipt, is_likely_held, is_trading: false, due, asks_nearby: 0, sendings: 0 };
+        let delivery = Delivery {
+            order,
+            certificate,
+            payee,
+            request,
+            link,
+            receipt,
+            is_likely_held,
+            is_trading: false,
+            due,
+            asks_nearby: 0,
+            sendings: 0,
+        };
         self.open.insert(order.seq, delivery);
     }
 
@@ -138,7 +152,8 @@ impl Deliveries {
     pub fn rekey(&mut self, turn: &Turn, secret: &Secret) {
         for delivery in self.open.values_mut() {
             delivery.receipt = ReceiptTags::of(&delivery.order, secret, delivery.payee, turn.charter);
-            delivery.link = delivery.link.take().and_then(|(memo, _)| make_link(turn, &delivery.order, memo, secret));
+            delivery.link =
+                delivery.link.take().and_then(|(memo, _)| make_link(turn, &delivery.order, memo, secret));
         }
     }
 
@@ -150,7 +165,8 @@ impl Deliveries {
             Some((memo, _)) if request.is_some() => {
                 let row = (delivery.order, delivery.certificate.clone(), None, Some(memo.clone()));
                 DELIVERIES.put(turn.writes(), &(self.payer, seq), &row);
-                (delivery.due, delivery.is_likely_held, delivery.asks_nearby, delivery.sendings) = (turn.now, true, 0, 0);
+                (delivery.due, delivery.is_likely_held, delivery.asks_nearby, delivery.sendings) =
+                    (turn.now, true, 0, 0);
             }
             Some(_) => return Some(None),
             None => {
@@ -170,7 +186,7 @@ impl Deliveries {
         let payee = order.payment().map(|(payee, _)| payee);
         for delivery in self.open.values_mut().filter(|it| it.is_likely_held && it.sendings == 0) {
             if wants_receipt && delivery.asks_nearby > 0 {
-                delivery.due = delivery.due + QUESTION_SPACING;
+                delivery.due += QUESTION_SPACING;
             } else if !wants_receipt && payee == Some(delivery.payee) {
                 delivery.is_trading = true;
             }
@@ -192,7 +208,10 @@ impl Deliveries {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         let now = turn.now;
-        self.open.values_mut().filter(|delivery| delivery.due <= now).for_each(|delivery| delivery.try_again(turn));
+        self.open
+            .values_mut()
+            .filter(|delivery| delivery.due <= now)
+            .for_each(|delivery| delivery.try_again(turn));
     }
 
     pub fn due(&self) -> Option<Time> {

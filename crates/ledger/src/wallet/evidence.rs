@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, MemberId, RelayId, Class, WardId};
+use harrow_charter::{Address, Class, MemberId, RelayId, WardId};
 
 use super::drawer::{Drawer, Held};
 use super::till::Till;
@@ -121,7 +121,6 @@ impl Evidence {
         // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
         let to = self.doubter.map_or(Address::Ward(home), Address::Relay);
         for record in records {
-            harrow_base::count("evidence", self.doubts.min(3) + 10 * u32::from(matches!(record, Record::Statement(_))), 0.0);
             turn.send(to, Class::Expedited, &Message::Show { record });
         }
         true

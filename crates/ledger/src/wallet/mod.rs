@@ -28,15 +28,15 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Channel, Class, Key, MemberId};
 
 use self::aggregator::Aggregator;
-use self::pacing::Pacing;
-use crate::params::STALL_MEMORY;
 pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
 pub use self::links::LinkedOrder;
+use self::pacing::Pacing;
 use self::purse::Purse;
 pub use self::purse::open_account;
 pub use self::purse::restoring::mark_as_restored;
 use crate::message::Message;
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
+use crate::params::STALL_MEMORY;
 use crate::turn::Turn;
 
 pub struct Wallet {
@@ -145,7 +145,8 @@ impl Wallet {
             Message::Answered { ward, congestion: Some(it) } => self.pacing.adopt(turn.now, *ward, *it),
             Message::Certified { certificate, congestion } => {
                 congestion.inspect(|&it| self.pacing.adopt(turn.now, certificate.batch.ward, it));
-                let aloud = if turn.carrier.is_at_market() { Address::Broadcast(Channel::Trade) } else { from };
+                let aloud =
+                    if turn.carrier.is_at_market() { Address::Broadcast(Channel::Trade) } else { from };
                 let is_concerned = self.hear_certificate(turn, aloud, certificate, true);
                 // Its aggregator has gone home with it, and its payers and payees are waiting here.
                 if is_concerned && !is_broadcast && turn.carrier.is_at_market() {
@@ -159,9 +160,12 @@ impl Wallet {
             }
             Message::Show { record: Record::Certificate(certificate) } => {
                 // Every aggregator is told, and none is skipped once one has cause to announce it.
-                let hear = |is_wanted, aggregator: &mut Aggregator| aggregator.hear_settled(turn, certificate) | is_wanted;
+                let hear = |is_wanted, aggregator: &mut Aggregator| {
+                    aggregator.hear_settled(turn, certificate) | is_wanted
+                };
                 let is_wanted = self.aggregators.iter_mut().fold(false, hear);
-                let is_from_ward = matches!(from, Address::Relay(_)) && certificate.batch.chains().count() > 1;
+                let is_from_ward =
+                    matches!(from, Address::Relay(_)) && certificate.batch.chains().count() > 1;
                 let is_concerned = self.hear_certificate(turn, from, certificate, is_from_ward);
                 // The ward sends a certificate to one spot only once, for all of its payers there.
                 if is_wanted || is_concerned && is_from_ward {
@@ -184,15 +188,31 @@ impl Wallet {
         let payee = certificate.certified().find_map(|(_, order)| Some(order.payment()?.0));
         if let Some(payee) = payee.filter(|_| is_from_market && is_shared && !is_at_market) {
             let to = Address::Handset(turn.charter.member(payee).handset);
-            turn.send(to, Class::Expedited, &Message::Certified { certificate: certificate.clone(), congestion });
+            turn.send(
+                to,
+                Class::Expedited,
+                &Message::Certified { certificate: certificate.clone(), congestion },
+            );
         } else if is_at_market || is_shared {
             self.aggregators[0].announce(turn, certificate, congestion);
         }
-        self.hear_certificate(turn, if is_at_market { Address::Broadcast(Channel::Trade) } else { from }, certificate, is_at_market);
+        self.hear_certificate(
+            turn,
+            if is_at_market { Address::Broadcast(Channel::Trade) } else { from },
+            certificate,
+            is_at_market,
+        );
     }
 
-    fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate, is_announced: bool) -> bool {
-        let is_announced = is_announced && (turn.carrier.is_at_market() || !matches!(from, Address::Broadcast(_)));
+    fn hear_certificate(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        certificate: &Certificate,
+        is_announced: bool,
+    ) -> bool {
+        let is_announced =
+            is_announced && (turn.carrier.is_at_market() || !matches!(from, Address::Broadcast(_)));
         let heard = Heard { certificate, from, is_announced, is_genuine: OnceCell::new() };
         let mut mattered = false;
         for purse in &mut self.purses {
@@ -235,7 +255,10 @@ impl Wallet {
 
     fn pass_leases(turn: &mut Turn, aggregator: &mut Aggregator, purses: &mut [Purse]) {
         for lease in aggregator.leases.drain(..) {
-            purses.iter_mut().filter(|it| it.member == lease.payer).for_each(|it| it.hear_lease(turn, lease.until));
+            purses
+                .iter_mut()
+                .filter(|it| it.member == lease.payer)
+                .for_each(|it| it.hear_lease(turn, lease.until));
         }
     }
 
@@ -253,7 +276,9 @@ impl Wallet {
     /// Where the handset has to listen, if anywhere. It has one receiver.
     pub fn channel(&self) -> Option<Channel> {
         let rendezvous = self.aggregators.iter().find(|it| it.is_on_rendezvous());
-        let is_trading = self.sold_at.is_some() || self.purses.iter().any(Purse::awaits_broadcast) || self.aggregators.iter().any(Aggregator::awaits_reply);
+        let is_trading = self.sold_at.is_some()
+            || self.purses.iter().any(Purse::awaits_broadcast)
+            || self.aggregators.iter().any(Aggregator::awaits_reply);
         rendezvous.map(|it| Channel::Rendezvous(it.ward)).or(is_trading.then_some(Channel::Trade))
     }
 

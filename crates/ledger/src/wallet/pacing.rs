@@ -22,7 +22,7 @@ pub struct Pacing(BTreeMap<WardId, (f32, Time)>);
 impl Pacing {
     pub fn note_reply(&mut self, now: Time, ward: WardId, mark: Congestion) {
         let (level, at) = self.0.entry(ward).or_insert((mark.share(), now));
-        let kept = (1.0 - harrow_base::knob(21, CONGESTION_GAIN)) * freshness(now, *at);
+        let kept = (1.0 - CONGESTION_GAIN) * freshness(now, *at);
         (*level, *at) = (*level * kept + mark.share() * (1.0 - kept), now);
     }
 
@@ -38,11 +38,13 @@ impl Pacing {
 
     pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
         // As the replies' marks grow old, what the relays nearby say of themselves takes over.
-        let (marked, fresh) = self.0.get(&ward).map_or((0.0, 0.0), |&(level, at)| (level, freshness(turn.now, at)));
+        let (marked, fresh) =
+            self.0.get(&ward).map_or((0.0, 0.0), |&(level, at)| (level, freshness(turn.now, at)));
         let reported = turn.carrier.path(Address::Ward(ward)).congestion.share();
         let congestion = marked * fresh + reported * (1.0 - fresh);
-        let patience = Duration::from_secs_f32(harrow_base::knob(22, PATIENCE_AT_HALF.as_secs_f32())).mul_f32(libm::powf(2.0 * congestion, harrow_base::knob(23, PATIENCE_POWER))).min(PATIENCE_MAX);
-        if turn.carrier.is_at_market() { patience.max(Duration::from_secs_f32(harrow_base::knob(24, MARKET_PATIENCE_MIN.as_secs_f32()))) } else { patience }
+        let patience =
+            PATIENCE_AT_HALF.mul_f32(libm::powf(2.0 * congestion, PATIENCE_POWER)).min(PATIENCE_MAX);
+        if turn.carrier.is_at_market() { patience.max(MARKET_PATIENCE_MIN) } else { patience }
     }
 }
 
@@ -53,7 +55,8 @@ fn freshness(now: Time, at: Time) -> f32 {
 /// When a batch whose orders came at these times leaves, if no more come.
 pub fn departure(now: Time, arrivals: impl Iterator<Item = Time>, patience: Duration) -> Time {
     let waits = arrivals.map(|at| now.since(at).as_secs_f32());
-    let (count, sum, squares) = waits.fold((0.0, 0.0, 0.0), |(n, sum, squares), it| (n + 1.0, sum + it, squares + it * it));
+    let (count, sum, squares) =
+        waits.fold((0.0, 0.0, 0.0), |(n, sum, squares), it| (n + 1.0, sum + it, squares + it * it));
     let left = patience.as_secs_f32() * patience.as_secs_f32() - squares;
     if left <= 0.0 || count == 0.0 {
         return now;

@@ -65,7 +65,8 @@ impl Receipts {
             self.addressed.insert((order, to, turn.class));
         } else if !self.unlisted.contains(&order) {
             self.unlisted.push(order);
-            let wait = place.map_or(Duration::ZERO, |place| FIRST_SLOT + SLOT * place as u32) + turn.carrier.airtime_debt().mul_f32(DEBT_SHARE);
+            let wait = place.map_or(Duration::ZERO, |place| FIRST_SLOT + SLOT * place as u32)
+                + turn.carrier.airtime_debt().mul_f32(DEBT_SHARE);
             self.list_due.get_or_insert(turn.now + wait);
         }
     }
@@ -78,7 +79,10 @@ impl Receipts {
         let (now, charter) = (turn.now, turn.charter);
         let paid = |order: &Order| {
             let tags = ReceiptTags::of(order, secret, order.payer, charter);
-            Paid { payer: order.payer, tag: if links.holds(order) { tags.with_link } else { tags.without_link } }
+            Paid {
+                payer: order.payer,
+                tag: if links.holds(order) { tags.with_link } else { tags.without_link },
+            }
         };
         for (order, to, class) in core::mem::take(&mut self.addressed) {
             turn.send(to, class, &Message::Receipt { tag: paid(&order).tag });
@@ -92,12 +96,18 @@ impl Receipts {
         self.listed.retain(|(at, order, _)| {
             !self.unlisted.contains(order) && (Some(*at) == unsent_at || now.since(*at) < REPEAT_MEMORY)
         });
-        let unsent = self.listed.iter_mut().filter(|(at, ..)| Some(*at) == unsent_at).map(|(at, ..)| *at = now).count();
+        let unsent = self
+            .listed
+            .iter_mut()
+            .filter(|(at, ..)| Some(*at) == unsent_at)
+            .map(|(at, ..)| *at = now)
+            .count();
         let fresh = self.unlisted.len().min(LIST_MAX.saturating_sub(unsent));
         self.unlisted.drain(..fresh).for_each(|order| self.listed.push_front((now, order, paid(&order))));
         self.listed.truncate((fresh + unsent + REPEATS_MAX).min(LIST_MAX));
         self.list_due = (!self.unlisted.is_empty()).then(|| turn.after_about(FIRST_SLOT));
         let paid = self.listed.iter().map(|&(.., paid)| paid).collect();
-        turn.send(Address::Broadcast(Channel::Trade), Class::Standard, &Message::Receipts { paid }).key = Some(key);
+        turn.send(Address::Broadcast(Channel::Trade), Class::Standard, &Message::Receipts { paid }).key =
+            Some(key);
     }
 }

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Channel, MemberId, SEATS, Class, WardId};
+use harrow_charter::{Address, Channel, Class, MemberId, SEATS, WardId};
 use rand::Rng;
 
 use super::Heard;
@@ -71,14 +71,7 @@ impl Till {
             drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
         }
         let (links, started_at) = (Links::load(member, disk)?, turn.now);
-        Ok(Self {
-            member,
-            is_guest,
-            drawers,
-            links,
-            started_at,
-            receipts: Receipts::default(),
-        })
+        Ok(Self { member, is_guest, drawers, links, started_at, receipts: Receipts::default() })
     }
 
     pub fn takings(&self) -> impl Iterator<Item = &Taking> {
@@ -205,9 +198,14 @@ impl Till {
     /// Shows a payer nearby the certificate of a payment that they made to this member. Says whether it did.
     pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) -> bool {
         let held = self.held(payer, seq).filter(|_| matches!(from, Address::Broadcast(_)));
-        let certificate = held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
+        let certificate =
+            held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
         let Some(certificate) = certificate else { return false };
-        turn.send(Address::Broadcast(Channel::Trade), Class::Standard, &Message::Certified { certificate, congestion: None });
+        turn.send(
+            Address::Broadcast(Channel::Trade),
+            Class::Standard,
+            &Message::Certified { certificate, congestion: None },
+        );
         true
     }
 

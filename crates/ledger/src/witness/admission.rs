@@ -4,12 +4,12 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, Time};
+use harrow_base::Time;
 use harrow_charter::{Address, Class, Congestion, MemberId, QUORUM};
 
 use super::Witness;
 use crate::message::Message;
-use crate::params::{ADMISSION_POWER, ADMISSION_POLL, ADMISSION_WAIT_MAX};
+use crate::params::{ADMISSION_POLL, ADMISSION_POWER, ADMISSION_WAIT_MAX};
 use crate::turn::Turn;
 
 const WAITING_MAX: usize = 64;
@@ -33,13 +33,19 @@ pub struct Admission {
 impl Request {
     /// How many payers wait for it.
     fn worth(&self) -> usize {
-        if let Message::Submit { submission, .. } = &self.message { submission.batch.chains().count() } else { 1 }
+        if let Message::Submit { submission, .. } = &self.message {
+            submission.batch.chains().count()
+        } else {
+            1
+        }
     }
 
     /// A later request for the same thing takes its place.
     fn subject(&self) -> (u8, Option<MemberId>) {
         match &self.message {
-            Message::Submit { submission, .. } => (0, submission.batch.orders.first().map(|order| order.payer)),
+            Message::Submit { submission, .. } => {
+                (0, submission.batch.orders.first().map(|order| order.payer))
+            }
             Message::Open { opening } => (1, Some(opening.payer)),
             Message::AskStatement { member, .. } => (2, Some(*member)),
             _ => (3, None),
@@ -49,9 +55,12 @@ impl Request {
 
 impl Witness {
     pub(super) fn request_admission(&mut self, turn: &mut Turn, from: Address, message: Message) {
-        let mut request = Request { from, message, class: turn.class, congestion: turn.congestion, since: turn.now };
+        let mut request =
+            Request { from, message, class: turn.class, congestion: turn.congestion, since: turn.now };
         let waiting = &mut self.admission.waiting;
-        if let Some(place) = waiting.iter().position(|it| (it.subject(), it.from) == (request.subject(), from)) {
+        if let Some(place) =
+            waiting.iter().position(|it| (it.subject(), it.from) == (request.subject(), from))
+        {
             request.since = waiting.remove(place).since;
         } else if waiting.len() == WAITING_MAX {
             waiting.remove(0);
@@ -69,14 +78,16 @@ impl Witness {
         let own = congestions[self.seat];
         congestions.sort();
         let congestion = own.max(congestions[QUORUM - 1]).share();
-        let gap = Duration::from_secs_f32(harrow_base::knob(32, ADMISSION_WAIT_MAX.as_secs_f32())).mul_f32(libm::powf(congestion, harrow_base::knob(28, ADMISSION_POWER)));
+        let gap = ADMISSION_WAIT_MAX.mul_f32(libm::powf(congestion, ADMISSION_POWER));
         let has_room = now.since(self.admission.admitted_at) >= gap;
         // Each payer's wait counts, so nothing is passed over for ever.
-        let claim = |it: &Request| (it.class == Class::Expedited, (now.since(it.since) + ADMISSION_POLL) * it.worth() as u32);
-        let best = (0..self.admission.waiting.len()).max_by_key(|&place| claim(&self.admission.waiting[place]));
+        let claim = |it: &Request| {
+            (it.class == Class::Expedited, (now.since(it.since) + ADMISSION_POLL) * it.worth() as u32)
+        };
+        let best =
+            (0..self.admission.waiting.len()).max_by_key(|&place| claim(&self.admission.waiting[place]));
         if let Some(place) = best.filter(|_| has_room) {
-            let Request { from, message, class, congestion, since } = self.admission.waiting.remove(place);
-            harrow_base::count("admission wait", 0, now.since(since).as_secs_f64());
+            let Request { from, message, class, congestion, .. } = self.admission.waiting.remove(place);
             (turn.class, turn.congestion, self.admission.admitted_at) = (class, congestion, now);
             self.handle_member(turn, from, message);
         }

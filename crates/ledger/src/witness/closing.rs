@@ -5,7 +5,7 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::{QUORUM, Class, WardId};
+use harrow_charter::{Class, QUORUM, WardId};
 
 use super::Witness;
 use crate::message::{Message, Trip};

@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{SEATS, Class};
+use harrow_charter::{Class, SEATS};
 
 use super::Witness;
 use crate::message::Message;

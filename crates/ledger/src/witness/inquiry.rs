@@ -65,7 +65,14 @@ impl Witness {
     }
 
     /// A split may need all seven reports, but five are not kept waiting for a seat that may be off.
-    pub(super) fn pass_inquiry(&self, turn: &mut Turn, opening: Opening, asker: Address, trip: Trip, reports: Option<Reports>) {
+    pub(super) fn pass_inquiry(
+        &self,
+        turn: &mut Turn,
+        opening: Opening,
+        asker: Address,
+        trip: Trip,
+        reports: Option<Reports>,
+    ) {
         let has_quorum = reports.as_ref().is_some_and(|reports| reports.by_seat.len() >= QUORUM);
         // Seats that seem to be down are dear to look for, so that waits until the asker has had to ask again.
         let is_worth_it =

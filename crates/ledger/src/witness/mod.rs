@@ -24,9 +24,10 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, RelayId, SEATS, Class, WardId};
+use harrow_charter::{Address, Class, RelayId, SEATS, WardId};
 
 use self::allowance::Allowances;
+use self::batches::Batches;
 use self::books::Books;
 use self::catch_up::CatchUp;
 use self::closing::Closer;
@@ -36,7 +37,6 @@ use self::nudges::Nudges;
 use self::summaries::Summaries;
 use self::trips::Trips;
 use self::voting::Waiting;
-use self::batches::Batches;
 use crate::message::{LOG_END, Message, Position, Token, Trip, is_device};
 use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
 
@@ -143,7 +143,9 @@ impl Witness {
         }
         self.handle_counterpart(turn, from, message);
         if is_device(from) {
-            if self.allowances.draw(turn.now, from.handset().map_or(from, Address::Handset)) || self.draw_on_payer(turn, message) {
+            if self.allowances.draw(turn.now, from.handset().map_or(from, Address::Handset))
+                || self.draw_on_payer(turn, message)
+            {
                 match message {
                     Message::Submit { .. } | Message::Open { .. } | Message::AskStatement { .. } => {
                         self.request_admission(turn, from, message.clone());
@@ -160,9 +162,12 @@ impl Witness {
 
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
-            Message::Submit { submission, retry_lap } => self.hear_submission(turn, submission, from, retry_lap),
+            Message::Submit { submission, retry_lap } => {
+                self.hear_submission(turn, submission, from, retry_lap)
+            }
             Message::Missed { payer, seq } => {
-                let key = self.books.settling(payer, seq).next().filter(|_| seq < self.books.account(payer).next);
+                let key =
+                    self.books.settling(payer, seq).next().filter(|_| seq < self.books.account(payer).next);
                 let key = key.filter(|&key| self.answered.is_first(turn.now, key, from));
                 self.tell(turn, from, key.into_iter().collect(), &[]);
             }
@@ -233,7 +238,10 @@ impl Witness {
             Message::Token { token, .. } if peer.is_some() => self.overhear_token(turn, peer, &token),
             Message::Batch { submission, aggregator, token } => {
                 self.hear_batch(turn, submission, aggregator);
-                token.iter().filter(|_| peer.is_some()).for_each(|token| self.overhear_token(turn, peer, token));
+                token
+                    .iter()
+                    .filter(|_| peer.is_some())
+                    .for_each(|token| self.overhear_token(turn, peer, token));
             }
             Message::Votes { batch, tally, .. } => self.hear_tally(turn, batch, tally),
             Message::Certified { certificate, .. } => _ = self.learn(turn, Record::Certificate(certificate)),
@@ -269,7 +277,9 @@ impl Witness {
                 let errand = statements::Errand { asker, trip: past_them(trip), redrafts, is_urgent };
                 self.pass_statement(turn, statement, errand);
             }
-            (Message::Compare { question, .. }, Some(peer)) => self.hear_stranded_question(turn, peer, question.of),
+            (Message::Compare { question, .. }, Some(peer)) => {
+                self.hear_stranded_question(turn, peer, question.of)
+            }
             _ => {}
         }
     }
@@ -337,7 +347,9 @@ impl Witness {
             return false;
         }
         let own = match &record {
-            Record::Certificate(certificate) if certificate.batch.ward == self.ward => Some(certificate.clone()),
+            Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
+                Some(certificate.clone())
+            }
             _ => None,
         };
         self.books.enter(key, record, turn.charter, &mut turn.effects.writes);

@@ -6,7 +6,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, SEATS, Class};
+use harrow_charter::{Address, Class, MemberId, SEATS};
 
 use super::Witness;
 use crate::message::Message;

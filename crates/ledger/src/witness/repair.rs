@@ -60,7 +60,11 @@ impl Witness {
                 },
                 Err(Objection::Funds) => {
                     let mut latest = self.books.latest_takings(payer).map(|key| key.hash[0]);
-                    want.accounts.push((payer, next, Reference(core::array::from_fn(|_| latest.next().unwrap_or(0)))));
+                    want.accounts.push((
+                        payer,
+                        next,
+                        Reference(core::array::from_fn(|_| latest.next().unwrap_or(0))),
+                    ));
                 }
                 _ => {}
             }
@@ -70,7 +74,11 @@ impl Witness {
 
     pub(super) fn supply(&self, turn: &mut Turn, peer: Seat, want: &Want) {
         if let Some(known) = want.batch.and_then(|batch| self.batches.get(batch)) {
-            let message = Message::Batch { submission: known.submission.clone(), aggregator: known.aggregator, token: None };
+            let message = Message::Batch {
+                submission: known.submission.clone(),
+                aggregator: known.aggregator,
+                token: None,
+            };
             turn.send(self.address_of(peer), Class::Expedited, &message);
         }
         let mut keys = BTreeSet::new();

@@ -2,7 +2,7 @@
 //! the signing starts again.
 
 use harrow_base::Time;
-use harrow_charter::{Address, MemberId, QUORUM, Class};
+use harrow_charter::{Address, Class, MemberId, QUORUM};
 
 use super::Witness;
 use crate::message::{Message, Trip};
@@ -97,7 +97,12 @@ impl Witness {
         }
         errand.trip = errand.trip.past(self.seat);
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
-        if self.trips.is_ahead(turn.now, subject(member, challenge), errand.trip, signatures * 8 + errand.trip.visited.count()) {
+        if self.trips.is_ahead(
+            turn.now,
+            subject(member, challenge),
+            errand.trip,
+            signatures * 8 + errand.trip.visited.count(),
+        ) {
             self.pass_statement(turn, statement, errand);
         }
     }

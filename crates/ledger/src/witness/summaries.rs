@@ -8,7 +8,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, Class, WardId};
+use harrow_charter::{Address, Class, MemberId, WardId};
 use rand::Rng;
 
 use super::Witness;
@@ -95,11 +95,7 @@ impl Witness {
                 if self.is_awake() && members.len() <= BATCH_MAX && from == self.counterpart(turn, asker) =>
             {
                 let paid = self.paid(members);
-                turn.send(
-                    from,
-                    Class::Bulk,
-                    &Message::Paid { ward: asker, payer: self.ward, nonce, paid },
-                );
+                turn.send(from, Class::Bulk, &Message::Paid { ward: asker, payer: self.ward, nonce, paid });
             }
             Message::Paid { payer, nonce, ref paid, .. } if from == self.counterpart(turn, payer) => {
                 self.note_paid(turn, payer, nonce, paid.clone());

@@ -37,7 +37,9 @@ impl Trips {
 
     pub fn progress(&self, now: Time, subject: Reference, trip: Trip) -> Option<usize> {
         let mut recent = self.0.iter().filter(|(.., at)| now.since(*at) < TRIP_MEMORY);
-        recent.find(|&&(other, lap, ..)| (other, lap) == (subject, trip.lap)).map(|&(.., progress, _)| progress)
+        recent
+            .find(|&&(other, lap, ..)| (other, lap) == (subject, trip.lap))
+            .map(|&(.., progress, _)| progress)
     }
 
     pub fn was_seen_since(&self, subject: Reference, since: Time) -> bool {
@@ -53,8 +55,9 @@ impl Witness {
 
     /// The seats left that are not known to be down or waking.
     pub(super) fn ready_peers(&self, turn: &Turn, visited: Seats) -> Seats {
-        let is_ready =
-            |&seat: &Seat| !turn.carrier.seems_down(self.seats[seat]) && !self.catch_up.is_waking(turn.now, seat);
+        let is_ready = |&seat: &Seat| {
+            !turn.carrier.seems_down(self.seats[seat]) && !self.catch_up.is_waking(turn.now, seat)
+        };
         visited.with(self.seat).others().iter().filter(is_ready).collect()
     }
 
@@ -67,8 +70,11 @@ impl Witness {
     /// date, so they are tried too if it cannot do without them.
     pub(super) fn next_stop(&self, turn: &Turn, trip: Trip, needed: usize) -> Option<Address> {
         let (ready, left) = (self.ready_peers(turn, trip.visited), trip.visited.with(self.seat).others());
-        let seats = [self.preferred_peers(turn, trip), ready].into_iter().find(|it| it.count() > 0).unwrap_or(left);
-        (1..=left.count()).contains(&needed).then_some(Address::AnySeat { ward: self.ward, seats: seats.bits() })
+        let seats =
+            [self.preferred_peers(turn, trip), ready].into_iter().find(|it| it.count() > 0).unwrap_or(left);
+        (1..=left.count())
+            .contains(&needed)
+            .then_some(Address::AnySeat { ward: self.ward, seats: seats.bits() })
     }
 
     /// The peer that is nearest, leaving some out. A little chance keeps one bad peer from being asked every time.

@@ -20,6 +20,8 @@ use crate::turn::Turn;
 
 /// A batch or a token that comes within this of the last news of that batch is a duplicate, and not a retry.
 const DUPLICATE_WINDOW: Duration = Duration::from_secs(8);
+/// A witness that is behind on more of a batch's accounts than this abstains, if the ward can spare it.
+const BEHIND_ACCOUNTS_MAX: usize = 2;
 const WAITING_MAX: usize = 32;
 
 /// A token that waits here for the batch, or for records that the vote needs.
@@ -35,21 +37,37 @@ pub struct Waiting {
 }
 
 impl Witness {
-    pub(super) fn hear_submission(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address, retry_lap: Option<u8>) {
+    pub(super) fn hear_submission(
+        &mut self,
+        turn: &mut Turn,
+        submission: Submission,
+        aggregator: Address,
+        retry_lap: Option<u8>,
+    ) {
         let batch = submission.batch.reference();
-        harrow_base::trace!("arrived w{} {:?} seat {}", self.ward.0, batch, self.seat);
         if !self.hear_batch(turn, submission, aggregator) {
             turn.send(aggregator, Class::Expedited, &Message::Spoiled { batch });
-        } else if self.trips.was_seen_since(batch, turn.now - DUPLICATE_WINDOW) || self.answer_settled(turn, batch) {
+        } else if self.trips.was_seen_since(batch, turn.now - DUPLICATE_WINDOW)
+            || self.answer_settled(turn, batch)
+        {
         } else {
             let mut trip = self.begin_trip(turn, false);
             trip.lap = retry_lap.map_or(trip.lap, |lap| lap % Trip::RETRY_LAPS);
-            self.hear_token(turn, None, Token { batch, trip, is_from_waking: false, tally: Tally::default() });
+            self.hear_token(
+                turn,
+                None,
+                Token { batch, trip, is_from_waking: false, tally: Tally::default() },
+            );
         }
     }
 
     /// Says whether the batch is genuine.
-    pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, aggregator: Address) -> bool {
+    pub(super) fn hear_batch(
+        &mut self,
+        turn: &mut Turn,
+        submission: Submission,
+        aggregator: Address,
+    ) -> bool {
         let batch = submission.batch.reference();
         if let Some(known) = self.batches.get_mut(batch).filter(|known| known.submission == submission) {
             known.aggregator = aggregator;
@@ -87,7 +105,8 @@ impl Witness {
             Some((_, at)) if turn.now.since(at) < DUPLICATE_WINDOW => {}
             Some((tally, _)) => self.reply(turn, aggregator, batch, tally),
             None if orders.iter().all(|order| self.books.can_show_settled(order)) => {
-                let keys = orders.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
+                let keys =
+                    orders.iter().filter_map(|order| self.books.settling(order.payer, order.seq).next());
                 self.tell(turn, aggregator, keys.take(1).collect(), &[batch]);
             }
             None => return false,
@@ -99,12 +118,25 @@ impl Witness {
         self.overhear_token(turn, from, &token);
         self.waiting.retain(|it| it.token.batch != token.batch || it.token.trip.lap != token.trip.lap);
         let (congestion, until) = (turn.congestion, turn.now + REPEAT_WAIT);
-        self.vote(turn, Waiting { token, from, congestion, until, has_asked_for_batch: false, has_asked_for_records: false, abstains: false });
+        self.vote(
+            turn,
+            Waiting {
+                token,
+                from,
+                congestion,
+                until,
+                has_asked_for_batch: false,
+                has_asked_for_records: false,
+                abstains: false,
+            },
+        );
     }
 
     pub(super) fn overhear_token(&mut self, turn: &Turn, from: Option<Seat>, token: &Token) {
         self.trips.is_ahead(turn.now, token.batch, token.trip, token.trip.visited.count());
-        if let Some(peer) = from.filter(|&peer| token.is_from_waking || self.catch_up.is_waking(turn.now, peer)) {
+        if let Some(peer) =
+            from.filter(|&peer| token.is_from_waking || self.catch_up.is_waking(turn.now, peer))
+        {
             self.catch_up.note_waking(turn, peer, token.is_from_waking);
         }
     }
@@ -116,9 +148,9 @@ impl Witness {
 
     fn vote(&mut self, turn: &mut Turn, mut waiting: Waiting) {
         let Token { batch, trip, .. } = waiting.token;
-        let is_outrun = self.trips.progress(turn.now, batch, trip).is_some_and(|it| it > trip.visited.count());
+        let is_outrun =
+            self.trips.progress(turn.now, batch, trip).is_some_and(|it| it > trip.visited.count());
         if is_outrun || self.answer_certified(turn, batch) {
-            harrow_base::count("token dropped", u32::from(is_outrun), 0.0);
             return;
         }
         let known = self.batches.get(batch).map(|known| known.submission.clone());
@@ -131,11 +163,13 @@ impl Witness {
         }
         let Waiting { mut token, congestion, abstains, from, .. } = waiting;
         if let Some(submission) = known.as_ref().filter(|_| !abstains) {
-            if !token.tally.votes.is_empty() && !token.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
+            if !token.tally.votes.is_empty()
+                && !token.tally.is_genuine(&submission.batch, turn.charter, turn.verifier)
+            {
                 token.tally = Tally::default();
             }
             self.cast_vote(turn, submission, &mut token.tally);
-        } else { harrow_base::count("passed without batch", 0, 0.0); }
+        }
         token.trip = token.trip.past(self.seat);
         token.is_from_waking = abstains || !self.is_awake() && !self.is_lying();
         self.trips.is_ahead(turn.now, batch, token.trip, token.trip.visited.count());
@@ -148,7 +182,8 @@ impl Witness {
     }
 
     fn answer_certified(&mut self, turn: &mut Turn, batch: Reference) -> bool {
-        self.batches.get(batch).is_some_and(|known| known.certified.is_some()) && self.answer_settled(turn, batch)
+        self.batches.get(batch).is_some_and(|known| known.certified.is_some())
+            && self.answer_settled(turn, batch)
     }
 
     fn cast_vote(&mut self, turn: &mut Turn, submission: &Submission, tally: &mut Tally) {
@@ -160,7 +195,6 @@ impl Witness {
         } else {
             return;
         };
-        for o in objections.values() { harrow_base::count("objection", *o as u32, 0.0); }
         tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
         submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
     }
@@ -169,7 +203,9 @@ impl Witness {
     fn must_wait(&mut self, turn: &mut Turn, submission: Option<&Submission>, waiting: &mut Waiting) -> bool {
         let want = match submission {
             _ if !self.is_awake() || self.is_lying() && submission.is_some() => return false,
-            None if turn.now < waiting.until || waiting.has_asked_for_batch => return turn.now < waiting.until,
+            None if turn.now < waiting.until || waiting.has_asked_for_batch => {
+                return turn.now < waiting.until;
+            }
             None => {
                 waiting.has_asked_for_batch = true;
                 Want { batch: Some(waiting.token.batch), ..Want::default() }
@@ -178,17 +214,22 @@ impl Witness {
                 let want = self.lacking_for(turn, submission, &waiting.token.tally);
                 if want.accounts.is_empty() {
                     return false;
-                } else if !waiting.has_asked_for_records && want.accounts.len() as f32 > harrow_base::knob(27, 2.0) && self.can_be_spared(turn, &waiting.token) {
+                } else if !waiting.has_asked_for_records
+                    && want.accounts.len() > BEHIND_ACCOUNTS_MAX
+                    && self.can_be_spared(turn, &waiting.token)
+                {
                     // It is far behind. It catches up at leisure, and tells the others to leave it out for a while.
-                    if let Some(to) = waiting.from.map(|peer| self.address_of(peer)).or(self.next_stop(turn, waiting.token.trip, 1)) {
+                    if let Some(to) = waiting.from.map(|peer| self.address_of(peer)).or(self.next_stop(
+                        turn,
+                        waiting.token.trip,
+                        1,
+                    )) {
                         turn.send(to, Class::Standard, &Message::Want { ward: self.ward, want });
                     }
-                    harrow_base::count("abstained", 0, 0.0);
                     waiting.abstains = true;
                     return false;
                 } else if core::mem::replace(&mut waiting.has_asked_for_records, true) {
                     if turn.now >= waiting.until {
-                        harrow_base::count("fetch timed out", 0, 0.0);
                         self.catch_up.suspect_gap(turn);
                     }
                     return turn.now < waiting.until;
@@ -196,7 +237,6 @@ impl Witness {
                 want
             }
         };
-        harrow_base::count("want batch/records", u32::from(want.batch.is_none()) + u32::from(!want.uncertified.is_empty()), 0.0);
         let anyone = || self.next_stop(turn, waiting.token.trip, 1);
         let Some(to) = waiting.from.map(|peer| self.address_of(peer)).or_else(anyone) else { return false };
         turn.send(to, Class::Expedited, &Message::Want { ward: self.ward, want }).deadline = Some(FETCH_WAIT);
@@ -217,12 +257,15 @@ impl Witness {
             _ => trip.visited.others().count(),
         };
         // A seat that could not get the batch cannot reply either, so it passes the token on in any case.
-        let needed = if orders.is_empty() { Some(1) } else { lacking.into_iter().filter(|&it| it <= left).max() };
+        let needed =
+            if orders.is_empty() { Some(1) } else { lacking.into_iter().filter(|&it| it <= left).max() };
         match needed.and_then(|needed| self.next_stop(turn, trip, needed)) {
             Some(to) => {
                 let congestion = turn.congestion;
                 let message = match self.batches.get(batch).filter(|_| is_first).cloned() {
-                    Some(Known { submission, aggregator, .. }) => Message::Batch { submission, aggregator, token: Some(token) },
+                    Some(Known { submission, aggregator, .. }) => {
+                        Message::Batch { submission, aggregator, token: Some(token) }
+                    }
                     None => Message::Token { ward: self.ward, token },
                 };
                 let parcel = turn.send(to, Class::Expedited, &message);
@@ -239,12 +282,11 @@ impl Witness {
         if tally.votes.len() >= QUORUM || tally.votes.values().any(|objections| !objections.is_empty()) {
             self.reply(turn, known.aggregator, batch, tally.clone());
             self.hear_tally(turn, batch, tally);
-        } else { harrow_base::count("ran out of seats", 0, 0.0); }
+        }
     }
 
     fn reply(&self, turn: &mut Turn, aggregator: Address, batch: Reference, tally: Tally) {
         let (ward, congestion) = (self.ward, turn.congestion);
-        harrow_base::trace!("voted w{} {:?} seat {} votes {}", self.ward.0, batch, self.seat, tally.votes.len());
         let parcel = turn.send(aggregator, Class::Expedited, &Message::Votes { ward, batch, tally });
         (parcel.congestion, parcel.copy_to) = (congestion, Some(ward));
     }

@@ -96,8 +96,17 @@ struct State {
 impl State {
     fn ask(&mut self, request: &Message, charter: &Charter) -> Vec<Message> {
         let (mut effects, dice) = (Effects::default(), &mut Dice::seed_from_u64(0));
-        let turn =
-            &mut Turn { now: NOW, date: NOW, class: Class::Expedited, congestion: Congestion(0), charter, verifier: &Ideal, carrier: &Ideal, dice, effects: &mut effects };
+        let turn = &mut Turn {
+            now: NOW,
+            date: NOW,
+            class: Class::Expedited,
+            congestion: Congestion(0),
+            charter,
+            verifier: &Ideal,
+            carrier: &Ideal,
+            dice,
+            effects: &mut effects,
+        };
         let (ward, secret) = (charter.member(ANN).ward, relay_secret(charter.witnesses(ANN)[0]));
         let mut witness = Witness::new(turn, ward, 0, secret, &self.disk, Start::Founding).unwrap();
         witness.handle_message(turn, handset(ANN), request);

@@ -176,8 +176,9 @@ fn a_vote_in_a_chain_locks_its_number_once_the_one_before_is_settled() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     let first = order(ANN, 0, BEN, 1);
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() >= 4));
+    exchange.lose(
+        |_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() >= 4),
+    );
     let submission = chain(&exchange, &[first, order(ANN, 1, BEN, 100)]);
     exchange.submit(handset(ANN), exchange.witnesses(ANN)[0], submission);
     exchange.wait_s(30);

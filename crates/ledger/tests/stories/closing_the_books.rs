@@ -3,7 +3,9 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books};
 use harrow_ledger::message::{Message, Token};
-use harrow_ledger::papers::{Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission, Tally};
+use harrow_ledger::papers::{
+    Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission, Tally,
+};
 use harrow_ledger::rules::Objection;
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::Waiting;
@@ -332,7 +334,9 @@ fn a_chain_whose_first_order_lost_a_number_that_is_now_closed_cannot_be_used_to_
         exchange.submit(handset(ANN), witnesses[place], submission.clone());
         exchange.wait_s(30);
         let vote = exchange.said.iter().find_map(|(.., message)| match message {
-            Message::Batch { token: Some(Token { tally, .. }), .. } | Message::Votes { tally, .. } => Some(tally),
+            Message::Batch { token: Some(Token { tally, .. }), .. } | Message::Votes { tally, .. } => {
+                Some(tally)
+            }
             _ => None,
         });
         let vote = vote.unwrap();

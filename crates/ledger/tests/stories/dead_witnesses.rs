@@ -67,7 +67,8 @@ fn inquire_without(exchange: &mut Exchange, seats: [usize; 2]) {
     let deaf = seats.map(|seat| exchange.witnesses(ANN)[seat]);
     let paused = deaf.map(|node| exchange.pause(node));
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
-    exchange.wait_until_said(|it| matches!(it, Message::Submit { submission, .. } if submission.batch.round > 0));
+    exchange
+        .wait_until_said(|it| matches!(it, Message::Submit { submission, .. } if submission.batch.round > 0));
     paused.into_iter().for_each(|paused| exchange.resume(paused));
 }
 

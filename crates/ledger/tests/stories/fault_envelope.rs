@@ -69,10 +69,9 @@ fn is_talked_into(mut exchange: Exchange, claimed: Order, paper: Submission) -> 
         exchange.say(exchange.witnesses(ANN)[0], handset(ANN), message);
     }
     exchange.wait_s(5);
-    exchange
-        .said
-        .iter()
-        .any(|(.., it)| matches!(it, Message::Submit { submission, .. } if submission.batch.orders == [claimed]))
+    exchange.said.iter().any(
+        |(.., it)| matches!(it, Message::Submit { submission, .. } if submission.batch.orders == [claimed]),
+    )
 }
 
 #[test]

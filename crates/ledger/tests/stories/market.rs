@@ -69,8 +69,9 @@ fn two_aggregators_who_find_each_other_on_one_channel_send_one_batch() {
     let mut exchange = market();
     exchange.lose(|_, _, message| is_on_rendezvous(message));
     let mut requests = pay_in_turn(&mut exchange, &[ANN, BEN], 4);
-    let has_acked =
-        |payer| exchange.said.iter().any(|it| it.0 == handset(payer) && matches!(it.2, Message::Taken { .. }));
+    let has_acked = |payer| {
+        exchange.said.iter().any(|it| it.0 == handset(payer) && matches!(it.2, Message::Taken { .. }))
+    };
     assert!(has_acked(ANN) && has_acked(BEN));
 
     exchange.heal();

@@ -60,7 +60,8 @@ impl Exchange {
     /// Those of a ward's seats that are running, lowest relay first. Bit `s` of `wanted` stands for seat `s`.
     fn running_seats(&self, ward: WardId, wanted: u8) -> Vec<Address> {
         let seats = self.charter.ward(ward).seats.map(Address::Relay);
-        let is_wanted = |node| seats.iter().position(|&it| it == node).is_some_and(|it| wanted >> it & 1 == 1);
+        let is_wanted =
+            |node| seats.iter().position(|&it| it == node).is_some_and(|it| wanted >> it & 1 == 1);
         self.running.keys().copied().filter(|&node| is_wanted(node)).collect()
     }
 
@@ -93,7 +94,9 @@ impl Exchange {
         };
         let is_broadcast = matches!(to, Address::Broadcast(_));
         self.with_machine(from, |machine, turn| match (machine, key) {
-            (Machine::Witness(witness), _) if recipients.is_empty() => witness.handle_stranded(turn, to, &message),
+            (Machine::Witness(witness), _) if recipients.is_empty() => {
+                witness.handle_stranded(turn, to, &message)
+            }
             (Machine::Wallet(wallet), Some(key)) if is_broadcast => wallet.handle_sent(turn, key),
             _ => {}
         });
@@ -108,7 +111,9 @@ impl Exchange {
         }
         for node in copy_to.map_or(Vec::new(), |ward| self.running_seats(ward, u8::MAX)) {
             if node != from && !(self.is_lost)(from, node, &message) {
-                self.with_machine(node, |machine, turn| machine.witness().handle_overheard(turn, from, &message));
+                self.with_machine(node, |machine, turn| {
+                    machine.witness().handle_overheard(turn, from, &message)
+                });
             }
         }
     }

@@ -12,8 +12,9 @@ use crate::exchange::*;
 pub fn with_an_open_vote() -> (Exchange, Address) {
     let mut exchange = Exchange::new();
     let first = exchange.witnesses(ANN)[0];
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() == 4));
+    exchange.lose(
+        |_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() == 4),
+    );
     exchange.pay(ANN, BEN, 100);
     exchange.switch_off(handset(ANN));
     exchange.wait_s(5);
@@ -63,8 +64,9 @@ fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
 #[test]
 fn a_ward_comes_back_after_all_seven_lost_power_in_mid_vote() {
     let mut exchange = Exchange::new();
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() == 3));
+    exchange.lose(
+        |_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() == 3),
+    );
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(1);
     let witnesses = exchange.witnesses(ANN);

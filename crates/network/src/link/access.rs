@@ -54,8 +54,10 @@ impl Access {
         if is_clear {
             (self.clear_senses, self.next_sense) = (self.clear_senses + 1, now + SENSE_GAP);
         } else {
-            self.window = self.window.mul_f32(WINDOW_GROWTH).min(if is_expedited { SENSE_GAP } else { WINDOW_MAX });
-            (self.clear_senses, self.next_sense) = (0, now + self.window.mul_f32(dice.random_range(0.3..1.3)));
+            self.window =
+                self.window.mul_f32(WINDOW_GROWTH).min(if is_expedited { SENSE_GAP } else { WINDOW_MAX });
+            (self.clear_senses, self.next_sense) =
+                (0, now + self.window.mul_f32(dice.random_range(0.3..1.3)));
         }
     }
 

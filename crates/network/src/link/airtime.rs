@@ -5,7 +5,7 @@
 
 use harrow_base::radio::Band;
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::Class;
+use harrow_charter::parcel::Class;
 
 use super::duty::Duty;
 use crate::params::{ACK_RESERVE, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
@@ -56,8 +56,7 @@ impl Airtime {
             return ACK_RESERVE;
         }
         let share = (self.expedited_pace * self.kept(now) / RESERVE_FULL_PACE).min(1.0);
-        let max = Duration::from_secs_f32(harrow_base::knob(1, RESERVE_MAX.as_secs_f32()));
-        (RESERVE_MIN + (max - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.8))
+        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.8))
     }
 
     /// How long it takes, at the least, to earn this much more.

@@ -2,7 +2,8 @@
 //! rest are the wards' rendezvous channels. A narrower band shares them.
 
 use harrow_base::Dice;
-use harrow_charter::{Channel, SiteId};
+use harrow_charter::parcel::Channel;
+use harrow_charter::{HandsetId, SiteId};
 use rand::Rng;
 
 use crate::Atlas;
@@ -21,7 +22,7 @@ const CHATTER_HEARD_DB: f32 = -5.0;
 /// talk on the trade channel, where they cannot drown those.
 const LOOKOUT_ONE_IN: u32 = 4;
 
-pub fn is_lookout(handset: harrow_charter::HandsetId) -> bool {
+pub fn is_lookout(handset: HandsetId) -> bool {
     handset.0 % LOOKOUT_ONE_IN == LOOKOUT_ONE_IN - 1
 }
 

@@ -26,7 +26,10 @@ const ACK_CHANCE_MIN: f32 = 0.5;
 pub enum Radios {
     /// It hears every channel and spreading factor.
     Relay,
-    Crowd { listeners: f32, listens: SpreadingFactor },
+    Crowd {
+        listeners: f32,
+        listens: SpreadingFactor,
+    },
 }
 
 impl Radios {
@@ -53,7 +56,7 @@ impl Radios {
     pub fn idle_price(self) -> f32 {
         match self {
             Self::Relay => 1.0,
-            Self::Crowd { listeners, .. } => harrow_base::knob(0, HANDSET_PRICE) * (1.0 + 10.0 / listeners),
+            Self::Crowd { listeners, .. } => HANDSET_PRICE * (1.0 + 10.0 / listeners),
         }
     }
 }
@@ -85,7 +88,14 @@ impl Hop {
             .min_by(|one, other| cost(one).total_cmp(&cost(other)))
     }
 
-    pub fn at(sf: SpreadingFactor, band: &Band, from: Radios, to: Radios, out_db: f32, back_db: f32) -> Option<Self> {
+    pub fn at(
+        sf: SpreadingFactor,
+        band: &Band,
+        from: Radios,
+        to: Radios,
+        out_db: f32,
+        back_db: f32,
+    ) -> Option<Self> {
         let seconds = |sf, bytes| band.time_on_air(sf, bytes).as_secs_f32();
         let chance = to.chance(band, out_db, sf);
         let ack_sf = if from == Radios::Relay && to != Radios::Relay {
@@ -100,7 +110,8 @@ impl Hop {
             return None;
         }
         let tries = 1.0 / (chance * ack_chance);
-        let first_ack_s = if ack_sf == SpreadingFactor::Sf7 { RIDING_ACK_S } else { seconds(ack_sf, ACK_BYTES) };
+        let first_ack_s =
+            if ack_sf == SpreadingFactor::Sf7 { RIDING_ACK_S } else { seconds(ack_sf, ACK_BYTES) };
         let election_s = if to == Radios::Relay { 0.0 } else { ELECTION_S };
         Some(Self {
             sf,
@@ -114,11 +125,14 @@ impl Hop {
     }
 
     pub fn cost(&self, sender_price: f32, receiver_price: f32, delay_price: f32) -> f32 {
-        self.sender_s * sender_price + self.receiver_s * receiver_price + self.delay_s * delay_price + self.risk_s * sender_price.max(receiver_price).max(1.0)
+        self.sender_s * sender_price
+            + self.receiver_s * receiver_price
+            + self.delay_s * delay_price
+            + self.risk_s * sender_price.max(receiver_price).max(1.0)
     }
 }
 
 /// For a hop on which one try is heard and acknowledged with this chance.
 pub fn risk_s(chance: f32) -> f32 {
-    harrow_base::knob(13, FAILURE_S) * libm::powf(1.0 - chance, crate::params::QUICK_TRIES as f32) + harrow_base::knob(14, HOP_S)
+    FAILURE_S * libm::powf(1.0 - chance, crate::params::QUICK_TRIES as f32) + HOP_S
 }

@@ -43,13 +43,21 @@ pub struct Locator {
 
 impl Locator {
     /// The spot where the handset now thinks that it is.
-    pub fn note_frame(&mut self, atlas: &Atlas, now: Time, (site, home): (SiteId, SiteId), from: SiteId, heard: &Heard) -> SiteId {
+    pub fn note_frame(
+        &mut self,
+        atlas: &Atlas,
+        now: Time,
+        (site, home): (SiteId, SiteId),
+        from: SiteId,
+        heard: &Heard,
+    ) -> SiteId {
         if self.samples.front().is_some_and(|last| now.since(last.at) < SAMPLE_GAP) {
             return site;
         }
         let is_faint = heard.snr_db < heard.tuning.sf.snr_floor_db() + atlas.band().fading_db;
         let sample = Sample { at: now, from, snr_db: heard.snr_db, is_faint };
-        self.doubt = if sample.penalty(atlas, site) > SURPRISE { SAMPLES_MAX } else { self.doubt.saturating_sub(1) };
+        self.doubt =
+            if sample.penalty(atlas, site) > SURPRISE { SAMPLES_MAX } else { self.doubt.saturating_sub(1) };
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front(sample);
         if self.doubt == 0 {
@@ -61,18 +69,25 @@ impl Locator {
             *weight = trust * libm::powf(KEPT, age as f32 + now.since(it.at).div_duration_f32(SAMPLE_SPAN));
         }
         let misfit = |spot: SiteId| {
-            let priors = [(spot == site, PRIORS.0), (spot == home, PRIORS.1), (atlas.is_market(spot), PRIORS.2)];
-            let penalty: f32 = self.samples.iter().zip(weights).map(|(it, weight)| weight * it.penalty(atlas, spot)).sum();
+            let priors =
+                [(spot == site, PRIORS.0), (spot == home, PRIORS.1), (atlas.is_market(spot), PRIORS.2)];
+            let penalty: f32 =
+                self.samples.iter().zip(weights).map(|(it, weight)| weight * it.penalty(atlas, spot)).sum();
             (penalty - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(), spot)
         };
-        atlas.spots().map(misfit).min_by(|one, other| one.0.total_cmp(&other.0)).map_or(site, |(_, spot)| spot)
+        atlas
+            .spots()
+            .map(misfit)
+            .min_by(|one, other| one.0.total_cmp(&other.0))
+            .map_or(site, |(_, spot)| spot)
     }
 }
 
 impl Sample {
     fn penalty(&self, atlas: &Atlas, spot: SiteId) -> f32 {
         let excess_db = self.snr_db - atlas.snr_db(self.from, spot);
-        let excess_db = if self.is_faint && excess_db > 0.0 { (excess_db - DEVIATION_DB).max(0.0) } else { excess_db };
+        let excess_db =
+            if self.is_faint && excess_db > 0.0 { (excess_db - DEVIATION_DB).max(0.0) } else { excess_db };
         (excess_db * excess_db / (2.0 * DEVIATION_DB * DEVIATION_DB)).min(PENALTY_MAX)
     }
 }

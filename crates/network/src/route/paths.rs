@@ -7,7 +7,8 @@ use core::cmp::Reverse;
 
 use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{Class, SiteId};
+use harrow_charter::SiteId;
+use harrow_charter::parcel::Class;
 
 use super::view::View;
 use crate::Atlas;
@@ -24,6 +25,10 @@ const ANSWER_S: f32 = 0.15;
 const RETURN_COST_S: f32 = 0.6;
 /// What a hop to a higher rank costs besides. Prices alone are never worth one, and only a way that is cut is.
 const UPHILL_COST_S: f32 = 5.0;
+/// An expedited packet goes ahead of the others, so its price depends mostly on its own class.
+const CONGESTION_WEIGHT: f32 = 1.3;
+const LOAD_WEIGHT: f32 = 0.2;
+/// The most that missed acks multiply the cost of a last hop by.
 const LAST_HOP_DOUBT_MAX: f32 = 2.0;
 /// What a second copy of a packet costs, in rests of its path. It may reach another seat, and be answered too.
 const DUPLICATE_SHARE: f32 = 2.0;
@@ -122,7 +127,7 @@ impl Router<'_> {
         };
         let uphill = |from, to| {
             let is_downhill = atlas.rank_for(to, request.goals) < atlas.rank_for(from, request.goals);
-            if is_downhill { 0.0 } else { harrow_base::knob(16, UPHILL_COST_S) }
+            if is_downhill { 0.0 } else { UPHILL_COST_S }
         };
         let mut onward: Vec<Option<Onward>> = vec![None; atlas.site_count()];
         let mut frontier = BinaryHeap::new();
@@ -134,32 +139,44 @@ impl Router<'_> {
         let (mut neighbours, mut least) = (Vec::new(), f32::INFINITY);
         // Costs are never negative, so their bits sort as they do.
         while let Some(Reverse((bits, site))) = frontier.pop().filter(|it| f32::from_bits(it.0.0) < least) {
-            let Some(mut here) = onward[site.index()].filter(|it| it.cost.to_bits() == bits) else { continue };
+            let Some(mut here) = onward[site.index()].filter(|it| it.cost.to_bits() == bits) else {
+                continue;
+            };
             if let Some(load) = self.view.load(self.now, site).filter(|&load| load != Load::DOWN) {
-                (here.level, here.congestion) = (here.level.max(load.level), here.congestion.max(load.congestion()));
+                (here.level, here.congestion) =
+                    (here.level.max(load.level), here.congestion.max(load.congestion()));
             }
             // A hop between two crowds gains little ground and costs next to nothing, so small differences of view
             // would make loops of them. A path has one only at either end.
             let follows_crowd = atlas.is_relay(site) || request.goals.contains(&site);
-            let may_hop = follows_crowd || atlas.is_relay(self.site) || request.came_from.is_none_or(|it| it == self.site);
+            let may_hop = follows_crowd
+                || atlas.is_relay(self.site)
+                || request.came_from.is_none_or(|it| it == self.site);
             if let Some(hop) = self.hop_to(site, None).filter(|_| may_hop) {
-                let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 } + uphill(self.site, site);
+                let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 }
+                    + uphill(self.site, site);
                 // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
                 let is_last_hop = !atlas.is_relay(site) && request.goals.contains(&site);
-                let doubt = self.links.cost_factor(self.now, site).min(if is_last_hop { LAST_HOP_DOUBT_MAX } else { f32::MAX });
+                let doubt = self.links.cost_factor(self.now, site).min(if is_last_hop {
+                    LAST_HOP_DOUBT_MAX
+                } else {
+                    f32::MAX
+                });
                 let onward = Onward { cost: here.cost + turning, ..here };
-                let cost = onward.cost
-                    + hop.cost(price(self.site), price(site), delay_price) * doubt;
+                let cost = onward.cost + hop.cost(price(self.site), price(site), delay_price) * doubt;
                 least = least.min(cost);
                 neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
             }
             let weak_links = self.view.weak_links(site);
             for (from, hop) in atlas.hops_into(site) {
-                if *from == self.site || !atlas.is_transit(*from) || !follows_crowd && !atlas.is_relay(*from) {
+                if *from == self.site || !atlas.is_transit(*from) || !follows_crowd && !atlas.is_relay(*from)
+                {
                     continue;
                 }
                 let factor = weak_links.clone().find(|(other, _)| other == from).map_or(1.0, |(_, it)| it);
-                let cost = here.cost + uphill(*from, site) + factor * hop.cost(price(*from), price(site), delay_price);
+                let cost = here.cost
+                    + uphill(*from, site)
+                    + factor * hop.cost(price(*from), price(site), delay_price);
                 if onward[from.index()].is_none_or(|known| cost < known.cost) {
                     onward[from.index()] = Some(Onward { cost, delay_s: here.delay_s + hop.delay_s, ..here });
                     frontier.push(Reverse((cost.to_bits(), *from)));
@@ -174,23 +191,29 @@ impl Router<'_> {
         if !self.atlas.is_relay(site) {
             return self.atlas.radios(site, SpreadingFactor::Sf7).idle_price();
         }
-        let load = if site == self.site { self.load } else { self.view.load(self.now, site).unwrap_or(usual) };
+        let load =
+            if site == self.site { self.load } else { self.view.load(self.now, site).unwrap_or(usual) };
         if load == Load::DOWN {
             return DOWN_PRICE;
         }
         let pressure = match request.class {
-            Class::Expedited => harrow_base::knob(2, 1.3) * load.congestion() + harrow_base::knob(3, 0.2) * load.share(),
+            Class::Expedited => CONGESTION_WEIGHT * load.congestion() + LOAD_WEIGHT * load.share(),
             Class::Standard | Class::Bulk => load.share(),
         };
         let draw = (request.plane ^ u64::from(site.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-        libm::expf(harrow_base::knob(4, PRICE_STEEPNESS) * pressure + harrow_base::knob(5, PRICE_JITTER) * (draw as f32 / 128.0 - 1.0))
+        libm::expf(PRICE_STEEPNESS * pressure + PRICE_JITTER * (draw as f32 / 128.0 - 1.0))
     }
 
     /// This node's own hop to a site, as measured: at its best spreading factor, or at the one given.
     pub fn hop_to(&self, site: SiteId, sf: Option<SpreadingFactor>) -> Option<Hop> {
         let (atlas, bias_db) = (self.atlas, self.links.bias_db(site));
-        let (from, to) = (atlas.radios(self.site, self.listens), atlas.radios(site, self.links.listens(site)));
-        let out_db = if to == Radios::Relay { atlas.snr_db(self.site, site) } else { atlas.best_snr_db(self.site, site) };
+        let (from, to) =
+            (atlas.radios(self.site, self.listens), atlas.radios(site, self.links.listens(site)));
+        let out_db = if to == Radios::Relay {
+            atlas.snr_db(self.site, site)
+        } else {
+            atlas.best_snr_db(self.site, site)
+        };
         let (out_db, back_db) = (out_db + bias_db, atlas.best_snr_db(site, self.site) + bias_db);
         match sf {
             Some(sf) => Hop::at(sf, atlas.band(), from, to, out_db, back_db),
@@ -199,7 +222,11 @@ impl Router<'_> {
     }
 
     /// The cheapest list of candidates that starts with the first of `relays` and has a backup, and its cost.
-    fn with_backups<'n>(&self, request: &Request, relays: &[&'n Neighbour]) -> Option<(f32, Vec<&'n Neighbour>)> {
+    fn with_backups<'n>(
+        &self,
+        request: &Request,
+        relays: &[&'n Neighbour],
+    ) -> Option<(f32, Vec<&'n Neighbour>)> {
         let mut best: Option<(f32, Vec<&Neighbour>)> = None;
         let mut list = vec![relays[0]];
         while list.len() < Entry::CANDIDATES_MAX {
@@ -226,18 +253,22 @@ impl Router<'_> {
         };
         let (mut missed, mut acked, mut onward) = (1.0, 0.0, 0.0);
         for (rank, it) in candidates.iter().enumerate() {
-            let (takes, mut unacked) = (missed * chance(rank), hops[rank].map_or(1.0, |hop| 1.0 - hop.ack_chance));
+            let (takes, mut unacked) =
+                (missed * chance(rank), hops[rank].map_or(1.0, |hop| 1.0 - hop.ack_chance));
             let mut cost = it.onward.cost + rank as f32 * CANDIDATE_SLOT.as_secs_f32() * delay_price;
             for (later, backup) in candidates.iter().enumerate().skip(rank + 1) {
                 let snr_db = self.atlas.snr_db(it.site, backup.site);
                 let is_suppressed = Radios::Relay.chance(band, snr_db, SpreadingFactor::Sf7);
-                cost += chance(later) * (1.0 - is_suppressed) * backup.onward.cost * harrow_base::knob(34, DUPLICATE_SHARE);
+                cost += chance(later) * (1.0 - is_suppressed) * backup.onward.cost * DUPLICATE_SHARE;
                 if later == candidates.len() - 1 && unacked > 1.0 - crate::receive::ACK_HELP_CHANCE {
-                    cost += chance(later) * band.time_on_air(SpreadingFactor::Sf7, 9).as_secs_f32() * backup.price;
+                    cost += chance(later)
+                        * band.time_on_air(SpreadingFactor::Sf7, 9).as_secs_f32()
+                        * backup.price;
                     unacked *= 1.0 - chance(later) * backup.hop.ack_chance;
                 }
             }
-            (acked, onward, missed) = (acked + takes * (1.0 - unacked), onward + takes * cost, missed - takes);
+            (acked, onward, missed) =
+                (acked + takes * (1.0 - unacked), onward + takes * cost, missed - takes);
         }
         let frame_s = band.time_on_air(sf, TYPICAL_BYTES).as_secs_f32();
         let own_price = self.price(self.site, self.load, request);
@@ -249,5 +280,5 @@ impl Router<'_> {
 }
 
 fn delay_price(class: Class) -> f32 {
-    if class == Class::Expedited { harrow_base::knob(6, EXPEDITED_DELAY_PRICE) } else { harrow_base::knob(7, STANDARD_DELAY_PRICE) }
+    if class == Class::Expedited { EXPEDITED_DELAY_PRICE } else { STANDARD_DELAY_PRICE }
 }

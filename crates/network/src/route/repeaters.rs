@@ -20,22 +20,27 @@ impl Router<'_> {
     pub fn repeaters(&self, ward: WardId) -> Vec<SiteId> {
         let (atlas, band) = (self.atlas, self.atlas.band());
         let seats = atlas.charter().ward(ward).seats.map(SiteId::from);
-        let misses = |from, seat, bias_db, sf| 1.0 - Radios::Relay.chance(band, atlas.snr_db(from, seat) + bias_db, sf);
-        let mut missed =
-            seats.map(|it| if it == self.site { 0.0 } else { misses(self.site, it, self.links.bias_db(it), Sf7) });
+        let misses = |from, seat, bias_db, sf| {
+            1.0 - Radios::Relay.chance(band, atlas.snr_db(from, seat) + bias_db, sf)
+        };
+        let mut missed = seats
+            .map(|it| if it == self.site { 0.0 } else { misses(self.site, it, self.links.bias_db(it), Sf7) });
         let mut chosen = Vec::new();
         while chosen.len() < Entry::REPEATERS_MAX {
             let with = |crowd: SiteId| {
                 let hears = self.hop_to(crowd, None).filter(|hop| hop.sf == Sf7)?.chance;
                 let mut after = missed;
                 for (missed, &seat) in after.iter_mut().zip(&seats) {
-                    *missed *= 1.0 - hears * (1.0 - COPIES.iter().map(|&sf| misses(crowd, seat, 0.0, sf)).product::<f32>());
+                    *missed *= 1.0
+                        - hears
+                            * (1.0 - COPIES.iter().map(|&sf| misses(crowd, seat, 0.0, sf)).product::<f32>());
                 }
                 Some((after.iter().sum::<f32>(), crowd, after))
             };
             let crowds = atlas.spots().filter(|it| atlas.is_transit(*it) && !chosen.contains(it));
             let best = crowds.filter_map(with).min_by(|one, other| one.0.total_cmp(&other.0));
-            let Some((_, crowd, after)) = best.filter(|best| best.0 < missed.iter().sum::<f32>() - harrow_base::knob(8, GAIN_MIN)) else {
+            let Some((_, crowd, after)) = best.filter(|best| best.0 < missed.iter().sum::<f32>() - GAIN_MIN)
+            else {
                 break;
             };
             missed = after;

@@ -67,7 +67,9 @@ impl View {
     pub fn usual_load(&self, now: Time) -> Load {
         let known = (0..self.news.len()).filter_map(|relay| self.load(now, RelayId::at(relay).into()));
         let (count, level, congestion) = (known.filter(|&load| load != Load::DOWN))
-            .fold((0.0, 0.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + f32::from(it.level), sum.2 + it.congestion()));
+            .fold((0.0, 0.0, 0.0), |sum, it| {
+                (sum.0 + 1.0, sum.1 + f32::from(it.level), sum.2 + it.congestion())
+            });
         if count == 0.0 { Load::default() } else { Load::new((level / count) as u8, congestion / count) }
     }
 

@@ -4,19 +4,23 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{Class, SiteId};
+use harrow_charter::SiteId;
+use harrow_charter::parcel::Class;
 
 use super::{Load, Packet, Report, TAG_BYTES, emit_site, parse_site};
 use crate::Atlas;
 
-/// A node ignores a frame of any other version. `docs/network.md` has the rule for upgrades.
+/// A node ignores a frame of any other version.
 pub const VERSION: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Speaker {
     Relay(Load),
     /// A handset that `solicits` asks any relay for a beacon.
-    Handset { listens: SpreadingFactor, solicits: bool },
+    Handset {
+        listens: SpreadingFactor,
+        solicits: bool,
+    },
 }
 
 /// Names one packet on one hop.
@@ -24,6 +28,11 @@ pub enum Speaker {
 pub struct AckId(pub u16);
 
 impl AckId {
+    /// A crowd that repeats a packet has not taken custody, so it claims it under another name. It is its own inverse.
+    pub fn for_repeater(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
     const BITS: u32 = 14;
 
     pub fn of(packet_id: u64, sender: SiteId, detours: u8) -> Self {

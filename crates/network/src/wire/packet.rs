@@ -3,7 +3,8 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::{Class, Congestion, HandsetId, RelayId, SEATS, SiteId, WardId};
+use harrow_charter::parcel::{Class, Congestion};
+use harrow_charter::{HandsetId, RelayId, SEATS, SiteId, WardId};
 
 use super::{emit_site, parse_site};
 use crate::{Atlas, Port};
@@ -88,7 +89,9 @@ impl End {
 
     fn parse(from: &mut Reader, atlas: &Atlas) -> Result<Self, Malformed> {
         let charter = atlas.charter();
-        let spot = |from: &mut Reader| parse_site(from, atlas).ok().filter(|&it| !atlas.is_relay(it)).ok_or(Malformed);
+        let spot = |from: &mut Reader| {
+            parse_site(from, atlas).ok().filter(|&it| !atlas.is_relay(it)).ok_or(Malformed)
+        };
         if !from.flag()? {
             let handset = HandsetId::at(from.listed(charter.capacity().handsets, charter.handsets.len())?);
             let home = atlas.home(handset);
@@ -152,7 +155,8 @@ impl Packet {
         // Two parcels can have a fragment's bytes in common, and each needs its own.
         let (parcel, index) = self.fragment.map_or((0, 0), |fragment| (fragment.parcel, fragment.index));
         hasher.update(&parcel.to_be_bytes());
-        let hash = hasher.update(&[self.port as u8, self.class as u8, index]).update(&self.payload).finalize();
+        let hash =
+            hasher.update(&[self.port as u8, self.class as u8, index]).update(&self.payload).finalize();
         let content = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         content / u64::from(Self::SERIALS) * u64::from(Self::SERIALS) + u64::from(self.serial)
     }
@@ -198,13 +202,15 @@ impl Packet {
             End::Anyone => (End::Anyone, 0),
             _ => (End::parse(from, atlas)?, from.small(0)?),
         };
-        let congestion = Congestion(if class == Class::Expedited { from.fixed(Congestion::BITS)? as u8 } else { 0 });
+        let congestion =
+            Congestion(if class == Class::Expedited { from.fixed(Congestion::BITS)? as u8 } else { 0 });
         let (mut serial, mut was_missed, mut fragment) = (0, false, None);
         if from.flag()? {
             (serial, was_missed) = (from.index(Self::SERIALS.into())? as u8, from.flag()?);
             if from.flag()? {
                 let parcel = from.fixed(Fragment::PARCEL_BITS)? as u16;
-                let count = Some(2 + usize::from(from.small::<u8>(0)?)).filter(|&it| it <= Fragment::COUNT_MAX);
+                let count =
+                    Some(2 + usize::from(from.small::<u8>(0)?)).filter(|&it| it <= Fragment::COUNT_MAX);
                 let count = count.ok_or(Malformed)?;
                 fragment = Some(Fragment { parcel, index: from.index(count)? as u8, count: count as u8 });
             }
@@ -214,6 +220,17 @@ impl Packet {
         if detours > Self::DETOURS_MAX || payload.len() > atlas.payload_bytes_max {
             return Err(Malformed);
         }
-        Ok(Self { port, class, source, destination, serial, fragment, detours, was_missed, congestion, payload })
+        Ok(Self {
+            port,
+            class,
+            source,
+            destination,
+            serial,
+            fragment,
+            detours,
+            was_missed,
+            congestion,
+            payload,
+        })
     }
 }

@@ -37,7 +37,7 @@ impl Load {
     /// How long a relay with this load holds an ack or a standard packet, so that it shares a frame.
     pub fn hold(self) -> Duration {
         let share = self.share().min(1.0);
-        HOLD_MIN + HOLD_MAX.mul_f32(share * share * harrow_base::knob(9, 1.0))
+        HOLD_MIN + HOLD_MAX.mul_f32(share * share)
     }
 
     pub fn congestion(self) -> f32 {

@@ -12,4 +12,4 @@ mod terrain;
 mod valley;
 mod wire;
 
-use harrow_charter::{Address, Channel, Class, Congestion, Key, Parcel};
+use harrow_charter::parcel::{Address, Channel, Class, Congestion, Key, Parcel};

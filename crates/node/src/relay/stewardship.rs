@@ -41,9 +41,15 @@ impl Relay {
             queued: queued.try_into().unwrap_or(u16::MAX),
             battery_percent: self.battery_percent,
         };
-        let amended = self
-            .chassis
-            .with_turn(now, |turn| crier.handle_message(turn, from.handset().map_or(*from, Address::Handset), message, &self.witnesses, load));
+        let amended = self.chassis.with_turn(now, |turn| {
+            crier.handle_message(
+                turn,
+                from.handset().map_or(*from, Address::Handset),
+                message,
+                &self.witnesses,
+                load,
+            )
+        });
         if let Some(charter) = amended {
             self.chassis.adopt(charter);
             self.retire_if_replaced();

@@ -61,9 +61,6 @@ enum Source {
 
 impl<'a, W: Watcher> Simulation<'a, W> {
     pub fn new(scenario: &'a Scenario, mischief: Mischief, watcher: W) -> Self {
-        for (k, v) in std::env::var("K").unwrap_or_default().split(',').filter_map(|it| it.split_once('=')) {
-            harrow_base::KNOBS[k.parse::<usize>().unwrap()].store(v.parse::<f32>().unwrap().to_bits(), Relaxed);
-        }
         let mut dice = Dice::seed_from_u64(scenario.seed);
         let mut medium = Medium::new(&scenario.terrain, scenario.charter.band, scenario.seed);
         for id in scenario.node_ids() {
@@ -117,7 +114,6 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         let until = (self.now + STRIDE).min(self.scenario.end);
         while let Some((due, source)) = self.next_due().filter(|&(due, _)| due <= until) {
             self.now = due;
-            harrow_base::NOW.store(due.as_micros(), Relaxed);
             self.meters_now.store(due.as_micros(), Relaxed);
             match source {
                 Source::Medium => self.poll_medium(),
@@ -128,11 +124,6 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             }
         }
         self.now = until;
-        if let Ok(span) = std::env::var("TRACE") {
-            let (a, b) = span.split_once('-').unwrap();
-            harrow_base::TRACE.store((a.parse().unwrap()..b.parse().unwrap()).contains(&until.as_secs()), Relaxed);
-        }
-        if std::env::var("RESET").is_ok_and(|it| it == until.as_secs().to_string()) { harrow_base::COUNTS.lock().unwrap().clear(); }
         until < self.scenario.end && !self.is_over()
     }
 
@@ -150,7 +141,6 @@ impl<'a, W: Watcher> Simulation<'a, W> {
 
     /// Ends a record with an audit and a look at every handset's balances.
     fn close(&mut self, mut record: Record) -> Run {
-        if std::env::var("COUNTS").is_ok() { for ((name, sub), (n, sum)) in harrow_base::COUNTS.lock().unwrap().iter() { println!("# {name} {sub}: {n} sum {sum:.0} mean {:.2}", sum / *n as f64); } }
         record.history.push((self.now, self.audit()));
         let scenario = self.scenario;
         for (member, _) in scenario.charter.directory() {

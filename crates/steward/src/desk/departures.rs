@@ -8,7 +8,7 @@
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, MemberId, RelayId, SEATS, Class, WardId};
+use harrow_charter::{Charter, Class, MemberId, RelayId, SEATS, WardId};
 use harrow_ledger::{Backoff, NetPosition, Turn};
 
 use super::Asker;

@@ -14,7 +14,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Membership, NewRelay};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, QUORUM, RelayId, SiteId, Class, WardId};
+use harrow_charter::{Address, Charter, Class, HandsetId, MemberId, QUORUM, RelayId, SiteId, WardId};
 use harrow_ledger::Turn;
 
 use self::auditor::Auditor;

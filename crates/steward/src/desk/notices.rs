@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, RelayId, SEATS, SiteId, Class};
+use harrow_charter::{Address, Class, RelayId, SEATS, SiteId};
 use harrow_ledger::{Backoff, Turn};
 
 use super::{TaskError, own_relay, own_ward};

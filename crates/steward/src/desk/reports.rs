@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change};
-use harrow_charter::{Charter, QUORUM, RelayId, Class};
+use harrow_charter::{Charter, Class, QUORUM, RelayId};
 use harrow_ledger::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 

@@ -48,14 +48,16 @@ impl Collection {
 
     /// Whether another whole chain might not fit.
     fn is_full(&self) -> bool {
-        self.size() + SignedOrder::AHEAD_MAX >= harrow_base::knob(25, Batch::ORDERS_MAX as f32) as usize
+        self.size() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
     }
 }
 
 impl Aggregator {
     pub(super) fn open_collection(&mut self, turn: &mut Turn, pacing: &Pacing, was_ignored: bool) {
         let (to, patience) = (Address::Ward(self.ward), pacing.patience(turn, self.ward));
-        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5) + LEASE_SLACK + patience / 2;
+        let trip_allowance = turn.overdue_at(to, Class::Expedited, 0).since(turn.now).mul_f32(1.5)
+            + LEASE_SLACK
+            + patience / 2;
         self.collection.get_or_insert(Collection {
             orders: Vec::new(),
             tiebreak: turn.dice.random(),
@@ -92,7 +94,8 @@ impl Aggregator {
         let Some(collection) = &mut self.collection else { return };
         let (now, is_closed) = (turn.now, turn.now >= collection.leaves_at || collection.is_full());
         if collection.ack_due.take_if(|due| *due <= now || is_closed).is_some() {
-            let mut latest: Vec<_> = collection.orders.iter().filter(|(.., at)| now.since(*at) < ACK_MEMORY).collect();
+            let mut latest: Vec<_> =
+                collection.orders.iter().filter(|(.., at)| now.since(*at) < ACK_MEMORY).collect();
             latest.sort_by_key(|&&(.., at)| core::cmp::Reverse(at));
             let ack = BlockAck {
                 ward: self.ward,
@@ -101,12 +104,19 @@ impl Aggregator {
                 is_closed,
                 taken: latest.into_iter().take(ACKED_MAX).map(|(order, ..)| ack_of(order)).collect(),
             };
-            turn.send(Address::Broadcast(Channel::Rendezvous(self.ward)), Class::Expedited, &Message::Taken { ack });
+            turn.send(
+                Address::Broadcast(Channel::Rendezvous(self.ward)),
+                Class::Expedited,
+                &Message::Taken { ack },
+            );
         }
-        if let Some(Collection { orders, leaves_at, patience, ready_at, .. }) = self.collection.take_if(|_| is_closed) {
-            harrow_base::trace!("close w{} n{} patience {:.0} first {:.0}", self.ward.0, orders.len(), patience.as_secs_f32(), orders.first().map_or(0.0, |o| leaves_at.since(o.1).as_secs_f32()));
-            harrow_base::count("patience by ward", self.ward.0.into(), patience.as_secs_f64());
-            self.close(turn, orders.into_iter().map(|(order, ..)| order).collect(), ready_at.unwrap_or(leaves_at), false);
+        if let Some(Collection { orders, leaves_at, ready_at, .. }) = self.collection.take_if(|_| is_closed) {
+            self.close(
+                turn,
+                orders.into_iter().map(|(order, ..)| order).collect(),
+                ready_at.unwrap_or(leaves_at),
+                false,
+            );
         }
     }
 
@@ -121,7 +131,9 @@ impl Aggregator {
     }
 
     pub(super) fn release_collection(&mut self, turn: &mut Turn) -> bool {
-        let Some(Collection { leaves_at, ready_at: Some(ready_at), .. }) = &mut self.collection else { return false };
+        let Some(Collection { leaves_at, ready_at: Some(ready_at), .. }) = &mut self.collection else {
+            return false;
+        };
         *leaves_at = super::window::turn_to_leave(turn, turn.now, *ready_at);
         true
     }
@@ -130,14 +142,17 @@ impl Aggregator {
     pub(super) fn hear_rival(&mut self, turn: &mut Turn, ack: &BlockAck) -> bool {
         let key = Subject::Taken(self.ward).key();
         let is_unannounced = |it: &Collection| it.orders.len() <= 1 && turn.is_queued(key);
-        let gives_way = |it: &mut Collection| !ack.is_closed && !it.was_ignored && (it.rank() < ack.rank || is_unannounced(it));
+        let gives_way = |it: &mut Collection| {
+            !ack.is_closed && !it.was_ignored && (it.rank() < ack.rank || is_unannounced(it))
+        };
         let Some(collection) = self.collection.take_if(gives_way) else {
             let stays = self.collection.as_mut().filter(|_| !ack.is_closed);
             return stays.map(|it| it.ack_due.get_or_insert(turn.now)).is_some();
         };
-        harrow_base::count("gave way", 0, collection.orders.len() as f64);
         turn.cancel(key);
-        for (order, ..) in collection.orders.into_iter().filter(|(order, ..)| !ack.taken.contains(&ack_of(order))) {
+        for (order, ..) in
+            collection.orders.into_iter().filter(|(order, ..)| !ack.taken.contains(&ack_of(order)))
+        {
             self.offer(turn, order, false);
         }
         true

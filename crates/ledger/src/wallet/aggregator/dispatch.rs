@@ -13,6 +13,8 @@ use crate::papers::{Certificate, Reference, SignedOrder, Stamp, Submission, Tall
 use crate::params::{ANNOUNCEMENTS, BATCH_SENDINGS, CLAIM_WAIT, LEASE_SLACK};
 use crate::turn::Turn;
 
+/// Each order lengthens its batch's timeout by this share of the patience.
+const SLACK_PER_ORDER: f32 = 0.003;
 const BATCHES_MAX: usize = 16;
 
 pub struct Batch {
@@ -43,7 +45,17 @@ enum Place {
 impl Batch {
     pub fn of_ballot(now: Time, submission: Submission) -> Self {
         let reference = submission.batch.reference();
-        Self { submission, reference, orders: Vec::new(), due: now, sendings: 0, is_repeated: true, is_from_market: false, ready_at: now, place: Place::Free }
+        Self {
+            submission,
+            reference,
+            orders: Vec::new(),
+            due: now,
+            sendings: 0,
+            is_repeated: true,
+            is_from_market: false,
+            ready_at: now,
+            place: Place::Free,
+        }
     }
 
     pub fn due(&self) -> Time {
@@ -65,11 +77,26 @@ impl Announcement {
 
 impl Aggregator {
     /// A full batch is closed early, and still waits until `leaves_at`. That is the admission control.
-    pub(super) fn close(&mut self, turn: &mut Turn, orders: Vec<SignedOrder>, leaves_at: Time, is_repeated: bool) {
+    pub(super) fn close(
+        &mut self,
+        turn: &mut Turn,
+        orders: Vec<SignedOrder>,
+        leaves_at: Time,
+        is_repeated: bool,
+    ) {
         if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.date), turn.charter) {
             let is_from_market = turn.carrier.is_at_market();
             let place = if leaves_at + CLAIM_WAIT < turn.now { Place::Waiting } else { Place::Free };
-            self.dispatch(turn, Batch { orders, is_repeated, is_from_market, place, ..Batch::of_ballot(leaves_at, submission) });
+            self.dispatch(
+                turn,
+                Batch {
+                    orders,
+                    is_repeated,
+                    is_from_market,
+                    place,
+                    ..Batch::of_ballot(leaves_at, submission)
+                },
+            );
         }
     }
 
@@ -87,7 +114,8 @@ impl Aggregator {
         if batch.due == Time::NEVER {
             return;
         }
-        self.leases.extend(batch.submission.batch.chains().map(|chain| Lease { payer: chain[0].payer, until }));
+        self.leases
+            .extend(batch.submission.batch.chains().map(|chain| Lease { payer: chain[0].payer, until }));
     }
 
     pub(super) fn tend_batches(&mut self, turn: &mut Turn, pacing: &mut crate::wallet::pacing::Pacing) {
@@ -102,8 +130,6 @@ impl Aggregator {
             let payers: Vec<_> = batch.submission.batch.chains().map(|chain| chain[0].payer).collect();
             if sendings == BATCH_SENDINGS {
                 // It is kept, since votes that come late still make its certificate.
-                harrow_base::count("batch given up", self.ward.0.into(), batch.orders.len() as f64);
-                harrow_base::trace!("giveup w{} {:?}", self.ward.0, batch.reference);
                 batch.due = Time::NEVER;
                 turn.cancel(Subject::Batch(reference).key());
                 self.leases.extend(payers.into_iter().map(|payer| Lease { payer, until: now }));
@@ -115,21 +141,29 @@ impl Aggregator {
                 (batch.due, batch.place) = (now + CLAIM_WAIT, Place::Claimed);
                 self.renew(turn, Vec::new(), now, Some((now + CLAIM_WAIT * 4, ready_at)));
             } else {
-                harrow_base::count(if batch.sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), batch.orders.len() as f64);
-                harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, batch.reference, batch.orders.len(), batch.sendings);
                 let (submission, is_repeated) = (batch.submission.clone(), batch.is_repeated || sendings > 0);
                 let retry_lap = is_repeated.then(|| turn.dice.random_range(0..Trip::RETRY_LAPS));
-                let entry = retry_lap.map_or(to, |lap| Address::AnySeat { ward: self.ward, seats: Trip::avoided(lap).others().bits() });
+                let entry = retry_lap.map_or(to, |lap| Address::AnySeat {
+                    ward: self.ward,
+                    seats: Trip::avoided(lap).others().bits(),
+                });
                 turn.send(entry, Class::Expedited, &Message::Submit { submission, retry_lap });
                 // Large batches take longer, and so do relays that have been marking their replies.
-                let slack = pacing.patience(turn, self.ward).mul_f32(harrow_base::knob(30, 0.003) * batch.submission.batch.orders.len() as f32);
+                let slack = pacing
+                    .patience(turn, self.ward)
+                    .mul_f32(SLACK_PER_ORDER * batch.submission.batch.orders.len() as f32);
                 let overdue = turn.overdue_at(to, Class::Expedited, sendings) + slack;
                 (batch.due, batch.sendings, batch.place) = (overdue, sendings + 1, Place::Free);
                 // A lone payer backs off by itself, and its ward may be cut off rather than busy.
                 if sendings > 0 && payers.len() > 1 {
                     pacing.note_reply(now, self.ward, Congestion::MAX);
                 }
-                self.renew(turn, if sendings > 0 { payers } else { Vec::new() }, overdue + now.since(ready_at) + LEASE_SLACK, Some((overdue, Time::ZERO)));
+                self.renew(
+                    turn,
+                    if sendings > 0 { payers } else { Vec::new() },
+                    overdue + now.since(ready_at) + LEASE_SLACK,
+                    Some((overdue, Time::ZERO)),
+                );
             }
         }
         for Announcement { channel, message, .. } in self.announcements.extract_if(.., |it| it.due <= now) {
@@ -138,16 +172,19 @@ impl Aggregator {
     }
 
     /// The certificate that these votes make of a batch of this aggregator's, and whether it is from a market.
-    pub fn hear_votes(&mut self, turn: &mut Turn, reference: Reference, tally: &Tally) -> Option<(Certificate, bool)> {
+    pub fn hear_votes(
+        &mut self,
+        turn: &mut Turn,
+        reference: Reference,
+        tally: &Tally,
+    ) -> Option<(Certificate, bool)> {
         let place = self.batches.iter().position(|batch| batch.reference == reference)?;
-        let certificate = Certificate { batch: self.batches[place].submission.batch.clone(), tally: tally.clone() };
+        let certificate =
+            Certificate { batch: self.batches[place].submission.batch.clone(), tally: tally.clone() };
         if !certificate.is_telling() || !certificate.is_genuine(turn.charter, turn.verifier) {
             return None;
         }
         let batch = self.batches.remove(place);
-        harrow_base::count("round trip", self.ward.0.into(), turn.now.since(batch.ready_at).as_secs_f64());
-        harrow_base::count("mark", self.ward.0.into(), turn.congestion.share().into());
-        harrow_base::trace!("reply w{} {:?} rtt {:.1} c{}", self.ward.0, batch.reference, turn.now.since(batch.ready_at).as_secs_f64(), turn.congestion.0);
         turn.cancel(Subject::Batch(reference).key());
         self.lease_all(&batch, turn.now);
         Some((certificate, batch.is_from_market))
@@ -156,7 +193,9 @@ impl Aggregator {
     /// Says whether the certificate settles an order in a batch of this aggregator's, whose payer may lack it.
     pub fn hear_settled(&mut self, turn: &mut Turn, certificate: &Certificate) -> bool {
         let settles = |batch: &Batch| {
-            let is_in = |order: &crate::papers::Order| certificate.order_of(order.payer, order.seq).is_some_and(|it| certificate.certifies(it.0));
+            let is_in = |order: &crate::papers::Order| {
+                certificate.order_of(order.payer, order.seq).is_some_and(|it| certificate.certifies(it.0))
+            };
             batch.submission.batch.orders.iter().filter(|order| is_in(order)).count()
         };
         let Some(place) = self.batches.iter().rposition(|batch| settles(batch) > 0) else { return false };
@@ -181,7 +220,12 @@ impl Aggregator {
             // A market's lookouts stay on the common channel while they wait.
             self.repeat(turn, Channel::Common, message(None), &ANNOUNCEMENTS[1..]);
             let ward = certificate.batch.ward;
-            self.repeat(turn, Channel::Rendezvous(ward), Message::Answered { ward, congestion }, &ANNOUNCEMENTS[..1]);
+            self.repeat(
+                turn,
+                Channel::Rendezvous(ward),
+                Message::Answered { ward, congestion },
+                &ANNOUNCEMENTS[..1],
+            );
         }
     }
 
@@ -199,7 +243,13 @@ impl Aggregator {
     }
 
     /// Broadcasts are not acknowledged, so what many wait for is sent a few times.
-    pub(super) fn repeat(&mut self, turn: &Turn, channel: Channel, message: Message, waits: &[harrow_base::Duration]) {
+    pub(super) fn repeat(
+        &mut self,
+        turn: &Turn,
+        channel: Channel,
+        message: Message,
+        waits: &[harrow_base::Duration],
+    ) {
         let copy = |&wait| Announcement { due: turn.now + wait, channel, message: message.clone() };
         self.announcements.extend(waits.iter().map(copy));
     }

@@ -68,7 +68,12 @@ impl Aggregator {
                 let patience = pacing.patience(turn, self.ward);
                 if !is_alone && self.collect(turn, order) {
                 } else if is_alone || patience < PATIENCE_USEFUL {
-                    self.close(turn, [order].into(), turn.now + if is_alone { patience } else { Default::default() }, is_repeated);
+                    self.close(
+                        turn,
+                        [order].into(),
+                        turn.now + if is_alone { patience } else { Default::default() },
+                        is_repeated,
+                    );
                 } else {
                     self.offer(turn, order, is_stall);
                 }
@@ -82,11 +87,17 @@ impl Aggregator {
             Message::Offer { order } if turn.charter.member(order.order.payer).ward == self.ward => {
                 self.collection.is_some() && self.collect(turn, *order)
             }
-            Message::Taken { ack } if ack.ward == self.ward => self.hear_rival(turn, ack) | self.hear_ack(turn, ack),
+            Message::Taken { ack } if ack.ward == self.ward => {
+                self.hear_rival(turn, ack) | self.hear_ack(turn, ack)
+            }
             Message::Delayed { renewal } if renewal.ward == self.ward => self.hear_renewal(turn, renewal),
-            Message::Answered { ward, .. } if *ward == self.ward => self.hear_answered(turn) | self.release_collection(turn),
+            Message::Answered { ward, .. } if *ward == self.ward => {
+                self.hear_answered(turn) | self.release_collection(turn)
+            }
             // Only a certificate that has just been made is announced with the congestion.
-            Message::Certified { certificate, congestion: Some(_) } if certificate.batch.ward == self.ward => {
+            Message::Certified { certificate, congestion: Some(_) }
+                if certificate.batch.ward == self.ward =>
+            {
                 self.hear_answered(turn)
             }
             Message::Spoiled { batch } => self.hear_spoiled(turn, *batch),

@@ -7,7 +7,9 @@ use rand::Rng;
 use super::{Aggregator, Lease};
 use crate::message::{BlockAck, Message, Subject};
 use crate::papers::SignedOrder;
-use crate::params::{ACK_DELAY, LEASE_MAX, OFFER_WAIT, OFFERS_UNANSWERED, OFFER_GAP, STALL_OFFERS_UNANSWERED};
+use crate::params::{
+    ACK_DELAY, LEASE_MAX, OFFER_GAP, OFFER_WAIT, OFFERS_UNANSWERED, STALL_OFFERS_UNANSWERED,
+};
 use crate::turn::Turn;
 use crate::wallet::pacing::Pacing;
 
@@ -61,12 +63,21 @@ pub fn ack_of(order: &SignedOrder) -> (MemberId, u8) {
 impl Aggregator {
     pub(super) fn offer(&mut self, turn: &mut Turn, order: SignedOrder, is_stall: bool) {
         self.withdraw(turn, order.order.payer);
-        self.offers.push(Offer { order, is_stall, stage: Stage::Resting, due: turn.now, sent: 0, unanswered: 0 });
+        self.offers.push(Offer {
+            order,
+            is_stall,
+            stage: Stage::Resting,
+            due: turn.now,
+            sent: 0,
+            unanswered: 0,
+        });
     }
 
     /// Stops offering this payer's order.
     pub fn withdraw(&mut self, turn: &mut Turn, payer: MemberId) {
-        self.offers.extract_if(.., |offer| offer.order.order.payer == payer).for_each(|offer| turn.cancel(offer.key()));
+        self.offers
+            .extract_if(.., |offer| offer.order.order.payer == payer)
+            .for_each(|offer| turn.cancel(offer.key()));
     }
 
     /// The parcel with this key has gone on the air.
@@ -79,7 +90,8 @@ impl Aggregator {
 
     pub(super) fn tend_offers(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let (now, to) = (turn.now, Address::Broadcast(Channel::Rendezvous(self.ward)));
-        let is_in_vain = |it: &Offer| it.due <= now && (it.unanswered >= it.patience() || it.sent >= OFFERS_MAX);
+        let is_in_vain =
+            |it: &Offer| it.due <= now && (it.unanswered >= it.patience() || it.sent >= OFFERS_MAX);
         // A handset has one receiver, and on the rendezvous channel it would miss the reply.
         let awaits_reply = self.awaits_reply();
         self.offers.iter_mut().for_each(|offer| offer.is_stall |= awaits_reply);
@@ -98,7 +110,12 @@ impl Aggregator {
             // An aggregator that is heard and does not ack is short of channel, and offering sooner would not help.
             let is_crowded = offer.sent > offer.unanswered;
             if offer.stage == Stage::AwaitingAck && (offer.is_stall || is_crowded) {
-                (offer.stage, offer.due) = (Stage::Resting, turn.after_about(OFFER_GAP.after(offer.sent - offer.unanswered.min(STALL_OFFERS_UNANSWERED))));
+                (offer.stage, offer.due) = (
+                    Stage::Resting,
+                    turn.after_about(
+                        OFFER_GAP.after(offer.sent - offer.unanswered.min(STALL_OFFERS_UNANSWERED)),
+                    ),
+                );
             } else {
                 turn.send(to, Class::Standard, &Message::Offer { order: offer.order });
                 (offer.stage, offer.due) = (Stage::Queued, now + QUEUE_WAIT);
@@ -109,7 +126,9 @@ impl Aggregator {
     pub(super) fn hear_ack(&mut self, turn: &mut Turn, ack: &BlockAck) -> bool {
         let was_offering = !self.offers.is_empty();
         let until = turn.now + Duration::from_secs(ack.lease_s.into()).min(LEASE_MAX);
-        for offer in self.offers.extract_if(.., |offer| offer.sent > 0 && ack.taken.contains(&ack_of(&offer.order))) {
+        for offer in
+            self.offers.extract_if(.., |offer| offer.sent > 0 && ack.taken.contains(&ack_of(&offer.order)))
+        {
             turn.cancel(offer.key());
             self.leases.push(Lease { payer: offer.order.order.payer, until });
         }
@@ -117,7 +136,8 @@ impl Aggregator {
             offer.unanswered = 0;
             // The post is vacant, and whoever speaks first has it.
             if ack.is_closed && !offer.is_stall {
-                (offer.unanswered, offer.due) = (offer.patience(), turn.now + ACK_DELAY.mul_f32(turn.dice.random()));
+                (offer.unanswered, offer.due) =
+                    (offer.patience(), turn.now + ACK_DELAY.mul_f32(turn.dice.random()));
             } else if offer.stage == Stage::Queued {
                 offer.due = turn.now + QUEUE_WAIT;
             }

@@ -18,10 +18,17 @@ use crate::turn::Turn;
 impl Aggregator {
     /// Extends these payers' leases. `pause` asks the other aggregators to wait until some time, unless their batches
     /// were ready before some other.
-    pub(super) fn renew(&mut self, turn: &mut Turn, payers: Vec<MemberId>, lease: Time, pause: Option<(Time, Time)>) {
+    pub(super) fn renew(
+        &mut self,
+        turn: &mut Turn,
+        payers: Vec<MemberId>,
+        lease: Time,
+        pause: Option<(Time, Time)>,
+    ) {
         let seconds = |until: Time| until.since(turn.now).as_secs() as u32;
         let waited_s = |ready_at| turn.now.since(ready_at).min(LEASE_MAX).as_secs() as u32;
-        let (pause_s, waited_s) = pause.map_or((0, 0), |(until, ready_at)| (seconds(until), waited_s(ready_at)));
+        let (pause_s, waited_s) =
+            pause.map_or((0, 0), |(until, ready_at)| (seconds(until), waited_s(ready_at)));
         let renewal = Renewal { ward: self.ward, lease_s: seconds(lease), pause_s, waited_s, payers };
         if turn.carrier.is_at_market() && renewal.pause_s > 0 {
             let message = Message::Delayed { renewal: Renewal { payers: Vec::new(), ..renewal.clone() } };

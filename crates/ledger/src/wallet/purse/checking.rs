@@ -3,7 +3,7 @@
 //! Each wait grows with the ward, so that the load on the witnesses is bounded however many handsets start at once.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Class, WardId};
+use harrow_charter::{Address, Class, SEATS, WardId};
 use rand::Rng;
 
 use super::{FENCE_DELAY, Purse};
@@ -95,11 +95,7 @@ impl Purse {
         } else {
             let question = Message::AskSummary { member: self.member, nonce: check.nonce };
             for seat in check.freshness.next_to_ask() {
-                turn.send(
-                    Address::Relay(turn.charter.ward(self.ward).seats[seat]),
-                    Class::Bulk,
-                    &question,
-                );
+                turn.send(Address::Relay(turn.charter.ward(self.ward).seats[seat]), Class::Bulk, &question);
             }
             check.ask_at = turn.after_about(ANSWER_WAIT + spread / 2);
         }

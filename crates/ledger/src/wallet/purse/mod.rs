@@ -23,17 +23,17 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Amount, MemberId, Class, WardId};
+use harrow_charter::{Address, Amount, Class, MemberId, WardId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::checking::Check;
-use super::attempt::Attempt;
 use super::aggregator::Handover;
-use super::pacing::Pacing;
+use super::attempt::Attempt;
 use super::client::{Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
+use super::pacing::Pacing;
 use super::payments::{Keyed, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
@@ -269,7 +269,9 @@ impl Purse {
             Message::WantReceipt { payer, seq, payee } if *payee == self.member && !self.is_guest => {
                 self.till.hear_want_receipt(turn, from, *payer, *seq);
             }
-            Message::Missed { payer, seq } if *payer == self.member => self.deliveries.hear_missed(turn, from, *payer, *seq),
+            Message::Missed { payer, seq } if *payer == self.member => {
+                self.deliveries.hear_missed(turn, from, *payer, *seq)
+            }
             Message::Missed { payer, seq } => return self.till.hear_missed(turn, from, *payer, *seq),
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),

@@ -97,7 +97,14 @@ impl Purse {
             Account { next, spent, last_was_foreign, must_read_first, last, signed, ahead, round: 0 };
         self.attempt = signed.map(|_| Attempt::following(turn.now, self.attempt.take()));
         turn.cancel(crate::message::Subject::Number(self.member).key());
-        turn.cancel(crate::message::Subject::Missed(self.member, order.seq, harrow_charter::Address::Broadcast(harrow_charter::Channel::Trade)).key());
+        turn.cancel(
+            crate::message::Subject::Missed(
+                self.member,
+                order.seq,
+                harrow_charter::Address::Broadcast(harrow_charter::Channel::Trade),
+            )
+            .key(),
+        );
         self.evidence.trust();
         self.save(turn);
     }

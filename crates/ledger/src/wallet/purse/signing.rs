@@ -57,7 +57,8 @@ impl Purse {
                 true => (Address::Broadcast(Channel::Trade), Class::Bulk),
                 false => (Address::Handset(turn.charter.member(purchase.payee).handset), Class::Standard),
             };
-            turn.send(to, class, &Message::Link { order, link, wants_receipt: false }).deadline = Some(LINK_DEADLINE);
+            turn.send(to, class, &Message::Link { order, link, wants_receipt: false }).deadline =
+                Some(LINK_DEADLINE);
         }
     }
 

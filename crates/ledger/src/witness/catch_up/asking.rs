@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, QUORUM, Class};
+use harrow_charter::{Address, Class, QUORUM};
 use rand::Rng;
 
 use super::comparison::Comparison;

@@ -94,9 +94,8 @@ impl CatchUp {
     /// Brings the next routine comparison forward.
     pub fn suspect_gap(&mut self, turn: &Turn) {
         if self.comparisons.is_empty() {
-            self.next_at = self.next_at.min(
-                turn.now.max(self.last_began + SUSPICION_GAP.after(self.in_vain)),
-            );
+            self.next_at =
+                self.next_at.min(turn.now.max(self.last_began + SUSPICION_GAP.after(self.in_vain)));
         }
     }
 

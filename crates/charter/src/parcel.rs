@@ -1,9 +1,9 @@
-//! The interface between the network and the layers above it.
+//! The interface between `harrow-network` and the layers above it.
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::Purpose;
 use harrow_base::Duration;
+use harrow_base::radio::Purpose;
 use serde::{Deserialize, Serialize};
 
 use crate::{HandsetId, RelayId, SiteId, WardId};
