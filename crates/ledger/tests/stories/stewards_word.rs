@@ -302,7 +302,7 @@ fn a_wiped_witness_takes_up_a_curbed_payment_that_three_peers_voted_for() {
         exchange.lose(|from, _, _| from != GUEST);
         for voter in voters {
             let submission = submission(&exchange, pays_ben(0, 800), &secret(ANN));
-            exchange.say(GUEST, witnesses[voter], Message::Submit { submission });
+            exchange.submit(GUEST, witnesses[voter], submission);
         }
         exchange.wait_s(3600);
         amend(&mut exchange, freeze(true), &[]);
