@@ -31,7 +31,7 @@ const LOAD_WEIGHT: f32 = 0.2;
 /// The most that missed acks multiply the cost of a last hop by.
 const LAST_HOP_DOUBT_MAX: f32 = 2.0;
 /// What a second copy of a packet costs, in rests of its path. It may reach another seat, and be answered too.
-const DUPLICATE_SHARE: f32 = 2.0;
+const DUPLICATE_SHARE: f32 = 5.0;
 /// From a try that no candidate heard to the next.
 const RETRY_S: f32 = 2.0;
 
