@@ -48,6 +48,7 @@ struct Visit {
     seat: Seat,
     /// How many times the desk has been round the ward before.
     round: u32,
+    has_answered: bool,
     /// The next is last.
     stretches: Vec<Stretch>,
     /// The serial of the first question about the next stretch, and whether it listed what the desk holds.
@@ -63,8 +64,9 @@ struct Visit {
 impl Visit {
     fn new(seat: Seat, moment: Position, due: Time) -> Self {
         let stretches = [(moment, LOG_END), (0, moment)].into();
-        let (round, tries, later_questions, fruitless) = Default::default();
-        Self { seat, round, stretches, asked: None, due, tries, later_questions, fruitless, copying: None }
+        let (round, has_answered, tries, later_questions, fruitless) = Default::default();
+        let (asked, copying) = (None, None);
+        Self { seat, round, has_answered, stretches, asked, due, tries, later_questions, fruitless, copying }
     }
 
     fn ask(&mut self, turn: &mut Turn, asker: &mut Asker, ward: WardId, question: Question) {
@@ -130,15 +132,13 @@ impl Auditor {
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
         for (ward, mut visit) in due {
-            let has_answered = self.summaries.contains_key(&(ward, visit.seat));
-            let is_over = visit.tries >= if has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
+            let is_over = visit.tries >= if visit.has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
                 || visit.later_questions >= LATER_QUESTIONS_MAX
                 || visit.fruitless >= FRUITLESS_MAX;
             match self.next_question(ward, &visit).filter(|_| !is_over) {
                 Some(question) => visit.ask(turn, asker, ward, question),
                 None => {
                     let Some(next) = self.next_visit(turn.now, ward, &visit) else { continue };
-                    self.summaries.remove(&(ward, next.seat));
                     visit = next;
                 }
             }
@@ -174,7 +174,9 @@ impl Auditor {
         };
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
-        self.summaries.entry((ward, visit.seat)).or_insert(settled.unwrap_or(summary));
+        if !core::mem::replace(&mut visit.has_answered, true) {
+            self.summaries.insert((ward, visit.seat), settled.unwrap_or(summary));
+        }
         let closed_until = self.closed.get(&ward).map(|closed| closed.closing.until);
         if from == 0 && closing.as_ref().map(|closing| closing.until) != closed_until {
             // Logs that were closed on different days cannot be compared.
@@ -260,12 +262,9 @@ impl Auditor {
             let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));
             for (seat, relay) in seats.into_iter().enumerate() {
                 let verdict = match self.summaries.get(&(ward, seat)) {
-                    _ if visit.is_some_and(|it| it.seat == seat || it.round == 0 && it.seat < seat) => {
-                        Verdict::Waiting
-                    }
+                    _ if visit.is_some_and(|it| it.round == 0 && it.seat <= seat) => Verdict::Waiting,
                     None => Verdict::Silent,
                     Some(&said) if said == proven => Verdict::Agrees,
-                    Some(_) if visit.is_some() => Verdict::Waiting,
                     Some(said) => Verdict::Disagrees { claims: said.count, proven: proven.count },
                 };
                 audit.witnesses.push((ward, relay, verdict));
