@@ -76,8 +76,9 @@ fn requests(charter: &Charter) -> Vec<Message> {
         requests
             .extend([CHEESE, EGGS].map(|sum| submit(batch(1, vec![order(seq, sum)]), Some(grounds.clone()))));
         let opening = Opening { payer: ANN, seq, round: 1, opener: 0, signature: Signature::NONE };
+        // The witness under test is in seat 0, and is not among the signers.
         let tally =
-            Tally { votes: (0..QUORUM).map(|seat| (seat, BTreeMap::new())).collect(), ..Tally::default() };
+            Tally { votes: (1..=QUORUM).map(|seat| (seat, BTreeMap::new())).collect(), ..Tally::default() };
         let certificate = Certificate { batch: batch(0, vec![order(seq, CHEESE)]), tally };
         requests
             .extend([Message::Open { opening }, Message::Show { record: Record::Certificate(certificate) }]);
