@@ -8,7 +8,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
-use harrow_charter::{Address, Charter, Class, HandsetId};
+use harrow_charter::{Address, Charter, Class, HandsetId, Key, Parcel};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
 use rand::Rng;
@@ -24,7 +24,7 @@ const DEVICE_TRIES_MAX: u32 = 8;
 /// Payments may be failing for want of an amendment, and their retries would starve anything less urgent.
 const URGENT_TRIES: u32 = 2;
 const DEVICES_MAX: usize = 64;
-/// In a jam an amendment often loses a piece, and backing off at each loss left it hours on one hop.
+/// A relay is asked this often before another source is tried.
 const WANTS_IN_A_ROW: u32 = 6;
 const SOURCES_MAX: usize = 4;
 /// An amendment takes two or three frames, so it counts as this many of a device's requests.
@@ -133,18 +133,22 @@ impl Gossip {
         self.sources.retain(|(_, theirs)| *theirs > edition);
         self.wanted_by = self.sources.front().map(|&(source, _)| {
             Message::Want { number: edition + 1 }.send(turn, source, Class::Expedited);
-            after_patience(turn, AGAIN.after(self.misses / WANTS_IN_A_ROW))
+            after_patience(turn, AGAIN.after(self.misses))
         });
     }
 
     pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
         let wanted = turn.charter.amendments().get((number as usize).wrapping_sub(1));
+        // An answer that is still queued answers this question too.
+        let key = Key::of(&("amendment", number, from));
+        let wanted = wanted.filter(|_| !turn.carrier.holds(key));
         if let Some(amendment) =
             wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
         {
             let class =
                 if is_device(from) { class_for_handsets(turn.charter, number - 1) } else { Class::Expedited };
-            Message::Amendment(amendment.clone()).send(turn, from, class);
+            let parcel = Message::Amendment(amendment.clone()).to_parcel(from, class);
+            turn.effects.parcels.push(Parcel { key: Some(key), ..parcel });
         }
         if let Some(call) = self.calls.get_mut(&from) {
             call.due = call.due.max(after_patience(turn, AGAIN.after(1)));

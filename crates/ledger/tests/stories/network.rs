@@ -46,9 +46,6 @@ impl Exchange {
     pub(super) fn send(&mut self, from: Address, parcel: Parcel) {
         parcel.key.inspect(|&key| self.cancel(from, key));
         let message = Message::from_bytes(&parcel.bytes, &self.charter).unwrap();
-        if std::env::var_os("STORY").is_some() {
-            println!("{:?} {from:?} > {:?} {:.230}", self.now, parcel.to, format!("{message:?}"));
-        }
         self.said.push((from, parcel.to, message.clone()));
         self.in_flight.push_back(InFlight { from, parcel, message });
     }

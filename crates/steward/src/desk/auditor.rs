@@ -133,6 +133,7 @@ impl Auditor {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
         for (ward, mut visit) in due {
             let is_over = visit.tries >= if visit.has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
+                || visit.round > 0 && visit.has_answered
                 || visit.later_questions >= LATER_QUESTIONS_MAX
                 || visit.fruitless >= FRUITLESS_MAX;
             match self.next_question(ward, &visit).filter(|_| !is_over) {
