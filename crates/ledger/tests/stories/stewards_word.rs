@@ -6,7 +6,6 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward};
 use harrow_charter::{Address, Charter, HandsetId};
 use harrow_ledger::audit::{certificates, open_votes};
-use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 
