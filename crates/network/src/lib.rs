@@ -4,7 +4,7 @@
 //! until the next has acked it. Relays and handsets run the same rules, and nothing is kept on disk. A parcel may
 //! come twice, late or out of order, and now and then not at all.
 //!
-//! To follow a packet, read `send`, `transmit` and `receive`. `route` says where it goes next, `link` when and how
+//! To follow a packet, read `send`, `next_hop`, `draft`, `transmit` and `receive`. `route` says where it goes next, `link` when and how
 //! it may be sent, and `wire` what it looks like on the air. The main timers are in `params`. See `docs/network.md`.
 #![no_std]
 
@@ -12,8 +12,10 @@ extern crate alloc;
 
 mod atlas;
 mod clock;
+mod draft;
 mod fragments;
 mod link;
+mod next_hop;
 mod params;
 mod queue;
 mod receive;
