@@ -51,6 +51,7 @@ pub struct Question {
     pub disturbed: Option<Stamp>,
     pub due: Time,
     pub tries: u32,
+    pub put_offs: u32,
     pub is_urgent: bool,
 }
 
@@ -88,6 +89,7 @@ impl Drawer {
             disturbed: None,
             due: turn.after_about(wait),
             tries: 0,
+            put_offs: 0,
             is_urgent: false,
         })
     }

@@ -1,7 +1,7 @@
 //! What a purse signs at its open number, and at those that follow.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Channel, Class};
+use harrow_charter::{Address, Urgency};
 use rand::Rng;
 
 use super::Purse;
@@ -9,15 +9,13 @@ use crate::message::Message;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
+use crate::wallet::attempt::Attempt;
 use crate::wallet::client::{Notice, Purchase};
 use crate::wallet::payments::Keyed;
 
 /// Behind a payment that is stuck, the next is often the same one again. For this long it is left unsigned, and so can
 /// surely be released.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
-
-/// A link that has not left by then is left to the delivery.
-const LINK_DEADLINE: Duration = Duration::from_secs(30);
 
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn) {
@@ -53,19 +51,15 @@ impl Purse {
         if let Some(link) =
             purchase.memo().and_then(|memo| SaleLink::make(&order, &memo, &self.secret, turn.charter))
         {
-            let (to, class) = match turn.carrier.is_at_market() {
-                true => (Address::Broadcast(Channel::Trade), Class::Bulk),
-                false => (Address::Handset(turn.charter.member(purchase.payee).handset), Class::Standard),
-            };
-            turn.send(to, class, &Message::Link { order, link, wants_receipt: false }).deadline =
-                Some(LINK_DEADLINE);
+            let payee = Address::InEarshot(turn.charter.member(purchase.payee).handset);
+            turn.send(payee, Urgency::Payment, &Message::Link { order, link, wants_receipt: false });
         }
     }
 
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
     pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
         let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
-        let is_stuck = self.attempt.as_ref().is_some_and(|attempt| attempt.is_stuck(turn.now));
+        let is_stuck = self.attempt.as_ref().is_some_and(Attempt::is_repeated);
         let may_be_regretted =
             |keyed: &Keyed, now: Time| is_stuck && now.since(keyed.keyed_at) < SECOND_THOUGHTS;
         while self.account.ahead.len() < SignedOrder::AHEAD_MAX {

@@ -1,0 +1,120 @@
+//! The parts of what witnesses pass round a ward.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::{Charter, MemberId, SEATS};
+
+use super::Spare;
+use crate::papers::{Reference, Seat, Seats, Tally, Wire};
+use crate::rules::Seq;
+
+/// One step of a batch's tour.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub batch: Reference,
+    pub trip: Trip,
+    /// The batch has just been called out, and an echo may yet bring it to those who lack it.
+    pub is_being_called: bool,
+    /// The speaker is still catching up, and has not voted.
+    pub is_from_waking: bool,
+    /// Who is to go on, the first that can. Empty in a step that is sent to one seat.
+    pub takers: Vec<Seat>,
+    pub spare: Spare,
+    pub tally: Tally,
+}
+
+impl Step {
+    pub const TAKERS_MAX: usize = 3;
+}
+
+impl Wire for Step {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.batch.emit(to, charter);
+        self.trip.emit(to, charter);
+        to.flag(self.is_being_called);
+        to.flag(self.is_from_waking);
+        to.index(self.takers.len(), Self::TAKERS_MAX + 1);
+        self.takers.iter().for_each(|&seat| to.index(seat, SEATS));
+        self.spare.emit(to, charter);
+        self.tally.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (batch, trip) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (is_being_called, is_from_waking) = (from.flag()?, from.flag()?);
+        let takers =
+            (0..from.index(Self::TAKERS_MAX + 1)?).map(|_| from.index(SEATS)).collect::<Result<_, _>>()?;
+        let (spare, tally) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { batch, trip, is_being_called, is_from_waking, takers, spare, tally })
+    }
+}
+
+/// What a witness has missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// The votes on a batch that it has.
+    Seal(Reference),
+    /// A batch, with its votes if it has them yet.
+    Batch(Reference),
+    /// What settles this payer's numbers from this one on, or else what proves their latest takings, but
+    /// for the records that the asker holds already, given by a byte of each one's hash.
+    Account(MemberId, Seq, Reference),
+}
+
+impl Wire for Want {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        let (kind, reference) = match *self {
+            Self::Seal(reference) => (0, reference),
+            Self::Batch(reference) => (1, reference),
+            Self::Account(payer, next, held) => {
+                to.fixed(2, 2);
+                payer.emit(to, charter);
+                next.emit(to, charter);
+                return held.emit(to, charter);
+            }
+        };
+        to.fixed(kind, 2);
+        reference.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(match from.fixed(2)? {
+            0 => Self::Seal(Wire::parse(from, charter)?),
+            1 => Self::Batch(Wire::parse(from, charter)?),
+            2 => Self::Account(
+                Wire::parse(from, charter)?,
+                Wire::parse(from, charter)?,
+                Wire::parse(from, charter)?,
+            ),
+            _ => return Err(Malformed),
+        })
+    }
+}
+
+/// How far something has got on its way round a ward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trip {
+    pub visited: Seats,
+    /// Tells one try from another.
+    pub lap: u8,
+}
+
+impl Trip {
+    pub const LAPS: u8 = 32;
+
+    pub fn past(self, seat: Seat) -> Self {
+        Self { visited: self.visited.with(seat), ..self }
+    }
+}
+
+impl Wire for Trip {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.visited.emit(to, charter);
+        to.index(self.lap.into(), Self::LAPS.into());
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { visited: Wire::parse(from, charter)?, lap: from.index(Self::LAPS.into())? as u8 })
+    }
+}

@@ -1,0 +1,124 @@
+//! Turning payments away when a market has more than the relays can carry. `journal/overload.md` and
+//! `journal/one-channel.md` have the trials.
+//!
+//! A payment that there is no room for waits unsigned on its payer's handset, where it costs nothing and the next can be
+//! chained to it. In a long line it would be taken home by its clerk, given up for lost, and sent twice.
+
+use harrow_base::{Duration, Time};
+use rand::Rng;
+
+use super::bustle::Bustle;
+use super::pace::market_gap;
+use super::purse::Purse;
+use crate::turn::Turn;
+
+struct Limits {
+    /// A payment is turned away while the line of batches is longer than this, and a share of its own wait.
+    line: Duration,
+    /// One that spends takings needs evidence, which costs the relays as much as a batch. Its payer has a stall and will
+    /// stay, while shoppers go home. So it waits for a shorter line, and for relays under less strain.
+    takings_line: Duration,
+    takings_strain: f32,
+    /// A payment from home costs as much too. So one that was taken away from a line waits this long,
+    home_wait: Duration,
+    /// and then for the relays near home to be at ease. Looks are far apart, so that a village does not all go at once.
+    home_look: Duration,
+}
+
+/// A rush's line, or a storm's, seldom comes to half of this.
+const WIDE: Limits = Limits {
+    line: Duration::from_secs(480),
+    takings_line: Duration::from_secs(240),
+    takings_strain: f32::INFINITY,
+    home_wait: Duration::from_secs(3600),
+    home_look: Duration::from_secs(900),
+};
+const NARROW: Limits = Limits {
+    line: Duration::from_secs(90),
+    takings_line: Duration::from_secs(10),
+    takings_strain: 1.0,
+    home_wait: Duration::from_secs(5 * 3600),
+    home_look: Duration::from_secs(1800),
+};
+const AGE_SHARE: f32 = 0.05;
+/// About how soon a payment that was turned away tries again.
+const LOOK: Duration = Duration::from_secs(150);
+const HOME_STRAIN_MAX: f32 = 0.1;
+const HOME_SCARCITY_MAX: f32 = 1.3;
+/// A clerk that left the square so lately may have a batch of the square's.
+const JUST_LEFT: Duration = Duration::from_secs(600);
+/// For so long after such a market the relays are catching up, and its certificates and receipts travel as texts.
+const AFTERMATH: Duration = Duration::from_secs(48 * 3600);
+
+fn limits(turn: &Turn) -> Limits {
+    if turn.is_narrow() { NARROW } else { WIDE }
+}
+
+/// The last that a handset heard of a market that was overloaded, as any on a narrow band is taken to be.
+#[derive(Clone, Copy)]
+pub struct Visit {
+    at: Time,
+    had_line: bool,
+}
+
+impl Bustle {
+    fn line_length(&self, turn: &Turn) -> Duration {
+        self.line.wait(turn.now, market_gap(turn))
+    }
+
+    pub(super) fn note_visit(&mut self, turn: &Turn) {
+        if turn.carrier.is_in_crowd() {
+            let had_line = self.line_length(turn) > limits(turn).line / 2;
+            self.visit = (had_line || turn.is_narrow()).then_some(Visit { at: turn.now, had_line });
+        }
+    }
+
+    pub fn has_just_left(&self, turn: &Turn) -> bool {
+        !turn.carrier.is_in_crowd() && self.visit.is_some_and(|visit| turn.now.since(visit.at) < JUST_LEFT)
+    }
+
+    pub fn is_aftermath(&self, now: Time) -> bool {
+        self.visit.is_some_and(|visit| now.since(visit.at) < AFTERMATH)
+    }
+}
+
+/// Why the next payment in line does not go ahead, and when to look again.
+#[derive(Clone, Copy)]
+pub struct Hold {
+    pub until: Time,
+    pub is_at_home: bool,
+}
+
+impl Purse {
+    /// A member who asks to release a payment is never kept waiting. Numbers are settled in order, so the payments
+    /// before it go ahead too.
+    pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        let (now, limits) = (turn.now, limits(turn));
+        let is_release_wanted = || self.payments.line().any(|(_, keyed)| keyed.wants_release);
+        let visit = bustle.visit.filter(|_| !is_release_wanted());
+        let (Some((_, keyed)), Some(visit)) = (self.payments.first_in_line(), visit) else {
+            self.hold = None;
+            return;
+        };
+        let is_at_home = !turn.carrier.is_in_crowd();
+        if self.hold.is_some_and(|hold| now < hold.until && hold.is_at_home == is_at_home) {
+            return;
+        }
+        let is_held = if is_at_home {
+            let is_pressed =
+                turn.carrier.strain() > HOME_STRAIN_MAX || turn.carrier.scarcity() > HOME_SCARCITY_MAX;
+            visit.had_line
+                && keyed.keyed_at < visit.at + LOOK
+                && (now < visit.at + limits.home_wait || is_pressed && bustle.is_aftermath(now))
+        } else if self.account.signed.is_some() {
+            false
+        } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {
+            bustle.line_length(turn) > limits.takings_line || turn.carrier.strain() > limits.takings_strain
+        } else {
+            bustle.line_length(turn) > limits.line + now.since(keyed.keyed_at).mul_f32(AGE_SHARE)
+        };
+        let gap = if is_at_home { limits.home_look } else { LOOK };
+        let look = |turn: &mut Turn| now + gap.mul_f32(turn.dice.random_range(0.2..1.8));
+        self.hold = is_held.then(|| Hold { until: look(turn), is_at_home });
+    }
+}

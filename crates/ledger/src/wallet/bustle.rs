@@ -1,0 +1,135 @@
+//! How brisk trade is within earshot, judged from what is overheard. `headway.rs` and `pace.rs` decide by it.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Charter, WardId};
+
+use super::admission::Visit;
+use super::lane::Lane;
+use super::line::Line;
+use super::narrow;
+use crate::message::{Spare, Ticket};
+use crate::papers::Certificate;
+use crate::turn::Turn;
+
+/// Payments are counted over about this long.
+const MEMORY: Duration = Duration::from_secs(120);
+/// With fewer payments than this in memory, nobody is likely to join a batch.
+const BRISK_PAYMENTS: f32 = 3.0;
+/// With this many, frames collide often enough that things must be said more often and asked less.
+const RUSH_PAYMENTS: f32 = 300.0;
+/// With so many orders a batch was gathered at a market.
+pub const MARKET_ORDERS: usize = 6;
+/// And with so many it most likely left because it was full, which may be the start of a rush.
+pub const FULL_ORDERS: usize = 26;
+/// How long one such batch is taken to mean that a market is on, and the same while a crowd can be heard.
+const THRONG_MEMORY: Duration = Duration::from_secs(240);
+const CROWD_MEMORY: Duration = Duration::from_secs(5400);
+/// A certificate that is older than this is being shown again, and says nothing of trade now.
+const NEWS_AGE_MAX: Duration = Duration::from_secs(1800);
+/// Receipts can wait and certificates cannot. So receipts are spread over this long at the start of a rush, and
+/// by the square of the payments in memory.
+const RECEIPT_SPREAD: Duration = Duration::from_secs(36);
+const RECEIPT_SPREAD_MAX: Duration = Duration::from_secs(150);
+
+pub struct Bustle {
+    /// One for each ward.
+    lanes: Vec<Lane>,
+    payments: f32,
+    counted_at: Time,
+    market_batch_at: Option<Time>,
+    pub line: Line,
+    /// When word of the line last came.
+    pub line_heard_at: Time,
+    pub(super) visit: Option<Visit>,
+}
+
+impl Bustle {
+    pub fn new(charter: &Charter) -> Self {
+        let lanes = charter.wards.iter().map(|_| Lane::default()).collect();
+        Self {
+            lanes,
+            payments: 0.0,
+            counted_at: Time::ZERO,
+            market_batch_at: None,
+            line: Line::default(),
+            line_heard_at: Time::ZERO,
+            visit: None,
+        }
+    }
+
+    pub fn lane(&self, ward: WardId) -> &Lane {
+        &self.lanes[ward.index()]
+    }
+
+    pub fn lanes(&self) -> &[Lane] {
+        &self.lanes
+    }
+
+    pub fn hear_departure(&mut self, now: Time, ticket: Ticket) {
+        if self.lanes[ticket.ward.index()].hear_departure(now, ticket) {
+            self.count(now, ticket);
+        }
+    }
+
+    /// Says whether the batch is one that was not heard to leave or come back.
+    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
+        let is_news = now.since(ticket.stamp.time()) < NEWS_AGE_MAX
+            && self.lanes[ticket.ward.index()].hear_return(now, ticket);
+        if is_news {
+            self.count(now, ticket);
+        }
+        is_news
+    }
+
+    pub fn hear_spare(&mut self, now: Time, ward: WardId, spare: Spare) {
+        self.lanes[ward.index()].hear_spare(now, spare);
+    }
+
+    /// The handset goes into a room, where it hears none of this.
+    pub fn stop_listening(&mut self, now: Time) {
+        self.lanes.iter_mut().for_each(|lane| lane.expect_answers(now));
+    }
+
+    fn count(&mut self, now: Time, ticket: Ticket) {
+        (self.payments, self.counted_at) = (self.payments(now) + f32::from(ticket.orders), now);
+        if usize::from(ticket.orders) >= MARKET_ORDERS {
+            self.market_batch_at = Some(now);
+        }
+    }
+
+    pub fn payments(&self, now: Time) -> f32 {
+        self.payments * libm::expf(-now.since(self.counted_at).div_duration_f32(MEMORY))
+    }
+
+    pub fn is_brisk(&self, now: Time) -> bool {
+        self.payments(now) >= BRISK_PAYMENTS
+    }
+
+    pub fn is_rush(&self, now: Time) -> bool {
+        self.payments(now) >= RUSH_PAYMENTS
+    }
+
+    /// Whether this is a market in full swing. One full batch says more to a handset that has just
+    /// arrived than its own count does.
+    pub fn is_thronged(&self, turn: &Turn) -> bool {
+        let memory = if turn.carrier.is_in_crowd() { CROWD_MEMORY } else { THRONG_MEMORY };
+        self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory) || narrow::is_throng(turn)
+    }
+
+    /// Whether it has been at one lately, though it may have left.
+    pub fn was_thronged(&self, now: Time) -> bool {
+        self.market_batch_at.is_some_and(|at| now.since(at) < CROWD_MEMORY)
+    }
+
+    /// Whether a clerk calls this certificate out, so that payees in earshot need not be shown it.
+    pub fn is_called_out(&self, turn: &Turn, certificate: &Certificate) -> bool {
+        certificate.batch.orders.len() > 1 || self.is_brisk(turn.now) || self.is_thronged(turn)
+    }
+
+    pub fn receipt_spread(&self, now: Time) -> Duration {
+        let throng = self.payments(now) / RUSH_PAYMENTS;
+        RECEIPT_SPREAD.mul_f32(throng * throng).min(RECEIPT_SPREAD_MAX)
+    }
+}

@@ -1,0 +1,128 @@
+//! The batches that a clerk has in hand. The clerk keeps each, so only the votes need return.
+
+use alloc::vec::Vec;
+
+use harrow_charter::{Address, MemberId, Urgency};
+
+use super::sent::Sent;
+use super::{Assurance, Clerk};
+use crate::message::{Message, Spare};
+use crate::papers::{Batch, Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::turn::Turn;
+use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
+
+const SENT_MAX: usize = 8;
+
+/// The clerk has gone home with a market's batch. One of its payees can call it out, where otherwise every payer there
+/// would fetch it from the ward.
+fn send_back_to_market(turn: &mut Turn, certificate: &Certificate) {
+    let payees = certificate.certified().filter_map(|(_, order)| Some(order.payment()?.0));
+    if let (Some(payee), Some(near)) = (payees.last(), turn.charter.ward(certificate.batch.ward).market) {
+        let to = Address::HandsetAt { handset: turn.charter.member(payee).handset, near };
+        turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate.clone()) });
+    }
+}
+
+impl Clerk {
+    pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, mut orders: Vec<SignedOrder>) {
+        // A cheat can fill a tray to the brim with short offers, before the household adds its own.
+        if orders.iter().flat_map(SignedOrder::chain).count() > Batch::ORDERS_MAX {
+            let half = orders.split_off(orders.len() / 2);
+            [orders, half].into_iter().for_each(|orders| self.dispatch_orders(turn, orders));
+        } else if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.now), turn.charter) {
+            self.dispatch(turn, submission, orders);
+        }
+    }
+
+    pub(super) fn dispatch(&mut self, turn: &mut Turn, submission: Submission, orders: Vec<SignedOrder>) {
+        if self.sent.len() >= SENT_MAX {
+            self.sent.remove(0);
+        }
+        self.sent.push(Sent::new(turn.now, submission, orders, self.is_first_try));
+    }
+
+    pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
+        let now = turn.now;
+        self.sent.retain(|sent| sent.is_remembered(now));
+        for sent in self.sent.iter_mut().filter(|sent| sent.due() <= now) {
+            if sent.handle_timeout(turn, bustle) {
+                let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
+                self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
+            }
+        }
+    }
+
+    /// Says whether the payer's order is in hand here, in which case its payers are soon told so again.
+    pub(super) fn reassure(&mut self, payer: MemberId) -> bool {
+        self.sent.iter_mut().any(|sent| sent.owe_word_to(payer))
+    }
+
+    /// Returns the certificate when a seal completes one.
+    pub fn hear_seal(
+        &mut self,
+        turn: &mut Turn,
+        batch: Reference,
+        tally: &Tally,
+        spare: Spare,
+        bustle: &Bustle,
+    ) -> Option<Certificate> {
+        let place = self.sent.iter().position(|sent| sent.reference == batch)?;
+        let certificate =
+            Certificate { batch: self.sent[place].submission.batch.clone(), tally: tally.clone() };
+        if !certificate.is_telling() || !certificate.is_genuine(turn.charter, turn.verifier) {
+            return None;
+        }
+        self.sent.remove(place);
+        self.strike_off(turn, &certificate);
+        // A payer that was alone delivers its own certificate.
+        if bustle.is_called_out(turn, &certificate) {
+            self.calls.add(turn.now, certificate.clone(), Some(spare));
+        }
+        if certificate.batch.orders.len() >= MARKET_ORDERS && !turn.carrier.is_in_crowd() {
+            send_back_to_market(turn, &certificate);
+        }
+        Some(certificate)
+    }
+
+    /// Forgets the orders that some other batch has settled, and says whether there were any.
+    pub(super) fn strike_off(&mut self, turn: &mut Turn, certificate: &Certificate) -> bool {
+        let is_settled = |held: &SignedOrder| {
+            certificate
+                .certified()
+                .any(|(_, order)| (order.payer, order.seq) == (held.order.payer, held.order.seq))
+        };
+        let is_news = self.sent.iter().flat_map(|sent| &sent.orders).any(is_settled);
+        if !is_news || !certificate.is_genuine(turn.charter, turn.verifier) {
+            return false;
+        }
+        // The ward would not answer a batch that is mostly settled with a seal.
+        let is_spent = |sent: &mut Sent| {
+            sent.orders.extract_if(.., |held| is_settled(held)).count() > 0
+                && (sent.sendings == 0 || sent.orders.len() * 2 <= sent.submission.batch.chains().count())
+        };
+        for sent in self.sent.extract_if(.., is_spent).collect::<Vec<_>>() {
+            if sent.is_in_hand() && !sent.orders.is_empty() {
+                self.dispatch_orders(turn, sent.orders);
+                // The rest keep their place in the line.
+                if let Some(rest) = self.sent.last_mut() {
+                    rest.ahead = sent.ahead;
+                }
+            }
+        }
+        true
+    }
+
+    /// An aggregate signature does not say which order spoiled it, so now each is checked, and the rest go again.
+    pub(super) fn weed(&mut self, turn: &mut Turn, batch: Reference) {
+        let is_suspect = |sent: &Sent| sent.reference == batch && !sent.is_weeded;
+        let Some(place) = self.sent.iter().position(is_suspect) else { return };
+        self.sent[place].is_weeded = true;
+        let is_genuine =
+            |signed: &&SignedOrder| turn.verifier.verify(&[signed.claim(turn.charter)], &signed.signature);
+        let genuine: Vec<_> = self.sent[place].orders.iter().filter(is_genuine).copied().collect();
+        if genuine.len() < self.sent[place].orders.len() {
+            self.sent.remove(place);
+            self.dispatch_orders(turn, genuine);
+        }
+    }
+}

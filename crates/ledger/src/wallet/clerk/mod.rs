@@ -1,0 +1,187 @@
+//! A handset's part in making batches for one ward: it takes its members' orders to the room, sees off any
+//! batch that it gathers there, and calls out the certificate.
+
+mod calls;
+mod dispatch;
+mod sent;
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, WardId};
+
+use self::calls::Calls;
+use self::sent::Sent;
+use super::bustle::Bustle;
+use super::room::{Entrusted, Room};
+use crate::message::Message;
+use crate::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
+use crate::turn::{Turn, earliest};
+
+/// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
+const RETRY_GATHERING: Duration = Duration::from_secs(10);
+/// An order can be lengthened until this long before its batch leaves.
+const LAST_OFFER: Duration = Duration::from_secs(3);
+/// What a purse wants sent to its ward.
+pub enum Handover {
+    /// It goes with whoever is gathering, or else at once and alone.
+    Order { order: SignedOrder, is_alone: bool, is_first_try: bool, waited: Duration },
+    /// A round after the first goes alone.
+    Ballot(Submission),
+}
+
+/// Word that an order is in a batch which its clerk is still seeing to.
+pub struct Assurance {
+    pub payer: MemberId,
+    /// When the batch leaves, or was last spoken of.
+    pub at: Time,
+    /// Whether the clerk is another handset, which may fall silent.
+    pub is_hearsay: bool,
+}
+
+pub struct Clerk {
+    pub ward: WardId,
+    room: Room,
+    is_first_try: bool,
+    /// The household's orders that other clerks have taken.
+    entrusted: Vec<Entrusted>,
+    sent: Vec<Sent>,
+    calls: Calls,
+    pub assurances: Vec<Assurance>,
+}
+
+impl Clerk {
+    pub fn new(ward: WardId) -> Self {
+        let (entrusted, sent, calls, assurances) = Default::default();
+        Self { ward, room: Room::new(ward), is_first_try: true, entrusted, sent, calls, assurances }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        earliest([self.room.due(), self.sent.iter().map(Sent::due).min(), self.calls.due()])
+    }
+
+    /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
+    pub fn is_gathering(&self, now: Time, payer: MemberId) -> bool {
+        let is_in_time = |it: &Entrusted| it.payer == payer && now + LAST_OFFER < it.closes_at;
+        self.room.holds(payer) || self.entrusted.iter().any(is_in_time)
+    }
+
+    pub fn awaits_seal(&self) -> bool {
+        self.sent.iter().any(Sent::is_in_hand)
+    }
+
+    pub fn is_at_desk(&self) -> bool {
+        self.room.is_clerk()
+    }
+
+    pub fn call_out(&mut self, now: Time, certificate: Certificate) {
+        self.calls.add(now, certificate, None);
+    }
+
+    pub fn is_in_room(&self) -> bool {
+        self.room.is_inside()
+    }
+
+    pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_reluctant: bool, bustle: &mut Bustle) {
+        let (order, is_alone, is_first_try, waited) = match handover {
+            Handover::Ballot(submission) => return self.dispatch(turn, submission, Vec::new()),
+            Handover::Order { order, is_alone, is_first_try, waited } => {
+                (order, is_alone, is_first_try, waited)
+            }
+        };
+        self.is_first_try = is_first_try;
+        self.entrusted.retain(|entrusted| entrusted.payer != order.order.payer);
+        let with_others = (!is_first_try).then_some(turn.now + RETRY_GATHERING);
+        match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| !is_alone) {
+            Some(leaves_at) => {
+                bustle.stop_listening(turn.now);
+                let waited = bustle.may_hurry(turn, self.ward).then_some(waited);
+                self.room.enter(turn, order, leaves_at, waited, is_reluctant);
+            }
+            None => {
+                self.room.withdraw(order.order.payer);
+                self.dispatch_orders(turn, [order].into());
+            }
+        }
+    }
+
+    /// Takes back an order that has not left this handset yet, and forgets one that has.
+    pub fn withdraw(&mut self, payer: MemberId) {
+        self.entrusted.retain(|entrusted| entrusted.payer != payer);
+        self.room.withdraw(payer);
+    }
+
+    /// Says whether the message may have concerned this clerk.
+    pub fn handle_message(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        message: &Message,
+        bustle: &Bustle,
+    ) -> bool {
+        match message {
+            Message::Offer { order, is_reluctant, can_wait_s } => {
+                self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()))
+            }
+            Message::Roll { call } => {
+                for entrusted in self.room.hear_roll_call(turn, from, call) {
+                    self.assurances.push(Assurance {
+                        payer: entrusted.payer,
+                        at: entrusted.closes_at,
+                        is_hearsay: true,
+                    });
+                    self.entrusted.retain(|other| other.payer != entrusted.payer);
+                    self.entrusted.push(entrusted);
+                }
+            }
+            Message::Departed { ticket, .. } => {
+                return self.hear_of_queue(turn.now, from, Some(ticket.stamp));
+            }
+            Message::Delayed { .. } => return self.hear_of_queue(turn.now, from, None),
+            Message::Missed { payer, seq } => {
+                return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
+            }
+            Message::Spoiled { batch } => self.weed(turn, *batch),
+            Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
+            // A witness answered for some order of a batch that was sent, and its payer may not have heard.
+            Message::Show { record: Record::Certificate(certificate) }
+                if matches!(from, Address::Relay(_)) && certificate.batch.ward == self.ward =>
+            {
+                let is_for_others = self.sent.iter().any(Sent::is_shared);
+                let is_from_market = bustle.is_thronged(turn) && certificate.batch.orders.len() > 1;
+                if self.strike_off(turn, certificate) && is_for_others
+                    || is_from_market && certificate.is_genuine(turn.charter, turn.verifier)
+                {
+                    self.calls.add(turn.now, certificate.clone(), None);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Batches leave oldest first. So while older ones are leaving, a clerk need not say that its own still waits.
+    fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Stamp>) -> bool {
+        for entrusted in &mut self.entrusted {
+            let is_behind = departed.is_some_and(|stamp| stamp <= Stamp::at(entrusted.closes_at));
+            if entrusted.clerk == clerk {
+                entrusted.closes_at = entrusted.closes_at.min(now);
+                entrusted.has_left |= departed.is_some();
+            } else if entrusted.has_left || !is_behind {
+                continue;
+            }
+            let at = now.max(entrusted.closes_at);
+            self.assurances.push(Assurance { payer: entrusted.payer, at, is_hearsay: true });
+        }
+        !self.assurances.is_empty()
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
+        self.room.handle_timeout(turn);
+        if let Some(orders) = self.room.closed.take() {
+            self.dispatch_orders(turn, orders);
+        }
+        self.send_due(turn, bustle);
+        self.calls.handle_timeout(turn, bustle);
+    }
+}

@@ -1,0 +1,229 @@
+//! Seeing one batch to its ward and back. If it must wait its turn it does so here, and not in the relays.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::message::{Message, Ticket};
+use crate::papers::{Reference, SignedOrder, Submission};
+use crate::turn::Turn;
+use crate::wallet::bustle::Bustle;
+use crate::wallet::line::Line;
+use crate::wallet::pace::market_gap;
+
+/// How often a clerk that is held up looks whether it still is.
+const LOOK: Duration = Duration::from_secs(10);
+/// A look that is over sooner, since word of the line may come at any moment.
+const GLANCE: Duration = Duration::from_secs(1);
+/// Batches that wait for the same moment are spread over this long, to hear each other leave.
+const SPREAD: Duration = Duration::from_secs(2);
+/// Anyone can say that batches are leaving, so it is believed for only this long that the ward is taken.
+const HOLD_UP_MAX: Duration = Duration::from_secs(600);
+/// However many payers ask after a batch, they are answered this seldom.
+const ANSWER_GAP: Duration = Duration::from_secs(5);
+/// A market's batch is seen to for this long. Any other is sent twice, or once if it is itself a second try,
+/// and then left to its payers.
+const MARKET_LIFE: Duration = Duration::from_secs(1800);
+const VILLAGE_SENDINGS: u32 = 2;
+/// How often a second try goes to a seat picked by chance.
+const ANY_SEAT_CHANCE: f64 = 0.33;
+/// The wait for an answer doubles so many times.
+const DOUBLINGS_MAX: u32 = 2;
+/// How long a batch is remembered after that, in case its seal comes late.
+const SEAL_WAIT: Duration = Duration::from_secs(3600);
+/// With batches kept further apart than this, a lost one was most likely dropped by a dry relay, and must not add to its queue.
+const HEAD_OF_LINE_GAP_MAX: Duration = Duration::from_secs(10);
+
+pub struct Sent {
+    pub submission: Submission,
+    pub reference: Reference,
+    /// The separate signatures, to find a false one by.
+    pub orders: Vec<SignedOrder>,
+    /// Whether they have all been checked. Anyone can say that a batch is spoiled, and the check takes a minute.
+    pub is_weeded: bool,
+    pub sendings: u32,
+    is_first_try: bool,
+    /// When it was last sent, and from when it is taken to be lost whatever else is heard.
+    away: Option<(Time, Time)>,
+    /// The line ahead of it, once it has joined for its next sending.
+    pub ahead: Option<Line>,
+    /// Until when at most it then waits for its ward.
+    held_until: Option<Time>,
+    /// When to send it, or once it is given up, to forget it.
+    send_at: Time,
+    /// `None` once it is given up.
+    assure_at: Option<Time>,
+    assured_at: Time,
+    /// Whether it has joined the line, or a payer has asked after it, since it was last spoken of.
+    is_word_owed: bool,
+}
+
+impl Sent {
+    pub fn new(now: Time, submission: Submission, orders: Vec<SignedOrder>, is_first_try: bool) -> Self {
+        Self {
+            reference: submission.batch.reference(),
+            submission,
+            is_first_try: is_first_try || orders.is_empty(),
+            orders,
+            is_weeded: false,
+            sendings: 0,
+            away: None,
+            ahead: None,
+            held_until: None,
+            send_at: now,
+            assure_at: Some(now),
+            assured_at: now,
+            is_word_owed: false,
+        }
+    }
+
+    pub fn is_remembered(&self, now: Time) -> bool {
+        self.send_at > now || self.is_in_hand()
+    }
+
+    pub fn due(&self) -> Time {
+        self.assure_at.map_or(self.send_at, |at| at.min(self.send_at))
+    }
+
+    pub fn is_in_hand(&self) -> bool {
+        self.assure_at.is_some()
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.submission.batch.chains().nth(1).is_some()
+    }
+
+    /// Says whether the payer is in this batch, and is now soon to be told so.
+    pub fn owe_word_to(&mut self, payer: MemberId) -> bool {
+        let is_owed = !self.is_word_owed && self.orders.iter().any(|held| held.order.payer == payer);
+        if is_owed {
+            (self.assure_at, self.is_word_owed) =
+                (self.assure_at.map(|_| self.assured_at + ANSWER_GAP), true);
+        }
+        is_owed
+    }
+
+    /// Says whether its payers have been assured, by its leaving or by word that it still waits.
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> bool {
+        let now = turn.now;
+        if self.send_at <= now && !self.is_worth_sending(turn, bustle) {
+            (self.send_at, self.assure_at) = (now + SEAL_WAIT, None);
+            return false;
+        }
+        if self.send_at <= now && bustle.is_thronged(turn) {
+            self.send_at = self.wait_turn(turn, bustle).unwrap_or(now);
+        }
+        if self.send_at <= now {
+            let to = self.address(turn, bustle);
+            self.send(turn, to, bustle);
+        } else if self.assure_at.is_some_and(|at| at > now) {
+            return false;
+        } else {
+            self.tell_of_delay(turn, bustle);
+        }
+        (self.assured_at, self.is_word_owed) = (now, false);
+        self.assure_at = Some(now + bustle.assurance_gap(turn, self.submission.batch.stamp.time()));
+        true
+    }
+
+    fn address(&self, turn: &mut Turn, bustle: &Bustle) -> Address {
+        let is_doubtful = if bustle.is_thronged(turn) {
+            self.sendings % 4 == 3
+        } else {
+            !self.is_first_try && turn.dice.random_bool(ANY_SEAT_CHANCE)
+        };
+        let ward = self.submission.batch.ward;
+        if is_doubtful { any_seat(turn, ward) } else { Address::Ward(ward) }
+    }
+
+    fn tell_of_delay(&self, turn: &mut Turn, bustle: &Bustle) {
+        let goes_without_saying =
+            self.sendings == 0 && bustle.is_queue_ahead(turn.now, self.submission.batch.stamp);
+        if self.is_word_owed || self.is_shared() && !goes_without_saying {
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed { queue: bustle.queue(turn) });
+        }
+    }
+
+    fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        // Its payers would never hear the certificate, and to ask the ward for it costs more than to order again.
+        if bustle.has_just_left(turn) && self.is_shared() {
+            false
+        } else if self.is_shared() && bustle.is_thronged(turn) {
+            turn.now.since(self.submission.batch.stamp.time()) < MARKET_LIFE
+        } else {
+            self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
+        }
+    }
+
+    /// When to look again, if it is not yet this batch's turn.
+    fn wait_turn(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> Option<Time> {
+        let (now, gap, ticket) = (turn.now, market_gap(turn), Ticket::of(&self.submission.batch));
+        let is_awaited = |&(sent_at, lost_at): &(Time, Time)| {
+            now < lost_at && !bustle.lane(ticket.ward).has_overtaken(sent_at)
+        };
+        self.away = self.away.filter(is_awaited);
+
+        if self.away.is_some() {
+            return Some(now + GLANCE);
+        } else if self.sendings == 1
+            && gap <= HEAD_OF_LINE_GAP_MAX
+            && !bustle.lane(ticket.ward).is_silent(now)
+        {
+            // A batch that was lost once has had its wait, but those who come after must allow for it.
+            bustle.line.join(now, gap);
+            return None;
+        } else if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) {
+            let known_at = bustle.knows_line_at(turn, ticket);
+            if known_at > now {
+                return Some(known_at.min(now + GLANCE));
+            }
+            let Some(ahead) = bustle.line.join(now, gap) else {
+                return Some(turn.after_about(LOOK + gap * 4));
+            };
+            // Those who come next must hear of it.
+            (self.ahead, self.assure_at, self.is_word_owed) = (Some(ahead), Some(now), true);
+        }
+        if let Some(ahead) = &mut self.ahead {
+            ahead.run_down(now, gap);
+            if ahead.end(gap) > now {
+                return Some(ahead.end(gap).min(now + LOOK));
+            }
+        }
+        let held_until = *self.held_until.get_or_insert_with(|| turn.after_about(HOLD_UP_MAX));
+        let opens_at = bustle.ward_opens_at(turn, ticket).min(held_until);
+        (opens_at > now).then(|| opens_at.min(now + LOOK) + SPREAD.mul_f32(turn.dice.random()))
+    }
+
+    fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
+        let ticket = Ticket::of(&self.submission.batch);
+        // A handset that has just started needs all that it earns for the batch itself.
+        let calls = if turn.is_dry() { 0 } else { 1 + usize::from(bustle.is_thronged(turn)) };
+        for _ in 0..calls {
+            turn.send(
+                Address::Nearby,
+                Urgency::Payment,
+                &Message::Departed { ticket, queue: bustle.queue(turn) },
+            );
+        }
+        turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });
+        bustle.hear_departure(turn.now, ticket);
+        let doublings = self.sendings.saturating_sub(bustle.is_thronged(turn).into()).min(DOUBLINGS_MAX);
+        let lost_at = turn.now + bustle.patience(turn, ticket.ward) * (1 << doublings);
+        self.away = Some((turn.now, lost_at));
+        self.send_at = match bustle.is_thronged(turn) {
+            true => lost_at.min(turn.now + bustle.lane(ticket.ward).patience(turn.now)),
+            false => lost_at,
+        };
+        (self.sendings, self.ahead, self.held_until) = (self.sendings + 1, None, None);
+    }
+}
+
+/// If earlier tries have failed, the nearest seat may be the trouble.
+fn any_seat(turn: &mut Turn, ward: WardId) -> Address {
+    let seats = turn.charter.ward(ward).seats.into_iter();
+    let seat = seats.filter(|&seat| turn.carrier.price_of(seat).is_some()).choose(turn.dice);
+    seat.map_or(Address::Ward(ward), Address::Relay)
+}

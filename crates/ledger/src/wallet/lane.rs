@@ -1,0 +1,136 @@
+//! What a handset has overheard of the way to one ward: which batches have left, and how soon they come back.
+
+use alloc::collections::VecDeque;
+
+use harrow_base::{Duration, Time};
+
+use crate::message::{Spare, Ticket};
+use crate::papers::Stamp;
+
+/// What a batch's way to its ward and back is taken to be, until one has been timed.
+const ROUND_TRIP: Duration = Duration::from_secs(12);
+/// Beside a third as much again as the usual round trip, before a batch is taken to be lost.
+const LOST_MARGIN: Duration = Duration::from_secs(10);
+/// A slow round trip that was timed longer ago than this says nothing about the next.
+const MEMORY: Duration = Duration::from_secs(600);
+/// One batch that stays away is lost. With this many the ward is out of reach, or the way is jammed.
+const SILENT_SENDINGS: u32 = 3;
+/// Every departure is said twice, within this.
+const SAID_AGAIN: Duration = Duration::from_secs(5);
+const BATCHES_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct Lane {
+    /// The latest last.
+    batches: VecDeque<Away>,
+    round_trip: Option<Duration>,
+    was_late: bool,
+    spare: Option<(Time, Spare)>,
+    /// When a batch was last heard to leave, and its stamp.
+    pub last_left: Option<(Time, Stamp)>,
+
+    answered_at: Option<Time>,
+    /// The latest stamp that has come back.
+    latest_back: Stamp,
+    /// When the first batch left that has had no answer after it, and how many have since.
+    unanswered: Option<(Time, u32)>,
+}
+
+struct Away {
+    ticket: Ticket,
+    /// `None` once it is back.
+    since: Option<Time>,
+    sent_at: Time,
+}
+
+impl Lane {
+    /// Says whether the batch is news.
+    pub fn hear_departure(&mut self, now: Time, ticket: Ticket) -> bool {
+        let known = self.batches.iter_mut().find(|away| away.ticket == ticket);
+        let is_news = known.is_none();
+        match known {
+            Some(away) if now.since(away.sent_at) < SAID_AGAIN => return false,
+            Some(away) => away.sent_at = now,
+            None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
+        }
+        self.last_left = Some((now, ticket.stamp));
+
+        self.unanswered.get_or_insert((now, 0)).1 += 1;
+        is_news
+    }
+
+    /// Says whether the batch is news.
+    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
+        self.latest_back = self.latest_back.max(ticket.stamp.min(Stamp::at(now)));
+        let Some(away) = self.batches.iter_mut().find(|away| away.ticket == ticket) else {
+            self.remember(Away { ticket, since: None, sent_at: now });
+            (self.answered_at, self.unanswered) = (Some(now), None);
+            return true;
+        };
+        if let Some(since) = away.since.take() {
+            // A batch that was sent again may have been lost or slow. Two in a row were slow.
+            let is_late = away.sent_at > since;
+            if !is_late || self.was_late {
+                let usual = self.round_trip(now);
+                self.round_trip = Some((usual * 2 + now.since(since).min(usual * 4)) / 3);
+            }
+            (self.was_late, self.answered_at, self.unanswered) = (is_late, Some(now), None);
+        }
+        false
+    }
+
+    fn remember(&mut self, away: Away) {
+        if self.batches.len() >= BATCHES_MAX {
+            self.batches.pop_front();
+        }
+        self.batches.push_back(away);
+    }
+
+    /// Whether a batch has come back that left well after this time.
+    pub fn has_overtaken(&self, sent_at: Time) -> bool {
+        self.latest_back.time() > sent_at + SAID_AGAIN
+    }
+
+    pub fn left_at(&self) -> Option<Time> {
+        self.last_left.map(|(at, _)| at)
+    }
+
+    pub fn round_trip(&self, now: Time) -> Duration {
+        let is_recent = self.answered_at.is_some_and(|at| now.since(at) < MEMORY);
+        self.round_trip.filter(|_| is_recent).unwrap_or(ROUND_TRIP)
+    }
+
+    /// How long a batch is away before it is taken to be lost.
+    pub fn patience(&self, now: Time) -> Duration {
+        self.round_trip(now) * 4 / 3 + LOST_MARGIN
+    }
+
+    /// For how long the ward has been silent, if it is.
+    pub fn silence(&self, now: Time) -> Option<Duration> {
+        let (since, sendings) =
+            self.unanswered.filter(|_| self.left_at().is_some_and(|at| now.since(at) < MEMORY))?;
+        Some(now.since(since)).filter(|&silence| sendings >= SILENT_SENDINGS && silence > self.patience(now))
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.silence(now).is_some()
+    }
+
+    pub fn hear_spare(&mut self, now: Time, spare: Spare) {
+        self.spare = Some((now, spare));
+    }
+
+    pub fn spare(&self, now: Time) -> Duration {
+        self.spare
+            .filter(|&(at, _)| now.since(at) < MEMORY)
+            .map_or(Spare::PLENTY, |(_, spare)| spare)
+            .at_least()
+    }
+
+    /// The handset is about to stop listening, and will miss the answers that are on their way.
+    pub fn expect_answers(&mut self, now: Time) {
+        if !self.is_silent(now) {
+            self.unanswered = None;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The line in which a market's batches wait to leave, one a *gap*.
+//!
+//! Nobody keeps it. A clerk says how long the line is once it has joined, and every hearer lets that figure run down
+//! by one a gap. So clerks leave in the order that they came, never contend for a turn, and lose nothing by a missed frame.
+
+use harrow_base::{Duration, Time};
+
+use crate::message::Queue;
+
+/// A number of gaps that runs down. The gap changes with the relays' scarcity, so this is not a time.
+#[derive(Clone, Copy, Default)]
+pub struct Line {
+    gaps: f32,
+    as_of: Time,
+}
+
+impl Line {
+    fn gaps(self, now: Time, gap: Duration) -> f32 {
+        (self.gaps - now.since(self.as_of).div_duration_f32(gap)).max(0.0)
+    }
+
+    pub fn wait(self, now: Time, gap: Duration) -> Duration {
+        gap.mul_f32(self.gaps(now, gap))
+    }
+
+    pub fn run_down(&mut self, now: Time, gap: Duration) {
+        *self = Self { gaps: self.gaps(now, gap), as_of: now };
+    }
+
+    /// When it will have run out, if the gap stays as it is.
+    pub fn end(self, gap: Duration) -> Time {
+        self.as_of + gap.mul_f32(self.gaps)
+    }
+
+    /// Takes the last place, and returns the line ahead of that. `None` if it is too long to tell anyone of.
+    pub fn join(&mut self, now: Time, gap: Duration) -> Option<Self> {
+        self.run_down(now, gap);
+        let ahead = Some(*self).filter(|ahead| ahead.gaps + 1.0 <= Queue::GAPS_MAX)?;
+        self.gaps += 1.0;
+        Some(ahead)
+    }
+
+    pub fn hear(&mut self, now: Time, gap: Duration, queue: Queue) {
+        *self = Self { gaps: self.gaps(now, gap).max(queue.gaps()), as_of: now };
+    }
+
+    pub fn tell(self, now: Time, gap: Duration) -> Queue {
+        Queue::of(self.gaps(now, gap))
+    }
+}

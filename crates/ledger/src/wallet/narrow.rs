@@ -1,0 +1,53 @@
+//! How a market slows down on a narrow band, where all that is said in it shares one channel. `journal/one-channel.md`
+//! has the trials.
+//!
+//! The square and the relays round it then carry about what a busy hour asks, and no rush. So payments are
+//! turned away much sooner than on a wide band: `admission.rs`.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::MemberId;
+
+use crate::turn::{Backoff, Turn};
+
+/// Between two roll calls. A payer in the room is deaf to nothing, and can wait.
+pub const CALL_GAP: Duration = Duration::from_secs(8);
+/// In the last of its headway a clerk leaves with the next offer, and that payer is the clerk. A room that is without
+/// one wastes about five offers.
+pub const LAST_CALL: Duration = Duration::from_secs(20);
+pub const ASSURANCE_GAP: Duration = Duration::from_secs(60);
+
+/// A stallholder reads out its receipts this often, each so many times. That takes half of what it did to read them at
+/// once, and to be asked for the third that were missed.
+const READING_GAP: Duration = Duration::from_secs(120);
+const READINGS: u32 = 3;
+/// A prime, so that neighbouring payees read far apart.
+const READING_STAGGER_MS: u64 = 7919;
+/// A payer asks for its receipt once the readings are over, and then this often, or this often from home.
+pub const RECEIPT_WAIT: Duration = READING_GAP.saturating_mul(READINGS);
+pub const ASK_GAP: Duration = READING_GAP;
+pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
+
+/// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a
+/// batch costs the relays round the market 2.3 s, and with a second one 1.4 s.
+const SINGLE_GAP: Duration = Duration::from_secs(20);
+const SINGLE_GAP_PER_STRAIN: Duration = Duration::from_secs(4);
+const GAPS: (Duration, Duration) = (Duration::from_secs(14), Duration::from_secs(7));
+
+/// Any crowd is taken for a market in full swing. The orders that went alone in its first minute spent the relays for hours.
+pub fn is_throng(turn: &Turn) -> bool {
+    turn.is_narrow() && turn.carrier.is_in_crowd()
+}
+
+pub fn batch_gap(turn: &Turn) -> Duration {
+    let (least, per_strain) =
+        if turn.charter.band.channels > 1 { GAPS } else { (SINGLE_GAP, SINGLE_GAP_PER_STRAIN) };
+    least + per_strain.mul_f32(turn.carrier.strain())
+}
+
+/// When a receipt that is owed from now is read out. Each payee has its own moment in the gap.
+pub fn readings(now: Time, payee: MemberId) -> impl Iterator<Item = Time> {
+    let gap_s = READING_GAP.as_secs();
+    let phase = Duration::from_millis(payee.index() as u64 * READING_STAGGER_MS % (1000 * gap_s));
+    let first = Time::from_secs(((now - phase).as_secs() + 1).next_multiple_of(gap_s)) + phase;
+    (0..READINGS).map(move |reading| first + READING_GAP * reading)
+}

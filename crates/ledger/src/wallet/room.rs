@@ -1,0 +1,387 @@
+//! Gathering orders into a batch, on handsets' airtime.
+//!
+//! A payer steps into its ward's room, offers its order, and leaves when a clerk's roll call names it. If
+//! nobody answers, the payer stays and is the clerk of the next batch. So a batch has one handset in the room
+//! for its whole headway, and the others for a second each.
+//!
+//! A clerk is not trusted. It can only make a payer try again.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+use rand::Rng;
+
+use super::narrow;
+use crate::message::{Message, RollCall};
+use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
+use crate::turn::Turn;
+
+/// The least time between two roll calls, each of which answers all the offers since the last.
+const CALL_GAP: Duration = Duration::from_millis(500);
+/// Two clerks who answered the same offers at the same moment would never hear each other, or be heard.
+const CALL_SPREAD: Duration = Duration::from_millis(200);
+const NAMINGS: u8 = 3;
+/// From an offer's leaving to giving up on an answer.
+const ANSWER_WAIT: Duration = Duration::from_millis(1000);
+/// The next offer is put off by up to this much for each that others were heard to make, so that a crowded
+/// room slows down rather than fills with repeats.
+const WAIT_PER_RIVAL: Duration = Duration::from_millis(400);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+/// A room in which so many offers draw no roll call has no clerk. One does that in eight by chance.
+const SILENT_OFFERS: u32 = 2;
+/// A clerk that has not taken an order after so many offers is given up on.
+const OFFERS_MAX: u32 = 10;
+/// In a crush, after up to so many more: an order that goes alone costs the relays as much as thirty.
+const CRUSH_OFFERS_MAX: u32 = 30;
+/// How long a stallholder who found no clerk goes back to its customers for.
+const LOOK_AGAIN: Duration = Duration::from_secs(4);
+/// A new clerk stays at least this long, in case the room has one already.
+const STAY_MIN: Duration = Duration::from_millis(1500);
+/// One who spent the headway in a crush still stays for this share of it, or a rush would end in scraps.
+/// On a narrow band it stays for all of it.
+const STAY_SHARE: f32 = 0.35;
+/// A payer who has waited long already can hurry a batch, down to so many times that.
+const HURRIED_STAYS: f32 = 1.8;
+/// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
+const CHECKS_MAX: u32 = 4;
+/// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
+const SPARE_BYTES: usize = 8;
+
+enum Duty {
+    Away,
+    /// A stallholder between two offers.
+    Outside(Offers),
+    Offering(Offers),
+    Clerk(Desk),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Offers {
+    made: u32,
+    /// Those since a clerk was last heard.
+    in_silence: u32,
+    /// The offers that others were heard to make.
+    rivals: u32,
+    /// When the last was made, while its answer may still come.
+    made_at: Option<Time>,
+    due: Time,
+}
+
+struct Desk {
+    name: u8,
+    opened_at: Time,
+    called_at: Time,
+    call_at: Option<Time>,
+    checks: u32,
+    /// The payers who have offered lately, and in how many more calls to name each, since one may be missed.
+    taken: BTreeMap<MemberId, u8>,
+}
+
+/// An order that another handset has taken into its batch.
+pub struct Entrusted {
+    pub payer: MemberId,
+    pub clerk: Address,
+    /// When the clerk means to close the batch, at the latest.
+    pub closes_at: Time,
+    pub has_left: bool,
+}
+
+pub struct Room {
+    ward: WardId,
+    duty: Duty,
+    /// The orders that this handset answers for: its members' own, and as a clerk other people's.
+    tray: Vec<SignedOrder>,
+    /// When the batch leaves, if this handset has to be its clerk.
+    leaves_at: Time,
+    /// And the least that it then stays.
+    stay: Duration,
+    may_hurry: bool,
+    /// In the room a stallholder is deaf to its customers, so it leaves being the clerk to others.
+    is_reluctant: bool,
+    /// A tray that is ready to go to the ward.
+    pub closed: Option<Vec<SignedOrder>>,
+}
+
+impl Room {
+    pub fn new(ward: WardId) -> Self {
+        Self {
+            ward,
+            duty: Duty::Away,
+            tray: Vec::new(),
+            leaves_at: Time::ZERO,
+            stay: Duration::ZERO,
+            may_hurry: false,
+            is_reluctant: false,
+            closed: None,
+        }
+    }
+
+    pub fn is_inside(&self) -> bool {
+        matches!(self.duty, Duty::Offering(_) | Duty::Clerk(_))
+    }
+
+    pub fn is_clerk(&self) -> bool {
+        matches!(self.duty, Duty::Clerk(_))
+    }
+
+    pub fn holds(&self, payer: MemberId) -> bool {
+        self.tray.iter().any(|held| held.order.payer == payer)
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        match &self.duty {
+            Duty::Away => None,
+            Duty::Outside(offers) | Duty::Offering(offers) => Some(offers.due),
+            Duty::Clerk(desk) => Some(desk.call_at.map_or(self.leaves_at, |at| at.min(self.leaves_at))),
+        }
+    }
+
+    /// `waited` is how long the payer has already, where that may bring the batch forward.
+    pub fn enter(
+        &mut self,
+        turn: &mut Turn,
+        order: SignedOrder,
+        leaves_at: Time,
+        waited: Option<Duration>,
+        is_reluctant: bool,
+    ) {
+        self.tray.retain(|held| held.order.payer != order.order.payer);
+        self.tray.push(order);
+        match self.duty {
+            Duty::Clerk(_) if Self::is_full(&self.tray, turn) => self.close(turn, None),
+            Duty::Clerk(_) => {}
+            _ => {
+                let stay = leaves_at.since(turn.now).mul_f32(if turn.is_narrow() { 1.0 } else { STAY_SHARE });
+                (self.leaves_at, self.is_reluctant) =
+                    ((leaves_at - waited.unwrap_or_default()).max(turn.now + stay), is_reluctant);
+                self.may_hurry = waited.is_some();
+                self.stay = if is_reluctant { Duration::ZERO } else { stay };
+                self.offer(turn, Offers::default());
+            }
+        }
+    }
+
+    /// Takes an order off the tray, because its number is settled or it is being replaced.
+    pub fn withdraw(&mut self, payer: MemberId) {
+        self.tray.retain(|held| held.order.payer != payer);
+        if self.tray.is_empty() {
+            self.duty = Duty::Away;
+        }
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        if self.due().is_none_or(|due| due > turn.now) {
+            return;
+        }
+        match self.duty {
+            Duty::Away => {}
+            Duty::Outside(offers) => self.offer(turn, offers),
+            Duty::Offering(offers) => self.miss_answer(turn, offers),
+            Duty::Clerk(_) if self.leaves_at <= turn.now => self.close(turn, None),
+            Duty::Clerk(_) => self.call_roll(turn, None, false),
+        }
+    }
+
+    fn offer(&mut self, turn: &mut Turn, before: Offers) {
+        for &order in &self.tray {
+            turn.send(
+                Address::Room(self.ward),
+                Urgency::Payment,
+                &Message::Offer {
+                    order,
+                    is_reluctant: self.is_reluctant,
+                    can_wait_s: self.leaves_in_s(turn.now),
+                },
+            );
+        }
+        let (made, in_silence) = (before.made + 1, before.in_silence + 1);
+        let (made_at, due) = (Some(turn.now), turn.now + answer_wait(turn));
+        self.duty = Duty::Offering(Offers { made, in_silence, made_at, due, ..before });
+    }
+
+    fn miss_answer(&mut self, turn: &mut Turn, offers: Offers) {
+        if let Some(made_at) = offers.made_at {
+            // In a rush an offer can wait for seconds for a clear channel.
+            let due = made_at.max(turn.carrier.spoke_in_room_at()) + answer_wait(turn);
+            self.duty = match due > turn.now {
+                true => Duty::Offering(Offers { due, ..offers }),
+                // It goes back to its customers meanwhile.
+                false if self.is_reluctant && turn.now < self.leaves_at => {
+                    let offers = offers.paused(turn);
+                    Duty::Outside(Offers { made: 1, rivals: 0, due: offers.due + LOOK_AGAIN, ..offers })
+                }
+                false => Duty::Offering(offers.paused(turn)),
+            };
+        } else if offers.made >= OFFERS_MAX + offers.rivals.min(CRUSH_OFFERS_MAX) {
+            self.leave_with_tray();
+        } else if offers.in_silence < if narrow::is_throng(turn) { 1 } else { SILENT_OFFERS } {
+            self.offer(turn, offers);
+        } else {
+            self.take_over(turn);
+        }
+    }
+
+    pub fn hear_offer(
+        &mut self,
+        turn: &mut Turn,
+        offer: SignedOrder,
+        is_reluctant: bool,
+        can_wait: Duration,
+    ) {
+        let payer = offer.order.payer;
+        if let Duty::Offering(offers) = &mut self.duty {
+            offers.rivals += 1;
+        }
+        let Duty::Clerk(desk) = &mut self.duty else { return };
+        if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
+            return;
+        }
+        let is_full = Self::is_full(&self.tray, turn);
+        let is_last_call = narrow::is_throng(turn) && self.leaves_at < turn.now + narrow::LAST_CALL;
+        match self.tray.iter_mut().find(|held| held.order.payer == payer) {
+            Some(held) if *held == offer => {}
+            Some(held) if !is_full && desk.may_replace(turn, held, &offer) => *held = offer,
+            Some(_) if !is_full => return,
+            Some(_) => return self.close(turn, None),
+            None if is_full && is_reluctant => return,
+            None if is_full => return self.close(turn, Some(payer)),
+            None if is_last_call && !is_reluctant => return self.close(turn, Some(payer)),
+            None => self.tray.push(offer),
+        }
+        if self.may_hurry {
+            let soonest = (desk.opened_at + self.stay.mul_f32(HURRIED_STAYS)).max(turn.now + STAY_MIN);
+            self.leaves_at = self.leaves_at.min(soonest.max(turn.now + can_wait));
+        }
+        desk.taken.insert(payer, NAMINGS);
+        desk.call_soon(turn);
+    }
+
+    /// Returns those of this handset's orders that the caller has taken.
+    pub fn hear_roll_call(&mut self, turn: &mut Turn, clerk: Address, call: &RollCall) -> Vec<Entrusted> {
+        if call.ward != self.ward || !self.is_inside() {
+            return Vec::new();
+        }
+        // Of two clerks in one room, the one with fewer orders hands them over.
+        if let Duty::Clerk(desk) = &mut self.duty
+            && (call.is_last || (usize::from(call.orders), call.clerk) <= (self.tray.len(), desk.name))
+        {
+            if !call.is_last {
+                desk.call_at = Some(turn.now + CALL_SPREAD.mul_f32(turn.dice.random()));
+            }
+            return Vec::new();
+        }
+        let closes_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
+        let taken = self.tray.extract_if(.., |held| call.taken.contains(&held.order.payer));
+        let entrusted = taken
+            .map(|held| Entrusted { payer: held.order.payer, clerk, closes_at, has_left: false })
+            .collect();
+        let is_successor = self.tray.iter().any(|held| Some(held.order.payer) == call.successor);
+        match &mut self.duty {
+            _ if self.tray.is_empty() => self.duty = Duty::Away,
+            _ if is_successor => self.take_over(turn),
+            Duty::Offering(offers) => {
+                offers.in_silence =
+                    if call.is_last && call.successor.is_none() { SILENT_OFFERS - 1 } else { 0 }
+            }
+            _ => {
+                self.duty = Duty::Offering(
+                    Offers { made: 1, rivals: self.tray.len() as u32, ..Offers::default() }.paused(turn),
+                )
+            }
+        }
+        entrusted
+    }
+
+    fn leaves_in_s(&self, now: Time) -> u8 {
+        self.leaves_at.since(now).as_secs().try_into().unwrap_or(u8::MAX)
+    }
+
+    fn take_over(&mut self, turn: &mut Turn) {
+        self.leaves_at = self.leaves_at.max(turn.now + self.stay.max(STAY_MIN));
+        let (name, called_at) = (turn.dice.random(), turn.now);
+        self.duty = Duty::Clerk(Desk {
+            name,
+            opened_at: called_at,
+            called_at,
+            call_at: None,
+            checks: 0,
+            taken: Default::default(),
+        });
+        self.call_roll(turn, None, false);
+    }
+
+    fn call_roll(&mut self, turn: &mut Turn, successor: Option<MemberId>, is_last: bool) {
+        let leaves_in_s = self.leaves_in_s(turn.now);
+        let Duty::Clerk(desk) = &mut self.duty else { return };
+
+        let call = RollCall {
+            ward: self.ward,
+            clerk: desk.name,
+            orders: self.tray.len() as u8,
+            leaves_in_s,
+            is_last,
+            taken: desk.taken.keys().copied().collect(),
+            successor,
+        };
+        // Whoever misses the last goes on to be in two batches, so it is said twice.
+        for _ in 0..=usize::from(is_last) {
+            turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Roll { call: call.clone() });
+        }
+        desk.taken.retain(|_, namings| {
+            *namings -= 1;
+            *namings > 0
+        });
+        (desk.called_at, desk.call_at) = (turn.now, None);
+    }
+
+    fn close(&mut self, turn: &mut Turn, successor: Option<MemberId>) {
+        self.leaves_at = turn.now;
+        self.call_roll(turn, successor, true);
+        self.leave_with_tray();
+    }
+
+    fn leave_with_tray(&mut self) {
+        self.duty = Duty::Away;
+        self.closed.get_or_insert_default().append(&mut self.tray);
+    }
+
+    fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
+        let submission = Submission::unsigned(tray, Stamp::at(turn.now), turn.charter);
+        let bytes =
+            submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
+        bytes + SPARE_BYTES > turn.carrier.piece_bytes()
+            || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
+    }
+}
+
+/// On a narrow band it spans two roll calls, since a second offer costs twice what they do.
+fn answer_wait(turn: &Turn) -> Duration {
+    ANSWER_WAIT + if narrow::is_throng(turn) { narrow::CALL_GAP * 2 } else { Duration::ZERO }
+}
+
+impl Offers {
+    fn paused(self, turn: &mut Turn) -> Self {
+        let longest = (WAIT_PER_RIVAL * (1 + self.rivals * self.made)).min(PAUSE_MAX);
+        Self { made_at: None, due: turn.now + longest.mul_f32(turn.dice.random()), ..self }
+    }
+}
+
+impl Desk {
+    /// Signatures are not checked as a rule, but a forged offer must not be able to push out a true one.
+    fn may_replace(&mut self, turn: &Turn, held: &SignedOrder, offer: &SignedOrder) -> bool {
+        let reach = |signed: &SignedOrder| (signed.order.seq, signed.chain().len());
+        if reach(offer) <= reach(held) || self.checks >= CHECKS_MAX {
+            return false;
+        }
+        self.checks += 1;
+        turn.verifier.verify(&[offer.claim(turn.charter)], &offer.signature)
+    }
+
+    fn call_soon(&mut self, turn: &mut Turn) {
+        let gap = if narrow::is_throng(turn) { narrow::CALL_GAP } else { CALL_GAP };
+        let at = turn.now.max(self.called_at + gap) + CALL_SPREAD.mul_f32(turn.dice.random());
+        self.call_at.get_or_insert(at);
+    }
+}

@@ -1,0 +1,197 @@
+//! Every witness needs every batch and every seal, and gets most of them by overhearing. What it has
+//! missed it asks for: see `supplies.rs`.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cell::OnceCell;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, QUORUM};
+
+use super::Witness;
+use super::books::Books;
+use crate::message::Want;
+use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
+
+use crate::turn::{Backoff, Turn};
+
+/// From the last sign of a tour to asking how it ended.
+const PATIENCE: Backoff = Backoff::secs(12, 120);
+const DRY_PATIENCE: Duration = Duration::from_secs(200);
+const ASKS_MAX: u32 = 3;
+const BATCHES_MAX: usize = 128;
+
+#[derive(Default)]
+pub struct Hearsay {
+    rumours: BTreeMap<Reference, Rumour>,
+    /// The first `ask_at`, until a rumour changes. It is asked for after every frame.
+    due: OnceCell<Option<Time>>,
+}
+
+/// What is known of a batch that was heard of lately.
+#[derive(Default)]
+struct Rumour {
+    at: Time,
+    /// The batch, if it was heard and is genuine, and its clerk.
+    submission: Option<(Submission, Address)>,
+    /// A seal that came before its batch.
+    tally: Option<Tally>,
+    sealed: Option<RecordKey>,
+    /// A seal that certifies nothing, and so is in no book.
+    fruitless: Option<Tally>,
+    /// The peers that were heard to have a hand in its tour.
+    involved: Seats,
+    called_at: Option<Time>,
+    ask_at: Option<Time>,
+    asks: u32,
+}
+
+impl Hearsay {
+    pub fn due(&self) -> Option<Time> {
+        *self.due.get_or_init(|| self.rumours.values().filter_map(|rumour| rumour.ask_at).min())
+    }
+
+    pub fn submission(&self, batch: Reference) -> Option<&(Submission, Address)> {
+        self.rumours.get(&batch)?.submission.as_ref()
+    }
+
+    pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
+        match books.record(self.rumours.get(&batch)?.sealed.as_ref()?)? {
+            Record::Certificate(certificate) => Some(certificate),
+            Record::Statement(_) => None,
+        }
+    }
+
+    /// How the batch's tour ended, if that is known.
+    pub fn seal<'a>(&'a self, batch: Reference, books: &'a Books) -> Option<&'a Tally> {
+        self.certificate(batch, books).map(|it| &it.tally).or(self.rumours.get(&batch)?.fruitless.as_ref())
+    }
+
+    /// Whether any peer was heard to tour this batch since `time`.
+    pub fn is_touring_since(&self, batch: Reference, time: Time) -> bool {
+        self.rumours.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)
+    }
+
+    pub fn note_call(&mut self, now: Time, batch: Reference) {
+        self.rumour(now, batch).called_at.get_or_insert(now);
+    }
+
+    pub fn was_called_since(&self, batch: Reference, time: Time) -> bool {
+        self.rumours.get(&batch).is_some_and(|rumour| rumour.called_at >= Some(time))
+    }
+
+    /// The answer to a peer's question may do for this witness too.
+    pub fn hear_want(&mut self, turn: &mut Turn, want: Want) {
+        if let Want::Seal(batch) | Want::Batch(batch) = want
+            && let Some(ask_at) = self.rumours.get_mut(&batch).and_then(|rumour| rumour.ask_at.as_mut())
+        {
+            *ask_at = turn.after_about(PATIENCE.first).max(*ask_at);
+            self.due.take();
+        }
+    }
+
+    pub fn note_sealed(&mut self, now: Time, batch: Reference, key: RecordKey) {
+        let rumour = self.rumour(now, batch);
+        (rumour.sealed, rumour.ask_at) = (Some(key), None);
+    }
+
+    /// A tour is under way, so there will be a seal to learn of.
+    pub fn note_tour(&mut self, turn: &mut Turn, batch: Reference, involved: Seats) {
+        let rumour = self.rumour(turn.now, batch);
+        // A new tour may fare better than the last.
+        rumour.fruitless.take_if(|_| turn.now.since(rumour.at) > PATIENCE.first);
+        (rumour.at, rumour.involved) = (turn.now, rumour.involved.iter().chain(involved.iter()).collect());
+        if rumour.sealed.is_none() && rumour.fruitless.is_none() && rumour.asks == 0 {
+            rumour.ask_at = Some(turn.after_about(PATIENCE.first));
+        }
+    }
+
+    fn rumour(&mut self, now: Time, batch: Reference) -> &mut Rumour {
+        self.due.take();
+        if self.rumours.len() >= BATCHES_MAX && !self.rumours.contains_key(&batch) {
+            let oldest = self.rumours.iter().min_by_key(|(_, rumour)| rumour.at).map(|(batch, _)| *batch);
+            oldest.map(|batch| self.rumours.remove(&batch));
+        }
+        self.rumours.entry(batch).or_insert_with(|| Rumour { at: now, ..Rumour::default() })
+    }
+}
+
+impl Witness {
+    /// Remembers a batch if it is genuine, and says whether it is.
+    pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
+        let batch = submission.batch.reference();
+        let is_known = self.hearsay.submission(batch).is_some_and(|(known, _)| *known == submission);
+        if !is_known && !submission.is_genuine(turn.charter, turn.verifier) {
+            return false;
+        }
+        let rumour = self.hearsay.rumour(turn.now, batch);
+        rumour.submission = Some((submission, clerk));
+        if let Some(tally) = rumour.tally.take() {
+            self.hear_seal(turn, None, batch, tally);
+        }
+        self.guests.hear_batch(turn.now, batch);
+        self.resume_tours(turn);
+        true
+    }
+
+    pub(super) fn hear_call(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
+        self.hearsay.note_call(turn.now, submission.batch.reference());
+        self.hear_batch(turn, submission, clerk);
+    }
+
+    pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
+        self.guests.forget(batch);
+        tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
+        self.lobby.hear_end(batch);
+        let rumour = self.hearsay.rumour(turn.now, batch);
+        if tally.votes.len() < QUORUM {
+            (rumour.ask_at, rumour.fruitless) = (None, Some(tally));
+        } else if let Some((submission, _)) = &rumour.submission {
+            let certificate = Certificate { batch: submission.batch.clone(), tally };
+            (rumour.ask_at, rumour.fruitless) =
+                (None, certificate.certified().next().is_none().then(|| certificate.tally.clone()));
+            self.learn(turn, Record::Certificate(certificate));
+        } else {
+            rumour.tally = Some(tally);
+            self.hearsay.note_tour(turn, batch, from.into_iter().collect());
+        }
+    }
+
+    pub(super) fn ask_for_the_missed(&mut self, turn: &mut Turn) {
+        let is_due = |rumour: &Rumour| rumour.ask_at.is_some_and(|at| at <= turn.now);
+        let due: Vec<_> = self
+            .hearsay
+            .rumours
+            .iter()
+            .filter(|(_, it)| is_due(it))
+            .map(|(batch, it)| (*batch, it.involved))
+            .collect();
+        for (batch, involved) in due {
+            // In a dry ward the tour is most likely still waiting somewhere.
+            let heard_at = self.hearsay.rumour(turn.now, batch).at;
+            if self.is_ward_dry(turn) && turn.now < heard_at + DRY_PATIENCE {
+                self.hearsay.rumour(turn.now, batch).ask_at = Some(heard_at + DRY_PATIENCE);
+                continue;
+            }
+            let peer = self
+                .cheapest_peer(turn, involved.others().with(self.seat))
+                .filter(|&peer| self.trips.is_in_earshot(self.seat, peer));
+            let anyone = self.cheapest_peer(turn, Seats::default());
+            let rumour = self.hearsay.rumour(turn.now, batch);
+            let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
+            rumour.asks += 1;
+            rumour.ask_at =
+                (rumour.asks < ASKS_MAX).then(|| turn.after_about(PATIENCE.after(2 * rumour.asks - 1)));
+            let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch) };
+            // A ward that is short of airtime has better uses for it. What is needed will be asked for then.
+            if let Some(peer) = peer.filter(|_| turn.carrier.reserve() > Duration::from_secs(1)) {
+                self.want(turn, peer, want);
+            }
+        }
+    }
+
+    /// Said to all, with no ack, where the peer will most likely hear it.
+    pub(super) fn aloud_to(&self, peer: Seat) -> Address {
+        if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
+    }
+}

@@ -1,0 +1,121 @@
+//! Answering a peer that has missed something. It cannot know who has it, so it asks all in earshot. Those
+//! that can answer wait their turn, the best placed first, and hold their peace once one has.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, Urgency};
+
+use super::Witness;
+use super::guests::SLOT;
+use crate::message::{Message, Spare, Want};
+use crate::papers::{Record, Reference, Seat, Seats};
+use crate::rules::Seq;
+use crate::turn::Turn;
+
+const OWED_MAX: usize = 16;
+/// A seat with less airtime than this lets the others answer first.
+const EASY_RESERVE: Duration = Duration::from_secs(4);
+const RELUCTANT_SLOTS: u32 = 3;
+
+#[derive(Default)]
+pub struct Supplies(Vec<(Time, Message)>);
+
+impl Supplies {
+    pub fn due(&self) -> Option<Time> {
+        self.0.iter().map(|(due, _)| *due).min()
+    }
+
+    pub fn hear_peer(&mut self, said: &Message) {
+        self.0.retain(|(_, owed)| match (owed, said) {
+            (Message::Seal { batch, .. }, Message::Seal { batch: other, .. }) => batch != other,
+            (Message::Seal { batch, .. }, Message::Show { record: Record::Certificate(it) }) => {
+                *batch != it.batch.reference()
+            }
+            _ => owed != said,
+        });
+    }
+}
+
+impl Witness {
+    /// Asks all in earshot. Where that is nobody, or `peer` is known to be the one, the mesh carries it there.
+    pub(super) fn want(&self, turn: &mut Turn, peer: Seat, want: Want) {
+        let to = self.aloud_to(peer);
+        let of = if to == Address::Nearby {
+            self.trips.in_earshot_of(self.seat)
+        } else {
+            Seats::default().with(peer)
+        };
+        turn.send(to, Urgency::Payment, &Message::Want { ward: self.ward, of, want });
+    }
+
+    pub(super) fn want_account(&self, payer: MemberId) -> Want {
+        let mut latest = self.books.latest_takings(payer).map(|key| key.hash[0]);
+        Want::Account(
+            payer,
+            self.books.account(payer).next,
+            Reference(core::array::from_fn(|_| latest.next().unwrap_or(0))),
+        )
+    }
+
+    pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, asked: Seats, want: Want) {
+        let is_aloud = self.aloud_to(peer) == Address::Nearby;
+        let is_short = turn.carrier.reserve() < EASY_RESERVE && asked.count() > 1;
+        let slots = self.trips.place_among(asked, self.seat, peer) + u32::from(is_short) * RELUCTANT_SLOTS;
+        for answer in self.answers(turn, want) {
+            if !is_aloud {
+                turn.send(self.address_of(peer), Urgency::Payment, &answer);
+            } else if self.supplies.0.len() < OWED_MAX
+                && self.supplies.0.iter().all(|(_, owed)| *owed != answer)
+            {
+                self.supplies.0.push((turn.now + SLOT * slots, answer));
+            }
+        }
+        self.send_supplies(turn);
+    }
+
+    /// Whatever one peer has missed, others may have too, so it is said to all the seats.
+    pub(super) fn send_supplies(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        for (_, answer) in self.supplies.0.extract_if(.., |(due, _)| *due <= now) {
+            if let Message::Call { submission, .. } = &answer {
+                self.hearsay.note_call(now, submission.batch.reference());
+            }
+            turn.send(Address::Seats(self.ward), Urgency::Payment, &answer);
+        }
+    }
+
+    fn answers(&self, turn: &Turn, want: Want) -> Vec<Message> {
+        let batch = match want {
+            Want::Account(payer, next, held) => return self.account_answers(payer, next, held),
+            Want::Seal(batch) | Want::Batch(batch) => batch,
+        };
+        let answer = match (want, self.hearsay.certificate(batch, &self.books)) {
+            (Want::Seal(_), _) => self.hearsay.seal(batch, &self.books).map(|tally| Message::Seal {
+                ward: self.ward,
+                batch,
+                tally: tally.clone(),
+                spare: Spare::of(turn.carrier.reserve()),
+            }),
+            (_, Some(certificate)) => {
+                Some(Message::Show { record: Record::Certificate(certificate.clone()) })
+            }
+            (_, None) => self
+                .hearsay
+                .submission(batch)
+                .cloned()
+                .map(|(submission, clerk)| Message::Call { submission, clerk }),
+        };
+        answer.into_iter().collect()
+    }
+
+    fn account_answers(&self, payer: MemberId, next: Seq, held: Reference) -> Vec<Message> {
+        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(2).collect();
+        if keys.is_empty() {
+            keys.extend(self.books.latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
+        }
+        let records = keys.iter().filter_map(|key| self.books.record(key));
+        records.map(|record| Message::Show { record: record.clone() }).collect()
+    }
+}

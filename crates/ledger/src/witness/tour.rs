@@ -1,0 +1,289 @@
+//! A batch's tour of the ward. The batch is called out once, and then only the running sum of votes goes from
+//! seat to seat, until every order has five votes or cannot get them.
+//!
+//! Each step is said aloud, and names up to three seats in order. The first of them that can, adds its vote
+//! and says the next step, which silences the others and tells the seat before that it was heard. So a
+//! tour takes no acks, and one lost frame costs it a third of a second.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use harrow_base::Duration;
+use harrow_charter::{Address, QUORUM, Urgency};
+
+use super::guests::{Guest, HOLD, Wait};
+use super::terms::Footing;
+use super::{RECORDS_PER_ANSWER, Witness};
+use crate::message::{Message, Spare, Step, Want};
+use crate::papers::{Closing, Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
+use crate::rules::Objection;
+use crate::turn::Turn;
+
+/// With less airtime than this a seat leaves a tour to the other takers.
+const STEP_RESERVE: Duration = Duration::from_millis(500);
+/// A batch that a peer was touring so lately has reached two seats, and is not being sent again.
+const ECHO: Duration = Duration::from_secs(10);
+/// A settled order that is younger than this was most likely handed to two clerks, and its payer knows by now.
+const STALE_ORDER: Duration = Duration::from_secs(100);
+/// A batch that is settled but for one order in so many is an old one, and not worth a tour.
+const STRAGGLERS_ONE_IN: usize = 8;
+
+/// A dry witness drops a smaller batch. A larger one has cost too much to bring, and waits until there is airtime.
+const WORTH_A_WAIT: usize = 6;
+
+impl Witness {
+    pub(super) fn begin_tour(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
+        let batch = submission.batch.reference();
+        if !self.hear_batch(turn, submission.clone(), clerk) {
+            return turn.send(clerk, Urgency::Payment, &Message::Spoiled { batch });
+        }
+        if self.hearsay.is_touring_since(batch, turn.now - ECHO) {
+            return;
+        }
+        if let Some(certificate) = self.hearsay.certificate(batch, &self.books) {
+            return turn.send(
+                clerk,
+                Urgency::Payment,
+                &Message::Seal {
+                    ward: self.ward,
+                    batch,
+                    tally: certificate.tally.clone(),
+                    spare: Spare::of(turn.carrier.reserve()),
+                },
+            );
+        }
+        if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying() {
+            return;
+        }
+        self.lobby.admit(turn.now, batch);
+        self.tend_lobby(turn);
+    }
+
+    pub(super) fn set_out(&mut self, turn: &mut Turn, batch: Reference) {
+        if let Some(trip) = self.begin_trip(turn, None) {
+            let step = Step {
+                batch,
+                trip,
+                is_being_called: false,
+                is_from_waking: false,
+                takers: Vec::new(),
+                spare: Spare::PLENTY,
+                tally: Tally::default(),
+            };
+            if let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() {
+                turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Call { submission, clerk });
+                self.hearsay.note_call(turn.now, batch);
+            }
+            self.entertain(turn, Guest::new(turn.now, None, step, 0));
+        }
+    }
+
+    /// Whoever asks about a settled number is told how it was settled. Says whether that was all but a few.
+    fn answer_settled(&mut self, turn: &mut Turn, orders: &[Order], clerk: Address) -> bool {
+        let settled = orders.iter().filter(|order| order.seq < self.books.account(order.payer).next);
+        let keys: Vec<_> =
+            settled.filter_map(|order| self.books.settling(order.payer, order.seq).next()).collect();
+        let is_wanted = |key: &&RecordKey| {
+            keys.len() == orders.len()
+                || keys.iter().filter(|other| other == key).count() > 1
+                || turn.now.since(key.stamp.time()) > STALE_ORDER
+        };
+        let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
+        // At a market, payers can have their certificates from the stalls.
+        let most = if orders.len() < WORTH_A_WAIT {
+            RECORDS_PER_ANSWER
+        } else {
+            usize::from(2 * keys.len() >= orders.len())
+        };
+        self.tell(turn, clerk, wanted.into_iter().take(most));
+        orders.len() - keys.len() <= orders.len() / STRAGGLERS_ONE_IN
+    }
+
+    /// `is_addressed` where the step was sent to this seat alone, and not said aloud.
+    pub(super) fn hear_step(&mut self, turn: &mut Turn, from: Seat, mut step: Step, is_addressed: bool) {
+        let batch = step.batch;
+        step.trip = step.trip.past(from);
+        self.hearsay.note_tour(turn, batch, step.tally.votes.keys().copied().collect());
+        if step.is_from_waking || self.catch_up.is_waking(turn.now, from) {
+            self.catch_up.note_waking(turn, from, step.is_from_waking);
+        }
+        step.tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
+        self.guests.hear_step(&step);
+        self.note_means(turn, &step);
+        if self.hearsay.certificate(batch, &self.books).is_none() {
+            self.lobby.hear_of_tour(turn.now, batch);
+        }
+        let place = step.takers.iter().position(|&seat| seat == self.seat);
+        // A step that is said again because its follower was not heard must not start a second branch.
+        let is_stale = self.trips.hear_progress(turn.now, batch, step.trip, step.tally.votes.len());
+        if let Some(place) =
+            place.or((is_addressed && step.takers.is_empty()).then_some(0)).filter(|_| !is_stale)
+        {
+            self.guests.admit(Guest::new(turn.now, Some(from), step, place));
+            self.resume_tours(turn);
+        }
+    }
+
+    pub(super) fn resume_tours(&mut self, turn: &mut Turn) {
+        self.guests.take_ready(turn.now).into_iter().for_each(|guest| self.entertain(turn, guest));
+    }
+
+    pub(super) fn tend_tours(&mut self, turn: &mut Turn) {
+        self.tend_lobby(turn);
+        self.resume_tours(turn);
+        // Nobody followed, or nobody was heard to. The mesh is left to make sure.
+        for step in self.guests.take_unanswered(turn.now) {
+            let doubtful = self.doubtful_seats(turn);
+            let peer =
+                step.takers.iter().copied().find(|&it| !doubtful.contains(it)).unwrap_or(step.takers[0]);
+            self.entrust_step(turn, peer, Step { takers: Vec::new(), is_being_called: false, ..step });
+        }
+        for (step, peer) in self.guests.take_swallowed(turn.now) {
+            let trip = step.trip.past(peer);
+            self.absences.note_silence(turn.now, peer);
+            if step.tally.votes.len() + self.stops_left(turn, trip.visited) >= QUORUM {
+                self.pass_tour(turn, Step { trip, ..step });
+            }
+        }
+    }
+
+    fn entrust_step(&mut self, turn: &mut Turn, peer: Seat, step: Step) {
+        self.send_step(turn, self.address_of(peer), step.clone());
+        self.guests.entrust(turn.now, step, peer);
+    }
+
+    fn send_step(&self, turn: &mut Turn, to: Address, step: Step) {
+        let step = Step { is_from_waking: !self.is_awake() && !self.is_lying(), ..step };
+        turn.send(to, Urgency::Payment, &Message::Tour { ward: self.ward, step });
+    }
+
+    /// Votes and sends a tour on, once this seat has all that it needs or can get.
+    fn entertain(&mut self, turn: &mut Turn, mut guest: Guest) {
+        let batch = guest.step.batch;
+        let is_able = (self.is_awake() || self.is_lying()) && turn.carrier.reserve() >= STEP_RESERVE;
+        // A branch that went on after the seal would find every order settled, and might bring the clerk that instead.
+        let is_sealed = self.hearsay.certificate(batch, &self.books).is_some();
+        if is_sealed && guest.from.is_some() || guest.has_others() && !is_able {
+            return;
+        }
+        let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
+        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.now)) else {
+            return self.do_without_batch(turn, guest);
+        };
+        if self.hold(turn, &submission, &mut guest) {
+            return self.guests.admit(guest);
+        }
+        let Guest { from, mut step, .. } = guest;
+        // By a seat that could not get the batch. It gains no vote here, and must go on all the same.
+        let is_handed_back = step.trip.visited.contains(self.seat) && step.takers.is_empty();
+        if !step.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
+            (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
+        }
+        if self.is_lying() {
+            step.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
+        } else if self.is_awake() {
+            let objections = self.locks.vote(
+                &submission,
+                |_| Footing::Signed,
+                &mut self.books,
+                turn.charter,
+                &mut turn.effects.writes,
+            );
+            step.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
+            submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+        }
+        step.trip = step.trip.past(self.seat);
+        if self.is_awake() {
+            step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
+        }
+        self.note_means(turn, &step);
+        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) || is_handed_back {
+            self.pass_tour(turn, step);
+        }
+    }
+
+    fn do_without_batch(&mut self, turn: &mut Turn, mut guest: Guest) {
+        let Some(from) = guest.from else { return };
+        match guest.wait {
+            Wait::Turn => guest.let_others_go(turn.now),
+            Wait::Others => {
+                self.want(turn, from, Want::Batch(guest.step.batch));
+                guest.wait_for(Wait::Batch, turn.now + HOLD * 2);
+            }
+            // Handed back, unless it was itself handed back to this seat.
+            _ if guest.has_others() || guest.step.trip.visited.contains(self.seat) => return,
+            _ => {
+                let step = Step { trip: guest.step.trip.past(self.seat), takers: Vec::new(), ..guest.step };
+                return self.send_step(turn, self.address_of(from), step);
+            }
+        }
+        self.guests.admit(guest);
+    }
+
+    /// Whether to hold the tour for certificates that this witness lacks and a peer may have. It asks once.
+    fn hold(&mut self, turn: &mut Turn, submission: &Submission, guest: &mut Guest) -> bool {
+        let tally = &guest.step.tally;
+        let wants: Vec<_> = (submission.batch.orders.iter().enumerate())
+            .filter(|(place, _)| {
+                self.is_awake() && !self.is_lying() && submission.batch.before(*place).is_none()
+            })
+            .filter(|(place, _)| tally.votes.is_empty() || tally.backers(*place).count() > 0)
+            .filter(|(_, order)| {
+                let verdict = self.books.admits(order, &[], submission.is_under_way(), turn.charter);
+                matches!(verdict, Err(Objection::Behind | Objection::Funds))
+            })
+            .map(|(_, order)| self.want_account(order.payer))
+            .collect();
+        if wants.is_empty() {
+            return false;
+        }
+        if guest.wait != Wait::Records {
+            guest.wait_for(Wait::Records, turn.now + HOLD);
+            if let Some(peer) = guest.from.or_else(|| self.cheapest_peer(turn, Seats::default())) {
+                wants.into_iter().take(2).for_each(|want| self.want(turn, peer, want));
+            }
+        }
+        if turn.now >= guest.due {
+            self.catch_up.suspect_gap(turn);
+        }
+        turn.now < guest.due
+    }
+
+    pub(super) fn pass_tour(&mut self, turn: &mut Turn, mut step: Step) {
+        let (batch, ward) = (step.batch, self.ward);
+        let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
+        let wanted = (0..submission.batch.orders.len())
+            .map(|place| QUORUM.saturating_sub(step.tally.backers(place).count()));
+        // Most of the batch has its five votes by now, and must not wait on a seat that may be off.
+        if step.tally.votes.len() >= QUORUM {
+            step.trip.visited = self.doubtful_seats(turn).iter().fold(step.trip.visited, Seats::with);
+        }
+        let left = self.stops_left(turn, step.trip.visited);
+        let stops = wanted.filter(|wanted| (1..=left).contains(wanted)).max();
+        let ranked = stops.map(|stops| self.next_stops(turn, step.trip.visited, stops)).unwrap_or_default();
+        let Some(&next) = ranked.first() else {
+            // A tour that merely ran out of witnesses tells the clerk nothing.
+            let votes = &step.tally.votes;
+            if votes.len() >= QUORUM || votes.values().any(|objections| !objections.is_empty()) {
+                turn.send(
+                    clerk,
+                    Urgency::Payment,
+                    &Message::Seal { ward, batch, tally: step.tally.clone(), spare: step.spare },
+                );
+            }
+            return self.hear_seal(turn, None, batch, step.tally);
+        };
+        self.hearsay.note_tour(turn, batch, Seats::default());
+        self.lobby.hear_of_tour(turn.now, batch);
+        // A seat that cannot vote would take the step out of the hands of a slower one that can.
+        let may_take = |&seat: &Seat| seat == next || !self.catch_up.is_waking(turn.now, seat);
+        step.takers = self.trips.takers(self.seat, &ranked.into_iter().filter(may_take).collect::<Vec<_>>());
+        step.is_being_called = self.hearsay.was_called_since(batch, turn.now - HOLD);
+        if step.takers.is_empty() {
+            self.entrust_step(turn, next, step);
+        } else {
+            self.send_step(turn, Address::Nearby, step.clone());
+            self.guests.await_follower(turn.now, step);
+        }
+    }
+}

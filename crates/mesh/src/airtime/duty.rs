@@ -1,0 +1,111 @@
+//! The duty cycle, kept without a disk.
+//!
+//! A node cannot tell that its disk was put back, so it cannot trust a record of what it sent. Instead
+//! it keeps what it sent in *every* trailing span `x` of the window under `burst + rate * x`, which at
+//! the whole window is the budget. After a restart it assumes the worst past that this rule allows.
+
+use alloc::collections::VecDeque;
+
+use harrow_base::radio::{Band, SpreadingFactor};
+use harrow_base::{Duration, Start, Time};
+
+/// The share of the budget that can be spent at once. The hour after a restart is short by as much.
+const BURST_SHARE: f64 = 0.4;
+/// Left unspent, against a medium that rounds differently.
+const SPARE_SHARE: f64 = 0.002;
+/// How far a frame may leave later than planned, or a clock be set back by a restart.
+const SLIP: Duration = Duration::from_secs(6);
+/// Frames that end in one such share of the window are one entry, which bounds the record.
+const SLOTS: u64 = 180;
+
+pub struct Duty {
+    window_us: u64,
+    budget_us: u64,
+    burst_us: u64,
+    /// What is earned in a microsecond, in parts of 2^32.
+    rate: u64,
+    /// When each entry ended and how long it took, oldest first.
+    sent: VecDeque<(Time, u64)>,
+    /// When the unknown past ended, and what has been sent since.
+    restart: Option<(Time, u64)>,
+}
+
+impl Duty {
+    pub fn new(band: &Band, start: Start, now: Time) -> Self {
+        let window = Duration::from_secs(band.duty_window_s.into());
+        let budget = window.mul_f64(band.duty_cycle * (1.0 - SPARE_SHARE));
+        let longest = band.time_on_air(SpreadingFactor::Sf10, band.max_frame_bytes);
+        let burst = budget.mul_f64(BURST_SHARE).max(longest).min(budget.mul_f64(0.9));
+        Self {
+            window_us: micros(window + SLIP),
+            budget_us: micros(budget),
+            burst_us: micros(burst),
+            rate: ((budget - burst).div_duration_f64(window + SLIP) * (1u64 << 32) as f64) as u64,
+            sent: VecDeque::new(),
+            restart: (start == Start::Restart).then_some((now + SLIP, 0)),
+        }
+    }
+
+    /// The longest frame that may start now.
+    pub fn headroom(&self, now: Time) -> Duration {
+        let mut headroom = self.burst_us;
+        let mut spent = 0;
+        for (age, airtime) in self.recent(now) {
+            spent += airtime;
+            headroom = headroom.min((self.burst_us + self.earned_us(age)).saturating_sub(spent));
+        }
+        if let Some((at, spent)) = self.restart.filter(|&(at, _)| age_us(now, at) < self.window_us) {
+            headroom = headroom.min(self.earned_us(age_us(now, at)).saturating_sub(spent));
+        }
+        Duration::from_micros(headroom)
+    }
+
+    pub fn spend(&mut self, now: Time, airtime: Duration) {
+        let (end, airtime) = (now + airtime, micros(airtime));
+        let slot = |time: Time| time.as_micros() / (self.window_us / SLOTS);
+        match self.sent.back_mut() {
+            Some(last) if slot(last.0) >= slot(end) => *last = (last.0.max(end), last.1 + airtime),
+            _ => self.sent.push_back((end, airtime)),
+        }
+        while self.sent.front().is_some_and(|&(end, _)| age_us(now, end) > self.window_us) {
+            self.sent.pop_front();
+        }
+        if let Some((_, spent)) = &mut self.restart {
+            *spent += airtime;
+        }
+    }
+
+    pub fn burst(&self) -> Duration {
+        Duration::from_micros(self.burst_us)
+    }
+
+    /// The share of the time that the radio may send for, at an even pace.
+    pub fn even_share(&self) -> f32 {
+        self.budget_us as f32 / self.window_us as f32
+    }
+
+    /// How fast it has sent in this last share of the window, where 1 would just spend the budget.
+    pub fn pace(&self, now: Time, span_share: f32) -> f32 {
+        let span_us = (self.window_us as f32 * span_share) as u64;
+        let within = self.recent(now).take_while(|&(age, _)| age <= span_us);
+        within.map(|(_, airtime)| airtime).sum::<u64>() as f32 / self.budget_us as f32 / span_share
+    }
+
+    /// Each entry's age and length, newest first.
+    fn recent(&self, now: Time) -> impl Iterator<Item = (u64, u64)> {
+        let ages = self.sent.iter().rev().map(move |&(end, airtime)| (age_us(now, end), airtime));
+        ages.take_while(|&(age, _)| age <= self.window_us)
+    }
+
+    fn earned_us(&self, span_us: u64) -> u64 {
+        ((u128::from(span_us) * u128::from(self.rate)) >> 32) as u64
+    }
+}
+
+fn age_us(now: Time, then: Time) -> u64 {
+    now.as_micros().saturating_sub(then.as_micros())
+}
+
+fn micros(span: Duration) -> u64 {
+    span.as_micros() as u64
+}

@@ -1,0 +1,249 @@
+//! Taking turns on a channel with a crowd.
+
+use harrow_base::radio::{Answer, Command, Heard, Tuning};
+use harrow_base::{Duration, Time};
+
+use rand::Rng;
+
+use super::narrow::Turnstile;
+use crate::channels::COMMON;
+use crate::hop::Core;
+
+/// Who may start first after a frame, once relays have had their chance.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    /// A clerk's answer in a room. It follows the next frame at once, as a relay does.
+    Answer,
+    /// A certificate. A collision loses it for all its payees at once.
+    Call,
+    /// Any other word of a payment's for all to hear, or for a ward.
+    First,
+    /// One of the hundreds that a rush brings to a room.
+    Offer,
+    /// The same on a narrow band, where it must pass the turnstile.
+    NarrowOffer,
+    Rest,
+    /// Its sender will ask again. In a rush hundreds have one, and if they all stayed in line for the channel
+    /// they would drown the very answers that they are waiting for.
+    Question,
+    /// A question that no payment waits for.
+    Reminder,
+    /// A text in a market.
+    Text,
+    /// One in a corner.
+    Corner,
+}
+
+/// At this load most frames collide, and so go uncounted. A lull just after it is no sign that there is room.
+const RUSH_LOAD: f32 = 0.42;
+const RUSH_MEMORY: Duration = Duration::from_secs(60);
+/// A jammed channel delivers few frames, and so looks idle to one who counts them. A text must instead find it clear so
+/// many times, at least this far apart.
+const TEXT_CLEARS: u8 = 4;
+const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
+/// If it does not, it waits this long, doubling so many times.
+const TEXT_BACKOFF: Duration = Duration::from_secs(1);
+const TEXT_DOUBLINGS_MAX: u8 = 5;
+
+/// In a corner a frame is acked on its own channel. Two looks this far apart cannot both fall between the two.
+const ACK_GAP: Duration = Duration::from_millis(35);
+/// The same for a reminder.
+const REMINDER_CLEARS: u8 = 2;
+/// Slots for payments, for a channel full of long frames. 15 to 50 did as well as each other.
+const SLOTS_PER_LOAD: f32 = 20.0;
+
+impl Rank {
+    fn clears(self) -> u8 {
+        match self {
+            Self::Text => TEXT_CLEARS,
+            Self::Reminder => REMINDER_CLEARS,
+            Self::Corner => 2,
+            _ => 1,
+        }
+    }
+}
+
+/// Carrier sense with backoff.
+#[derive(Default)]
+pub struct Access {
+    last_end: Time,
+    heard_on: Option<Tuning>,
+    /// The share of the last seconds that the channel was busy, as of `last_end`.
+    load: f32,
+    /// The same for long frames, which in a market are batches and certificates.
+    long_load: f32,
+    /// Texts keep off a market's channel until then.
+    pub texts_from: Time,
+    /// And out of its corners, whose channels a rush needs.
+    pub rush_until: Time,
+    pub turnstile: Turnstile,
+    /// Clear answers in a row for a text, and how often in a row one has been turned away.
+    clears: u8,
+    text_refusals: u8,
+    /// When the load was last that of a crowd.
+    pub crowd_heard: Option<Time>,
+    /// Busy answers in a row.
+    busy: u8,
+    not_before: Time,
+    awaits_gap: bool,
+    sensing: Option<(Tuning, Rank)>,
+    clear: Option<(Tuning, Time)>,
+}
+
+impl Access {
+    const MEMORY_S: f32 = 8.0;
+    const CROWD_LOAD: f32 = 0.04;
+    /// A frame is sensed this long after its sender decided on it: the turnaround, three symbols, and a little.
+    const SLOT: Duration = Duration::from_millis(15);
+    const PAYMENT_SLOTS_MIN: u32 = 3;
+    const LONG_FRAME: Duration = Duration::from_millis(200);
+    const CAREFUL_LOAD: f32 = 0.2;
+    /// How long a careful handset waits for a frame to follow.
+    const FRAME_WAIT: Duration = Duration::from_millis(700);
+    const FIRST_BACKOFF: Duration = Duration::from_millis(60);
+    const BACKOFF: Duration = Duration::from_millis(120);
+    const OFFER_BACKOFF: Duration = Duration::from_millis(250);
+    const OFFER_DOUBLINGS_MAX: u8 = 6;
+    const QUESTION_TRIES: u8 = 3;
+    const DOUBLINGS_MAX: u8 = 6;
+    /// A clear channel is no longer known to be clear after this.
+    const CLEAR_LIFE: Duration = Duration::from_millis(100);
+
+    /// Says whether the handset was waiting for this frame to end.
+    pub fn heard(&mut self, now: Time, heard: Heard) -> bool {
+        let airtime = heard.tuning.sf.time_on_air(heard.bytes.len());
+        let share = airtime.as_secs_f32() / Self::MEMORY_S;
+        self.long_load =
+            self.long_load * self.kept(now) + if airtime > Self::LONG_FRAME { share } else { 0.0 };
+        self.load = self.load(now) + share;
+        (self.last_end, self.heard_on) = (now, Some(heard.tuning));
+        if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
+            self.hear_rush(now);
+        }
+        if self.awaits_gap {
+            self.not_before = now;
+        }
+        core::mem::take(&mut self.awaits_gap)
+    }
+
+    pub fn hear_rush(&mut self, now: Time) {
+        self.rush_until = now + RUSH_MEMORY;
+        self.texts_from = self.texts_from.max(self.rush_until);
+    }
+
+    /// The last frame came from a market.
+    pub fn heard_market(&mut self, now: Time) {
+        if self.load > Self::CROWD_LOAD {
+            self.crowd_heard = Some(now);
+        }
+    }
+
+    pub fn load(&self, now: Time) -> f32 {
+        self.load * self.kept(now)
+    }
+
+    fn kept(&self, now: Time) -> f32 {
+        1.0 / (1.0 + now.since(self.last_end).as_secs_f32() / Self::MEMORY_S)
+    }
+
+    /// How many slots after a frame are kept for payments. With one, half of a rush's certificates met another.
+    fn payment_slots(&self, now: Time) -> u32 {
+        Self::PAYMENT_SLOTS_MIN + (self.long_load * self.kept(now) * SLOTS_PER_LOAD) as u32
+    }
+
+    /// The tuning that has just been found clear, if any.
+    pub fn take_clear(&mut self, now: Time) -> Option<Tuning> {
+        self.clear.take().filter(|&(_, at)| now.since(at) <= Self::CLEAR_LIFE).map(|(tuning, _)| tuning)
+    }
+
+    /// Asks the radio, or wakes the handset when its backoff is over.
+    pub fn sense(&mut self, core: &mut Core, now: Time, tuning: Tuning, rank: Rank) -> Option<Command> {
+        let slots = self.payment_slots(now);
+        let (first, count) = match rank {
+            Rank::Answer => (0, 1),
+            Rank::Call | Rank::First => (1, slots),
+            Rank::Offer => (1, 3),
+            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text | Rank::Corner => {
+                (1 + slots, 6)
+            }
+        };
+        let (gap, end) = (Self::SLOT * first, Self::SLOT * (first + count));
+        // On a crowded channel, the only safe time to start is in a slot after a frame.
+        let is_careful = matches!(rank, Rank::Call | Rank::First)
+            && self.heard_on == Some(tuning)
+            && self.load(now) > Self::CAREFUL_LOAD;
+        if now < self.last_end + gap {
+            // All who were put off by the gap must not come back at its end together.
+            let slot = gap + Self::SLOT * core.dice.random_range(0..count);
+            self.not_before = self.not_before.max(self.last_end + slot);
+        } else if is_careful && (end..Self::FRAME_WAIT).contains(&now.since(self.last_end)) {
+            (self.not_before, self.awaits_gap) =
+                (self.last_end + Self::FRAME_WAIT + core.jitter(Self::FRAME_WAIT / 2), true);
+        }
+        if now < self.not_before {
+            core.wake_at(self.not_before);
+            return None;
+        }
+        self.sensing = Some((tuning, rank));
+        core.await_answer();
+        Some(Command::Sense(tuning))
+    }
+
+    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
+        match (answer, self.sensing.take()) {
+            (_, Some((tuning, Rank::NarrowOffer))) => match self.turnstile.handle_answer(core, now, answer) {
+                Some(next_look) => self.not_before = next_look,
+                None => self.clear = Some((tuning, now)),
+            },
+            (Answer::Clear, Some((_, rank))) if self.clears + 1 < rank.clears() => {
+                self.clears += 1;
+                self.not_before = now
+                    + if rank == Rank::Corner {
+                        ACK_GAP
+                    } else {
+                        TEXT_SENSE_GAP + core.jitter(TEXT_SENSE_GAP)
+                    };
+            }
+            (Answer::Clear, Some((tuning, Rank::Text))) => {
+                (self.clear, self.clears, self.text_refusals) = (Some((tuning, now)), 0, 0);
+            }
+            (Answer::Busy, Some((_, Rank::Text))) => {
+                let span = TEXT_BACKOFF * (1 << self.text_refusals.min(TEXT_DOUBLINGS_MAX));
+                self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
+                (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));
+                // A text that is too old to be held back would otherwise sense again without a pause.
+                self.not_before = now + Self::SLOT + core.jitter(Self::BACKOFF);
+            }
+            (Answer::Clear, Some((tuning, _))) => {
+                (self.clear, self.busy, self.clears) = (Some((tuning, now)), 0, 0)
+            }
+            (Answer::Busy, Some((tuning, rank))) => {
+                let span = match rank {
+                    Rank::Offer | Rank::NarrowOffer => {
+                        Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX))
+                    }
+                    Rank::Corner => Self::BACKOFF * 3,
+                    Rank::Answer | Rank::Call | Rank::First => {
+                        Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
+                    }
+                    Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => {
+                        Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX))
+                    }
+                };
+                self.not_before = now + Self::SLOT + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                (self.busy, self.clears) = (self.busy.saturating_add(1), 0);
+                self.awaits_gap = matches!(rank, Rank::Answer | Rank::Call | Rank::First);
+            }
+            _ => self.last_end = now,
+        }
+    }
+
+    pub fn is_crowded_out(&self) -> bool {
+        self.busy >= Self::QUESTION_TRIES
+    }
+
+    /// Something that goes first need not sit out the backoff of something that did not.
+    pub fn hurry(&mut self) {
+        (self.not_before, self.busy) = (Time::ZERO, 0);
+    }
+}

@@ -1,0 +1,114 @@
+//! A market's common channel is needed for payments, and its side channels are idle most of the day. So each village has a
+//! *corner*: a moment on a side channel at which its people listen, and at which texts for them are said.
+
+use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_base::radio::{Heard, Tuning};
+use harrow_base::{Duration, Time};
+
+use super::Handset;
+use crate::hop::Held;
+use crate::route::Route;
+use crate::wire::{End, Header, Hop, TICK};
+
+/// How often a corner opens, and for how long.
+const PERIOD: Duration = Duration::from_secs(24);
+const OPEN: Duration = Duration::from_millis(2400);
+/// Nothing is begun this near either end, since clocks differ and a frame takes time.
+const MARGINS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(400));
+/// Those who have waited for a corner begin within this.
+const SPREAD: Duration = Duration::from_millis(1400);
+/// From one corner's opening to the next on its channel.
+const TURN_MS: u64 = 2000;
+/// How many frames the crowd's time is a mean of.
+const CLOCK_FRAMES: u16 = 256;
+/// A clock that is further out than this is broken, or lies.
+const SKEW_MAX_S: f32 = 5.0;
+
+/// Clocks differ by longer than a corner is open. But all in a square hear the same frames, so they agree on the mean of
+/// their stamps.
+#[derive(Default)]
+pub struct CrowdClock {
+    ahead_s: f32,
+    frames: u16,
+}
+
+impl CrowdClock {
+    pub fn hear(&mut self, now: Time, header: Header, heard: Heard) {
+        let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
+        let ahead_s = header.ticks(now) as f64 * TICK.as_secs_f64() - began.as_secs_f64();
+        self.frames = (self.frames + 1).min(CLOCK_FRAMES);
+        self.ahead_s +=
+            ((ahead_s as f32).clamp(-SKEW_MAX_S, SKEW_MAX_S) - self.ahead_s) / f32::from(self.frames);
+    }
+
+    /// When the corner with this turn opened, if it is open, and otherwise when it will.
+    fn opening(&self, now: Time, turn: u16) -> Time {
+        let period_ms = PERIOD.as_millis() as u64;
+        let phase_ms = u64::from(turn) * TURN_MS + ((SKEW_MAX_S + self.ahead_s) * 1000.0) as u64;
+        let opened = now - Duration::from_millis((now.as_micros() / 1000 + phase_ms) % period_ms);
+        if now.since(opened) < OPEN { opened } else { opened + PERIOD }
+    }
+}
+
+/// The present or next opening of a village's corner.
+#[derive(Clone, Copy)]
+pub struct Corner {
+    pub tuning: Tuning,
+    opens: Time,
+}
+
+impl Corner {
+    pub fn is_open(self, now: Time) -> bool {
+        (self.opens..self.opens + OPEN).contains(&now)
+    }
+
+    pub fn next_change(self, now: Time) -> Time {
+        if now < self.opens { self.opens } else { self.opens + OPEN }
+    }
+}
+
+impl Handset {
+    /// The market town has none. Its people are in earshot at home too, where they must listen for echoes.
+    fn corner_of(&self, now: Time, end: End) -> Option<Corner> {
+        let atlas = &self.core.atlas;
+        let village = atlas.village(end.home(atlas)?.spot);
+        let (channel, turn) = atlas.channels.corner(atlas.village_rank(village))?;
+        let has_one = self.was_in_crowd(now) && atlas.village(self.square()?) != village;
+        has_one.then(|| Corner { tuning: Tuning { channel, sf: Sf7 }, opens: self.clock.opening(now, turn) })
+    }
+
+    /// The corner to listen at: its own village's, or one where it has just handed a piece out and may be answered.
+    pub(super) fn attended_corner(&self, now: Time) -> Option<Corner> {
+        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
+        let own = || self.corner_of(now, self.end()).filter(|_| is_in_market);
+        (!self.is_trading && now >= self.access.rush_until)
+            .then(|| self.visited_corner.filter(|it| it.is_open(now)).or_else(own))
+            .flatten()
+    }
+
+    /// Where a piece is said, if not on the common channel. Every second try is made there, for a reader who is trading.
+    pub(super) fn corner_for(&self, now: Time, held: &Held) -> Option<Corner> {
+        let reader = if held.is_for_earshot && held.piece.is_word() { self.end() } else { held.piece.to };
+        let is_its_turn = held.pocket_misses.is_multiple_of(2) || held.piece.is_handed_out;
+        (is_its_turn && self.is_text_in_market(now, held)).then(|| self.corner_of(now, reader)).flatten()
+    }
+
+    pub(super) fn by_corner(&self, now: Time, held: &Held, route: Route) -> Route {
+        let corner = self.corner_for(now, held).filter(|_| matches!(route.hop, Hop::Pocket | Hop::All));
+        corner.map_or(route, |it| Route { channel: Some(it.tuning.channel), ..Route::direct(route.hop, Sf7) })
+    }
+
+    /// Puts off a piece until its corner is open. Whether it did.
+    pub(super) fn await_corner(&mut self, now: Time, held: &mut Held, route: Route) -> bool {
+        let Some(Corner { opens, .. }) = route.channel.and_then(|_| self.corner_for(now, held)) else {
+            return false;
+        };
+        let (first, last) = (opens + MARGINS.0, opens + OPEN - MARGINS.1);
+        if (first..last).contains(&now) {
+            return false;
+        }
+        held.put_off(if now < first { first } else { first + PERIOD });
+        held.due += self.core.jitter(SPREAD);
+        true
+    }
+}

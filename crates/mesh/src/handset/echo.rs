@@ -1,0 +1,243 @@
+//! Echoing a frame: one that names this handset's spot, or this handset's own.
+//!
+//! All who heard the frame first find the same clear channel. Each then waits for its slot and senses
+//! again. The first finds it still clear and sends, and the rest find it busy and forget the frame.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::{Answer, Command, Frame, Purpose, SpreadingFactor, TURNAROUND, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::{HandsetId, Urgency};
+use rand::Rng;
+
+use crate::Atlas;
+use crate::crowds::Crowds;
+use crate::hop::Core;
+use crate::wire::{Echo, Opened};
+
+/// The share of the time that a handset gives to others, and what it can save up. Over a day they
+/// come to 0.27%.
+const GIFT_SHARE: f32 = 0.0012;
+const GIFT_SAVED_MAX: Duration = Duration::from_secs(130);
+/// The part of that which is not spent on texts.
+const GIFT_FOR_PAYMENTS: Duration = Duration::from_secs(90);
+/// What an echo leaves for the handset's owner.
+const OWN_RESERVE: Duration = Duration::from_millis(2500);
+/// Long enough to sense every channel that echoes use.
+const SCOUTING: Duration = Duration::from_millis(30);
+/// Nobody acks a handset's own frame, so its copies wait for a channel: so many times, and up to this long.
+const OWN_RESTS_MAX: u8 = 12;
+const OWN_REST: Duration = Duration::from_millis(800);
+/// On a faint link residents share slots, so long as a slot has a hearer at most this often.
+const SLOT_TAKEN_CHANCE: f32 = 0.2;
+/// What a clerk's own copies must leave it. One with no airtime to call out its certificate keeps thirty people waiting.
+const CALLS_RESERVE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Looking for a clear channel, on which to wait for this slot.
+    Scouting(Time),
+    Waiting(Time),
+    /// The echo is this handset's, and it is looking for a clear channel for the next copy.
+    Seeking,
+    /// Every channel was busy, and the frame is this handset's own, so it looks again at this time.
+    Resting(Time),
+    Clear,
+}
+
+struct Task {
+    bytes: Vec<u8>,
+    purpose: Purpose,
+    sf: SpreadingFactor,
+    copies_left: u8,
+    /// How many of those are left to others.
+    copies_spared: u8,
+    stage: Stage,
+    channels: core::ops::Range<u8>,
+    /// Counts through the channels.
+    lane: usize,
+    busy_lanes: usize,
+    /// How often more it may rest.
+    rests: u8,
+    is_sensing: bool,
+    is_own: bool,
+}
+
+impl Task {
+    fn tuning(&self) -> Tuning {
+        Tuning { channel: self.channels.start + (self.lane % self.channels.len()) as u8, sf: self.sf }
+    }
+}
+
+pub struct Echoes {
+    /// What it has to give, and as of when. `None` if its owner does not let it send for others.
+    gift: Option<(Time, Duration)>,
+    task: Option<Task>,
+}
+
+impl Echoes {
+    /// It starts with full savings. They spare a battery and are no legal limit, and to earn them takes over a day.
+    pub fn new(forwards: bool, now: Time) -> Self {
+        Self { gift: forwards.then_some((now, GIFT_SAVED_MAX)), task: None }
+    }
+
+    /// Whether its owner lets it send for others.
+    pub fn may_give(&self) -> bool {
+        self.gift.is_some()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.task.is_some()
+    }
+
+    /// Stands for an echo that `frame` asked for, if this handset can afford it and has a slot. `bytes` are
+    /// what is to be copied.
+    pub fn stand(
+        &mut self,
+        core: &Core,
+        now: Time,
+        id: HandsetId,
+        frame: &Opened,
+        echo: Echo,
+        bytes: &[u8],
+    ) -> Option<()> {
+        let channels = core.atlas.channels.echoes()?;
+        let airtime = echo.span(bytes.len(), echo.copies);
+        // Only a payment's taker has its acks echoed.
+        let is_payment = frame.body.echo != Some(echo)
+            || frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
+        let kept = if is_payment { Duration::ZERO } else { GIFT_FOR_PAYMENTS };
+        let can_afford = airtime + kept <= self.gift(now)
+            && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom;
+        // A frame that it is still waiting a slot for has most likely been taken by now.
+        let is_free = self.task.as_ref().is_none_or(|task| matches!(task.stage, Stage::Waiting(_)));
+        let is_sound =
+            echo.copies > 0 && bytes.len() + Echo::MARK_BYTES <= core.atlas.charter().band.max_frame_bytes;
+        if !(can_afford && is_free && is_sound) {
+            return None;
+        }
+        let stage =
+            Stage::Scouting(now + SCOUTING + wait_for_slot(&core.atlas, id, frame, echo, bytes.len())?);
+        let purpose = frame
+            .body
+            .pieces
+            .first()
+            .filter(|_| frame.body.echo == Some(echo))
+            .map_or(Purpose::Acks, |(_, piece)| piece.purpose());
+        self.task = Some(Task {
+            bytes: bytes.into(),
+            purpose,
+            sf: echo.sf,
+            copies_left: echo.copies,
+            copies_spared: 0,
+            stage,
+            channels,
+            lane: frame.receipt.0.into(),
+            rests: 0,
+            is_own: false,
+            busy_lanes: 0,
+            is_sensing: false,
+        });
+        Some(())
+    }
+
+    /// Follows this handset's own frame with the first of its copies.
+    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, own_copies: u8) {
+        self.task = (echo.copies > 0).then(|| Task {
+            bytes: frame.bytes.clone(),
+            purpose: Purpose::Orders,
+            sf: echo.sf,
+            copies_left: echo.copies,
+            copies_spared: echo.copies - own_copies,
+            stage: Stage::Seeking,
+            channels: atlas.channels.rooms(),
+            lane: atlas.channels.uplinks().start as usize - atlas.channels.rooms().start as usize,
+            rests: OWN_RESTS_MAX,
+            is_own: true,
+            busy_lanes: 0,
+            is_sensing: false,
+        });
+    }
+
+    /// Whether the answer was to a question of this part's.
+    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) -> bool {
+        let Some(mut task) = self.task.take_if(|task| task.is_sensing) else { return false };
+        task.is_sensing = false;
+        match (task.stage, answer == Answer::Clear) {
+            (Stage::Waiting(_), false) => return true,
+            (Stage::Scouting(slot), true) => task.stage = Stage::Waiting(slot),
+            (_, true) => task.stage = Stage::Clear,
+            (_, false) => (task.lane, task.busy_lanes) = (task.lane + 1, task.busy_lanes + 1),
+        }
+        if task.busy_lanes == task.channels.len() && task.rests > 0 {
+            (task.stage, task.rests, task.busy_lanes) =
+                (Stage::Resting(now + core.jitter(OWN_REST)), task.rests - 1, 0);
+        }
+        self.task = Some(task).filter(|task| task.busy_lanes < task.channels.len());
+        true
+    }
+
+    pub fn poll_radio(&mut self, core: &mut Core, now: Time) -> Option<Command> {
+        let task = self.task.as_mut()?;
+        match task.stage {
+            Stage::Waiting(slot) | Stage::Resting(slot) if now < slot => {
+                core.wake_at(slot);
+                None
+            }
+            Stage::Clear => self.send_copy(core, now),
+            _ => {
+                task.is_sensing = true;
+                core.await_answer();
+                Some(Command::Sense(task.tuning()))
+            }
+        }
+    }
+
+    fn send_copy(&mut self, core: &mut Core, now: Time) -> Option<Command> {
+        let task = self.task.take()?;
+        let (tuning, copies_left) = (task.tuning(), task.copies_left - 1);
+        let bytes = [&task.bytes[..], &[copies_left]].concat();
+        let airtime = core.atlas.charter().band.time_on_air(tuning.sf, bytes.len());
+        let kept = if task.is_own { CALLS_RESERVE } else { Duration::ZERO };
+        if core.shares.allowance(now, false).headroom < airtime + kept {
+            return None;
+        }
+        core.shares.spend(now, airtime, Duration::ZERO);
+        core.await_answer();
+        let frame = Frame { tuning, bytes, purposes: [(task.purpose, 1)].into() };
+        // Two who shared a slot must not go on colliding.
+        let lane = if task.is_own { task.lane } else { core.dice.random_range(0..task.channels.len()) };
+        self.task = (copies_left > task.copies_spared).then_some(Task {
+            copies_left,
+            stage: Stage::Seeking,
+            lane,
+            busy_lanes: 0,
+            ..task
+        });
+        Some(Command::Send(frame))
+    }
+
+    /// The limit is on all that a handset sends, so its own frames come out of what it has to give.
+    pub fn spend(&mut self, now: Time, frame: &Frame) {
+        let left = self.gift(now).saturating_sub(frame.tuning.sf.time_on_air(frame.bytes.len()));
+        self.gift = self.gift.map(|_| (now, left));
+    }
+
+    fn gift(&self, now: Time) -> Duration {
+        let earned = |(at, saved): (Time, Duration)| saved + now.since(at).mul_f32(GIFT_SHARE);
+        self.gift.map_or(Duration::ZERO, earned).min(GIFT_SAVED_MAX)
+    }
+}
+
+/// Residents take the slots in an order that turns with the frame's tag. Only so many slots fit while the
+/// first copy is on the air, and one who would come later stays out.
+fn wait_for_slot(atlas: &Atlas, id: HandsetId, frame: &Opened, echo: Echo, bytes: usize) -> Option<Duration> {
+    // A radio senses a frame from its third symbol.
+    let slot = TURNAROUND + echo.sf.symbol_time() * 7 / 2;
+    let slots = (echo.sf.time_on_air(bytes).div_duration_f32(slot) as u32).max(1);
+    let residents = atlas.crowds.residents(echo.spot).max(1);
+    let hears = Crowds::one_hears(atlas.chance(frame.speaker.site(), echo.spot, SpreadingFactor::Sf7));
+    let sharers = ((SLOT_TAKEN_CHANCE / hears) as u32).clamp(1, residents.div_ceil(slots));
+    let place = (atlas.crowds.rank(id) + u32::from(frame.receipt.0)) % residents / sharers;
+    (place < slots).then(|| slot * place)
+}

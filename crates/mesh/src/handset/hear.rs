@@ -1,0 +1,241 @@
+//! What a handset does with a frame. In a market nearly all are for someone else.
+
+use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+
+use harrow_charter::{Address, Urgency};
+
+use super::speak::Owed;
+use super::{Handset, Name};
+use crate::Event;
+use crate::Port;
+use crate::channels::COMMON;
+use crate::hop::{Custody, Held, patience};
+use crate::route::Neighbours;
+use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Pocket, Speaker, Who};
+
+/// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
+const ACK_MARGIN_DB: f32 = 6.0;
+/// The second ack to a relay follows within this.
+const SECOND_ACK: Duration = Duration::from_millis(60);
+/// A handset that has just restarted cannot afford it.
+const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
+const OWED_MAX: usize = 16;
+/// How old a sender's place is taken to be when its piece has come through the relays.
+const RELAYED_AGE: Duration = Duration::from_secs(60);
+/// And when it was brought to a market by hand.
+const BROUGHT_AGE: Duration = Duration::from_secs(600);
+
+impl Handset {
+    pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        if self.access.heard(now, heard) {
+            self.core.wake_at(now);
+        }
+        let atlas = &self.core.atlas;
+        let Ok((header, _)) = Header::parse(atlas, heard.bytes) else { return false };
+        let is_room = matches!(header.speaker, Speaker::Handset { hint: Hint::ROOM, .. }) && self.is_narrow();
+        if atlas.markets.contains(&header.speaker.site()) {
+            let was_in_crowd = self.was_in_crowd(now);
+            self.access.heard_market(now);
+            if heard.tuning.channel == COMMON {
+                self.clock.hear(now, header, heard);
+            }
+            if !was_in_crowd && self.was_in_crowd(now) {
+                self.core.wake_at(now);
+            }
+            if is_room {
+                self.hear_room(now);
+            }
+        }
+        let atlas = &self.core.atlas;
+        if let Speaker::Handset { spot, hint, .. } | Speaker::Guest { spot, hint, .. } = header.speaker
+            && !self.locator.is_surprising(atlas, spot, heard.snr_db)
+        {
+            self.locator.reassure();
+            let is_for_room = hint == Hint::ROOM && self.room.is_some() && self.is_narrow();
+            let is_for_group = hint == Hint::ALL || Some(hint) == self.village_hint || is_for_room;
+            if !is_for_group && hint != Hint::of(self.pocket()) {
+                return false;
+            }
+        }
+        let Ok(frame) = wire::open(atlas, now, heard.bytes) else { return false };
+        if frame.speaker.who() == Who::Pocket(self.pocket()) {
+            return false;
+        }
+        let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
+        let is_news = self.stand_for_echo(now, heard, &frame).is_some() | is_news;
+        let is_news = self.take_pieces(now, heard, frame) | is_news;
+        if is_news {
+            self.core.wake_at(now);
+        }
+        is_news || !self.core.events.is_empty()
+    }
+
+    /// Only a resident has a slot, and its owner's business comes first.
+    fn stand_for_echo(&mut self, now: Time, heard: Heard, frame: &Opened) -> Option<()> {
+        let (Name::Household(id), spot) = (self.name, self.locator.place().spot) else { return None };
+        let echo = frame.body.echo.filter(|echo| echo.spot == spot && frame.speaker.site() != spot);
+        let is_asked = echo.is_some() || frame.body.ack_echo == Some(spot);
+        let is_idle =
+            || self.owed.is_empty() && self.core.custody.all().all(|held| held.urgency != Urgency::Payment);
+        if !(is_asked && spot == self.core.atlas.home(id).spot && is_idle()) {
+            return None;
+        }
+        // Else a recording would drain the crowd.
+        self.core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY).then_some(())?;
+        if let Some(echo) = echo {
+            return self.echoes.stand(&self.core, now, id, frame, echo, heard.bytes);
+        }
+        let (echo, listening) = (Echo::of_acks(spot), self.locator.place().sf);
+        let body = Body { listening, echo: Some(echo), acks: frame.body.acks.clone(), ..Body::default() };
+        let (bytes, _) = wire::seal(&self.core.atlas, now, self.speaker(Hint::NONE), &body);
+        self.echoes.stand(&self.core, now, id, frame, echo, &bytes)
+    }
+
+    fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
+        let (speaker, before) = (frame.speaker, self.locator.place());
+        let is_news = !frame.body.hail
+            && self.locator.heard(&self.core.atlas, now, speaker.who(), speaker.site(), heard.snr_db);
+        if self.locator.place() != before {
+            // The relays that did not answer were not down but out of earshot.
+            self.core.neighbours = Neighbours::default();
+            let Custody { waiting, flights } = &mut self.core.custody;
+            for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
+                held.route = None;
+            }
+            for held in waiting
+                .iter_mut()
+                .filter(|held| held.piece.port == Port::Post && held.piece.to.pocket().is_some())
+            {
+                held.unpark(now);
+            }
+            for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
+                (flight.until, flight.chance) = (now, None);
+            }
+        }
+        if let Speaker::Relay { id, scarcity } = speaker {
+            self.core.neighbours.heard(now, id, scarcity);
+            frame.body.outage.into_iter().for_each(|it| self.core.neighbours.hear_of_outage(now, it));
+            if let Some(link) = self.core.atlas.link(id, self.locator.place().spot)
+                && self.core.atlas.was_surveyed(id)
+            {
+                self.core.neighbours.measure_weather(link, heard.snr_db);
+            }
+        }
+        if is_news {
+            for held in self.core.custody.waiting.iter_mut().filter(|held| held.sendings > 0) {
+                held.put_off(held.due.min(now).max(held.parked_until()));
+            }
+        }
+        is_news
+    }
+
+    fn note_acks(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
+        let speaker = frame.speaker.who();
+        let is_acked = !self.core.custody.take_acked(speaker, &frame.body.acks).is_empty();
+        match (speaker, frame.body.speakers_end(frame.speaker)) {
+            (Who::Relay(relay), _) => {
+                if is_acked {
+                    self.core.neighbours.acked(now, relay);
+                    self.locator.acked();
+                }
+                let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
+                // A relay puts this handset's acks only into frames that it expects it to hear.
+                let is_expected = heard.tuning == self.locator.place().tuning();
+                is_acked | (is_expected && self.core.custody.passed_over(relay, began))
+            }
+            (_, End::Pocket(pocket, place)) if is_acked => self.contacts.learn(pocket, place, now) | true,
+            _ => false,
+        }
+    }
+
+    /// Whether an ack or an answer is now owed.
+    fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
+        let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
+        let speaker = frame.speaker.who();
+        let (mut turn, mut own_turn, mut has_answer) = (0, None, false);
+        for (hop, piece) in frame.body.pieces {
+            match (hop, piece.to) {
+                (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
+                    own_turn.get_or_insert(turn);
+                    if let End::Pocket(sender, place) = piece.from {
+                        match speaker {
+                            Who::Relay(_) => self.contacts.learn(sender, place, now - RELAYED_AGE),
+                            Who::Pocket(other) if other == sender => self.contacts.learn(sender, place, now),
+                            Who::Pocket(_) => {
+                                self.square().is_some()
+                                    && self.contacts.learn(sender, place, now - BROUGHT_AGE)
+                            }
+                        };
+                    }
+                    if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
+                        // Long enough for a second answer, or a repeat of this one, to find it still there.
+                        self.answer_due = self.answer_due.min(now + patience::ANSWER_LINGER);
+                    }
+                    let held = Held::new(now, piece);
+                    if self.core.is_new(now, &held) {
+                        self.core.arrive(now, held.piece);
+                    }
+                }
+                (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
+                (Hop::Pocket, _) => {
+                    turn += 1;
+                    if piece.is_handed_out && !is_relay {
+                        has_answer |= self.hear_hand_out(now, piece);
+                    }
+                }
+                (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => match piece.from {
+                    End::Pocket(Pocket::Handset(id), _) if piece.part.is_none() && !is_relay => {
+                        self.core.tell(Event::Arrived {
+                            port: piece.port,
+                            from: Address::InEarshot(id),
+                            bytes: piece.bytes,
+                        })
+                    }
+                    _ => self.core.arrive(now, piece),
+                },
+                (Hop::All, End::Pocket(..)) if is_relay => {
+                    self.day.hand_out_heard = Some(now);
+                    has_answer |= self.hear_hand_out(now, piece);
+                }
+                (Hop::All, End::Around(_)) if is_relay => self.hear_traveller(now, &piece),
+                (Hop::All, End::Around(_)) => has_answer |= self.hear_roll(now, &piece),
+                (Hop::All, End::Nearby) if !is_relay => {
+                    if piece.urgency == Urgency::Payment {
+                        self.day.trade_heard = Some(now);
+                    }
+                    self.core.arrive(now, piece);
+                }
+                (Hop::All, End::Room(ward)) if self.room == Some(ward) => self.core.arrive(now, piece),
+                _ => {}
+            }
+        }
+        let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return has_answer };
+        let (receipt, channel) = (frame.receipt, self.core.atlas.channels.ack(frame.receipt.0));
+        let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
+        let mut owed =
+            Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
+        if let Who::Pocket(speaker) = speaker {
+            owed.hint = Hint::of(speaker);
+            if heard.tuning.channel != COMMON {
+                owed.tuning = heard.tuning;
+            }
+        } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
+            self.owed.push(owed);
+            // In a market the rooms keep SF7 busy, and a ward's answer is the dearest frame to send again.
+            let least = match self.was_in_crowd(now) {
+                true if heard.tuning.channel != COMMON => SpreadingFactor::Sf9,
+                true => SpreadingFactor::Sf8,
+                false => SpreadingFactor::Sf7,
+            };
+            let strong_enough =
+                |&sf: &SpreadingFactor| sf >= least && heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
+            owed.tuning.sf =
+                SpreadingFactor::ALL.into_iter().find(strong_enough).unwrap_or(SpreadingFactor::Sf9);
+            owed.tuning.channel = self.core.atlas.channels.ack(receipt.0 + 1);
+            owed.due += patience::pocket_ack_turn(heard.tuning.sf) + self.core.jitter(SECOND_ACK);
+        }
+        self.owed.push(owed);
+        true
+    }
+}

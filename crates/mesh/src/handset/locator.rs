@@ -1,0 +1,287 @@
+//! A handset works out where it is by holding what it hears against the survey.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
+use harrow_base::{Duration, Time};
+use harrow_charter::{RelayId, SiteId};
+
+use crate::Atlas;
+use crate::hop::Core;
+use crate::wire::{Place, Who};
+
+/// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
+/// luckiest frames of faint links moved handsets about all night, and each move is told across the valley.
+const SURPRISE_DB: f32 = 12.5;
+
+/// The spread of a frame's strength around the survey's figure.
+const SPREAD_DB: f32 = 4.0;
+/// Handsets can be wrong about where they are, or lie, so it takes this many to outweigh silence.
+const HANDSETS_TO_BELIEVE: usize = 3;
+const MISSES_TO_BE_LOST: u8 = 3;
+/// Relays that answer a hail and still do not ack are busy, and more hails would not help.
+const SEARCH_GAP: Duration = Duration::from_secs(300);
+const CLUES_MAX: usize = 6;
+const CLUE_LIFE: Duration = Duration::from_secs(300);
+/// How much likelier home or a market is than any other spot, as a logarithm.
+const HAUNT_ODDS: f32 = 4.0;
+/// And staying where it is.
+const STAY_ODDS: f32 = 3.0;
+/// Three beacons have been missed.
+const SILENCE_MAX: Duration = Duration::from_secs(1500);
+/// A keeper is out of earshot, or down, once its silence would otherwise have this chance.
+const KEEPER_SILENCE_CHANCE: f32 = 0.002;
+const HAILS: [SpreadingFactor; 5] = [Sf7, Sf7, Sf8, Sf9, Sf10];
+const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
+/// Long enough to be sure of the new place.
+const TELL_DELAY: Duration = Duration::from_secs(8);
+/// A handset that stays away tells its home again, in case those relays have restarted.
+const TELL_AGAIN: Duration = Duration::from_secs(4 * 3600);
+/// One that listens above SF7 would never hear a market, so it looks in at SF7 now and then.
+const PEEK_EVERY_S: u64 = 24;
+const PEEK_S: u64 = 3;
+
+struct Clue {
+    who: Who,
+    site: SiteId,
+    snr_db: f32,
+    at: Time,
+}
+
+/// No relay answers, so the handset calls for any that can hear it.
+#[derive(Clone, Copy)]
+struct Search {
+    hails: usize,
+    next: Time,
+    /// The last hail's spreading factor, and how long its answer may take.
+    listening: Option<(SpreadingFactor, Time)>,
+}
+
+pub struct Locator {
+    place: Place,
+    home: Place,
+    /// Frames that do not fit `place`.
+    clues: VecDeque<Clue>,
+    relay_heard: Time,
+    /// When the keeper of `place` was last heard, or could not have been.
+    keeper_heard: Time,
+    /// When a hail was last answered.
+    found: Time,
+    misses: u8,
+    search: Option<Search>,
+    /// Where the network thinks it is, and when to put that right.
+    told: Place,
+    tell_at: Option<Time>,
+}
+
+impl Locator {
+    pub fn new(home: Place, now: Time) -> Self {
+        let clues = VecDeque::new();
+        Self {
+            place: home,
+            home,
+            clues,
+            relay_heard: now,
+            keeper_heard: now,
+            found: Time::ZERO,
+            misses: 0,
+            search: None,
+            told: home,
+            tell_at: None,
+        }
+    }
+
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn listening_sf(&self, now: Time) -> SpreadingFactor {
+        match self.search.and_then(|search| search.listening) {
+            Some((sf, until)) if now < until => sf,
+            _ if now.as_secs() % PEEK_EVERY_S < PEEK_S => Sf7,
+            _ => self.place.sf,
+        }
+    }
+
+    pub fn is_surprising(&self, atlas: &Atlas, site: SiteId, snr_db: f32) -> bool {
+        site != self.place.spot && atlas.off_db(site, self.place.spot, snr_db) > SURPRISE_DB
+    }
+
+    /// A frame from another handset fits where this one thinks it is.
+    pub fn reassure(&mut self) {
+        self.clues.pop_front();
+    }
+
+    /// There is no need to hail in a crowd, and a crowd that hailed would drown the answer.
+    pub fn call_off_search(&mut self, now: Time) {
+        self.keeper_heard = now;
+        if self.search.take().is_some() {
+            (self.misses, self.relay_heard) = (0, now);
+        }
+    }
+
+    /// Takes in a sealed frame. Whether there is anything new to do.
+    pub fn heard(&mut self, atlas: &Atlas, now: Time, who: Who, site: SiteId, snr_db: f32) -> bool {
+        let (before, is_relay) = (self.place, matches!(who, Who::Relay(_)));
+        let was_lost = is_relay && self.awaits_answer(now);
+        if was_lost {
+            (self.search, self.misses, self.found) = (None, 0, now);
+        } else if is_relay && self.misses < MISSES_TO_BE_LOST {
+            self.search = None;
+        }
+        if atlas.keeper(self.place.spot).is_some_and(|keeper| site == keeper.into()) {
+            self.keeper_heard = now;
+        }
+        let is_unkept = is_relay && self.is_unkept(atlas, now);
+        if was_lost || is_unkept || self.is_surprising(atlas, site, snr_db) {
+            self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
+            self.clues.push_front(Clue { who, site, snr_db, at: now });
+            self.clues.truncate(CLUES_MAX);
+            if is_relay || self.clues.len() >= HANDSETS_TO_BELIEVE {
+                self.think_again(atlas, site, was_lost || is_unkept);
+            }
+        } else if is_relay {
+            self.clues.clear();
+        }
+        if is_relay {
+            self.relay_heard = now;
+            self.choose_sf(atlas, site, was_lost);
+        }
+        if self.place != before {
+            self.keeper_heard = now;
+            self.tell_soon(now);
+        }
+        was_lost || self.place != before
+    }
+
+    /// Pieces for a spot end at its keeper. So a handset need not be right about its spot, but it must hear that
+    /// relay, however well all the others that it hears may fit.
+    fn is_unkept(&self, atlas: &Atlas, now: Time) -> bool {
+        let silence = now.since(self.keeper_heard);
+        silence >= SILENCE_MAX
+            && atlas.keeper(self.place.spot).is_some_and(|keeper| {
+                let missed = 1.0 - atlas.chance(keeper, self.place.spot, self.place.sf).clamp(0.5, 0.9);
+                libm::powf(missed, 3.0 * silence.div_duration_f32(SILENCE_MAX)) < KEEPER_SILENCE_CHANCE
+            })
+    }
+
+    /// With the relay of its spot gone, a handset listens at whatever the one that answered needs.
+    fn choose_sf(&mut self, atlas: &Atlas, relay: SiteId, was_lost: bool) {
+        let usual = atlas.place(self.place.spot).sf;
+        if (was_lost || self.place.sf != usual) && !atlas.markets.contains(&self.place.spot) {
+            let is_keeper = atlas.keeper(self.place.spot).is_some_and(|keeper| relay == keeper.into());
+            let enough = |&sf: &SpreadingFactor| {
+                sf >= usual && (is_keeper || atlas.chance(relay, self.place.spot, sf) >= 0.75)
+            };
+            let needed = SpreadingFactor::ALL.into_iter().find(enough).unwrap_or(Sf10);
+            self.place.sf = if was_lost { needed } else { needed.min(self.place.sf) };
+        }
+    }
+
+    fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_last_hope: bool) {
+        // The relays that this handset counted on have failed it, and this one has not.
+        let kept_odds = if is_last_hope { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
+        // The word of other handsets can only take it to one of these.
+        let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
+        let odds = |spot: SiteId| {
+            let fit = self.clues.iter().map(|clue| {
+                let off_db = atlas.off_db(clue.site, spot, clue.snr_db);
+                -(off_db / SPREAD_DB * off_db / SPREAD_DB / 2.0).min(14.0)
+            });
+            // Among spots that fit alike, one that this relay keeps is sure to be reached.
+            let is_kept = atlas.keeper(spot).is_some_and(|keeper| latest == keeper.into());
+            let priors =
+                [(is_haunt(spot), HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
+            fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
+        };
+        let spots = atlas.links(latest).iter().map(|link| link.to).filter(|&site| {
+            if atlas.relay_at(latest).is_some() { atlas.relay_at(site).is_none() } else { is_haunt(site) }
+        });
+        let likeliest = spots.map(|spot| (spot, odds(spot))).max_by(|a, b| a.1.total_cmp(&b.1));
+        if let Some((spot, _)) = likeliest.filter(|&(_, best)| best > odds(self.place.spot)) {
+            self.place = atlas.place(spot);
+            self.clues.clear();
+        }
+    }
+
+    pub fn acked(&mut self) {
+        (self.misses, self.search) = (0, None);
+    }
+
+    /// A relay did not ack.
+    pub fn missed(&mut self, now: Time) {
+        self.misses = self.misses.saturating_add(1);
+        if self.misses >= MISSES_TO_BE_LOST {
+            self.lose_way(now.max(self.found + SEARCH_GAP));
+        }
+    }
+
+    pub fn lose_way(&mut self, now: Time) {
+        self.search.get_or_insert(Search { hails: 0, next: now, listening: None });
+    }
+
+    pub fn hail_due(&self, now: Time) -> Option<SpreadingFactor> {
+        self.search.filter(|search| search.next <= now).map(|search| HAILS[search.hails % HAILS.len()])
+    }
+
+    pub fn awaits_answer(&self, now: Time) -> bool {
+        self.search.and_then(|search| search.listening).is_some_and(|(_, until)| now < until)
+    }
+
+    pub fn hailed(&mut self, core: &mut Core, now: Time, sf: SpreadingFactor) {
+        let Some(search) = &mut self.search else { return };
+        for link in core.atlas.relay_links(self.place.spot).iter().filter(|_| search.hails % HAILS.len() >= 2)
+        {
+            // Any that heard the hails at SF7 would have answered.
+            core.neighbours.missed(now, RelayId(link.to.0), core.atlas.chance_over(link, Sf7, 0.0));
+        }
+        let until = now + Duration::from_millis(1200) + sf.time_on_air(16) * 2;
+        search.hails += 1;
+        let rounds = (search.hails / HAILS.len()).min(6);
+        let pause = if search.hails % HAILS.len() == 0 {
+            HAIL_PAUSE_FIRST * (1 << rounds) / 2
+        } else {
+            Duration::ZERO
+        };
+        (search.listening, search.next) = (Some((sf, until)), until + pause + core.jitter(pause));
+    }
+
+    pub fn tell_soon(&mut self, now: Time) {
+        self.tell_at = Some(now + TELL_DELAY);
+    }
+
+    pub fn handle_timeout(&mut self, core: &mut Core, now: Time) {
+        if self.search.is_none() && now.since(self.relay_heard) >= SILENCE_MAX {
+            // Its neighbours noticed at the same time, and one answer serves them all.
+            self.lose_way(now + core.jitter(Duration::from_secs(600)));
+        }
+    }
+
+    /// The places whose relays must be told where this handset is.
+    pub fn poll_places_to_tell(&mut self, now: Time) -> Vec<Place> {
+        if self.tell_at.take_if(|at| *at <= now).is_none() {
+            return Vec::new();
+        }
+        let left = core::mem::replace(&mut self.told, self.place);
+        self.tell_at = (self.place != self.home).then_some(now + TELL_AGAIN);
+        match (left.spot == self.place.spot || left.spot == self.home.spot, self.place.spot == self.home.spot)
+        {
+            (true, true) => [self.place].into(),
+            (true, false) => [self.home].into(),
+            // The relays at home hear it for themselves.
+            (false, true) => [left].into(),
+            (false, false) => [self.home, left].into(),
+        }
+    }
+
+    pub fn next_change(&self, now: Time) -> Option<Time> {
+        let peek = (self.place.sf != Sf7).then(|| {
+            let phase = now.as_secs() % PEEK_EVERY_S;
+            Time::from_secs(now.as_secs() - phase + if phase < PEEK_S { PEEK_S } else { PEEK_EVERY_S })
+        });
+        let search = self.search.map_or(self.relay_heard + SILENCE_MAX, |search| search.next);
+        let answer = self.search.and_then(|search| search.listening).map(|(_, until)| until);
+        [peek, Some(search), answer, self.tell_at].into_iter().flatten().filter(|&at| at > now).min()
+    }
+}

@@ -1,0 +1,255 @@
+//! A handset: it hears one channel at a time, senses the carrier, has airtime to spare, and is not
+//! told where it is.
+
+mod access;
+mod bag;
+mod corner;
+mod echo;
+mod hand_out;
+mod hear;
+mod locator;
+mod market_day;
+mod narrow;
+mod roll;
+mod speak;
+mod way;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::radio::{Answer, Purpose, Tuning};
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+use rand::Rng;
+
+use self::access::Access;
+use self::bag::Bag;
+use self::corner::{Corner, CrowdClock};
+use self::echo::Echoes;
+use self::locator::Locator;
+use self::market_day::MarketDay;
+use self::roll::{ROLL_WAIT, Roll};
+use self::speak::Owed;
+use crate::Port;
+use crate::airtime::Scarcity;
+use crate::hop::{Core, Held, Proofs, patience};
+use crate::route::{Journey, Whereabouts};
+use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
+
+/// How many other handsets' places are remembered.
+const CONTACTS_MAX: usize = 48;
+
+#[derive(Clone, Copy)]
+enum Name {
+    Household(HandsetId),
+    Guest(MemberId, u16),
+}
+
+pub struct Handset {
+    pub core: Core,
+    name: Name,
+    /// Marks the frames that are for its home village. A guest has none.
+    village_hint: Option<Hint>,
+    locator: Locator,
+    echoes: Echoes,
+    bag: Bag,
+    roll: Roll,
+    /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
+    ways: BTreeMap<Journey, (Time, Scarcity)>,
+    day: MarketDay,
+    contacts: Whereabouts,
+    proofs: Proofs<RelayId>,
+    room: Option<WardId>,
+    is_visiting: bool,
+    /// It may not leave the common channel for a corner.
+    is_trading: bool,
+    clock: CrowdClock,
+    visited_corner: Option<Corner>,
+    spoke_in_room_at: Time,
+    left_room_at: Time,
+    /// What the radio was last told to listen to.
+    listening: Option<Tuning>,
+    /// Where the prompt ack of the last frame will come.
+    ack_tuning: Option<Tuning>,
+    /// Until when it listens for a ward's answer.
+    answer_due: Time,
+    owed: Vec<Owed>,
+    access: Access,
+}
+
+impl Handset {
+    pub fn of_household(
+        mut core: Core,
+        id: HandsetId,
+        secret: Secret,
+        forwards: bool,
+        start: Start,
+        now: Time,
+    ) -> Self {
+        let mut locator = Locator::new(core.atlas.home(id), now);
+        if start == Start::Restart {
+            // Relays may be keeping pieces for it, and it may have been moved while it was off.
+            locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
+        }
+        let echoes = Echoes::new(forwards, now);
+        Self { day: MarketDay::new(start), ..Self::new(core, Name::Household(id), secret, locator, echoes) }
+    }
+
+    pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
+        let mut locator = Locator::new(core.atlas.home(core.atlas.charter().member(member).handset), now);
+        locator.lose_way(now);
+        let name = Name::Guest(member, core.dice.random());
+        Self::new(core, name, secret, locator, Echoes::new(false, now))
+    }
+
+    fn new(core: Core, name: Name, secret: Secret, locator: Locator, echoes: Echoes) -> Self {
+        let village_hint = match name {
+            Name::Household(id) => Some(Hint::of_village(core.atlas.village(core.atlas.home(id).spot))),
+            Name::Guest(..) => None,
+        };
+        Self {
+            core,
+            name,
+            village_hint,
+            locator,
+            echoes,
+            bag: Bag::default(),
+            roll: Roll::default(),
+            ways: BTreeMap::new(),
+            day: MarketDay::default(),
+            contacts: Whereabouts::new(CONTACTS_MAX),
+            proofs: Proofs::new(secret),
+            room: None,
+            is_visiting: false,
+            is_trading: false,
+            clock: CrowdClock::default(),
+            visited_corner: None,
+            spoke_in_room_at: Time::ZERO,
+            left_room_at: Time::ZERO,
+            listening: None,
+            ack_tuning: None,
+            answer_due: Time::ZERO,
+            owed: Vec::new(),
+            access: Access::default(),
+        }
+    }
+
+    pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
+        let Some(mut to) = End::of(&self.core.atlas, parcel.to) else { return };
+        if let End::Ward(ward) = to
+            && parcel.bytes.len() > self.core.atlas.one_frame_bytes
+        {
+            to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
+        }
+        if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
+            self.access.hurry();
+        }
+        // The answer to upkeep comes among the texts, on the common channel.
+        let is_asking = parcel.urgency == Urgency::Payment
+            && !matches!(parcel.purpose, Purpose::Certificates | Purpose::Upkeep)
+            && matches!(to, End::Ward(_) | End::Relay(_));
+        if is_asking && self.core.atlas.is_in_square(self.locator.place().spot) {
+            self.answer_due = now + patience::ANSWER_WAIT;
+        }
+        let is_for_earshot = matches!(parcel.to, Address::InEarshot(_));
+        let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
+        for mut held in self.core.cut(now, port, self.end(), to, &parcel) {
+            self.prepare_for_room(now, &mut held);
+            self.core.hold(now, Held { due, is_for_earshot, ..held });
+        }
+    }
+
+    pub fn enter_room(&mut self, now: Time, room: Option<WardId>, is_visit: bool) {
+        self.is_visiting = is_visit;
+        if self.room != room {
+            (self.room, self.left_room_at) = (room, now);
+            self.core
+                .custody
+                .waiting
+                .retain(|held| !held.piece.is_offer() || Some(held.piece.to) == room.map(End::Room));
+            self.core.wake_at(now);
+        }
+    }
+
+    pub fn note_trade(&mut self, now: Time, is_trading: bool, is_rush: bool) {
+        if is_rush {
+            self.access.hear_rush(now);
+        }
+        if core::mem::replace(&mut self.is_trading, is_trading) != is_trading {
+            self.core.wake_at(now);
+        }
+    }
+
+    pub fn listened_for(&self, now: Time) -> Duration {
+        if self.room.is_some() { Duration::ZERO } else { now.since(self.left_room_at.max(self.answer_due)) }
+    }
+
+    pub fn spoke_in_room_at(&self, now: Time) -> Time {
+        if self.waits_to_speak_in_room() { now } else { self.spoke_in_room_at }
+    }
+
+    fn waits_to_speak_in_room(&self) -> bool {
+        self.core.custody.waiting.iter().any(|held| matches!(held.piece.to, End::Room(_)))
+    }
+
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
+        if !self.echoes.handle_answer(&mut self.core, now, answer) {
+            self.access.handle_answer(&mut self.core, now, answer);
+        }
+    }
+
+    pub fn forget_keys(&mut self) {
+        self.proofs.forget();
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        for flight in self.core.custody.take_unacked(now) {
+            self.retry(now, flight);
+        }
+        self.core.give_up_stale(now);
+        self.locator.handle_timeout(&mut self.core, now);
+        if self.in_crowd(now) {
+            self.locator.call_off_search(now);
+        }
+        for place in self.locator.poll_places_to_tell(now) {
+            self.tell_move(now, place);
+        }
+    }
+
+    fn tell_move(&mut self, now: Time, place: Place) {
+        if let Name::Household(_) = self.name {
+            let brought = self.unpack(now, place);
+            if self.keeps_move_quiet(now, place) {
+                return;
+            }
+            let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
+            word.as_of = Some(Moment::of(now));
+            self.core.custody.waiting.retain(|held| held.piece.to != word.to || held.is_for_earshot);
+            let mut held = Held::new(now, word);
+            if self.core.custody.waiting.iter().any(roll::is_call) {
+                held.put_off(now + ROLL_WAIT);
+            }
+            self.core.hold(now, held);
+        }
+    }
+
+    fn pocket(&self) -> Pocket {
+        match self.name {
+            Name::Household(id) => Pocket::Handset(id),
+            Name::Guest(_, number) => Pocket::Guest(number),
+        }
+    }
+
+    fn end(&self) -> End {
+        End::Pocket(self.pocket(), self.locator.place())
+    }
+
+    fn speaker(&self, hint: Hint) -> Speaker {
+        let spot = self.locator.place().spot;
+        match self.name {
+            Name::Household(id) => Speaker::Handset { id, spot, hint },
+            Name::Guest(member, number) => Speaker::Guest { member, number, spot, hint },
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Which way a handset's piece goes: straight to the other handset while that may be in earshot, and
+//! otherwise to a relay.
+
+use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::{Handset, narrow};
+use crate::hop::{Flight, Held, patience};
+use crate::route::{Din, Route, Sender};
+use crate::wire::{End, Hop, Place, Who};
+
+/// People come and go at a market, so older word of a contact's place is not relied on.
+const CONTACT_LIFE: Duration = Duration::from_secs(1800);
+/// A direct try costs no relay anything, so it is worth making at long odds.
+const DIRECT_CHANCE_MIN: f32 = 0.12;
+/// How long a stallholder whose own airtime is spent lets receipts gather.
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
+/// One certificate sets many stallholders sending at once.
+const CROWD_SPREAD: Duration = Duration::from_millis(1500);
+/// A crowd is still there when it has been quiet for a while.
+const CROWD_MEMORY: Duration = Duration::from_secs(120);
+
+/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
+/// fills a channel and drains a battery.
+const HANDSET_PRICE: f32 = 0.06;
+/// On a single channel, its long frames also spoil those of the relays.
+const SINGLE_PRICE: f32 = 0.3;
+/// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
+const CROWD_PAUSE_S: f32 = 12.0;
+const PAYMENT_SENDINGS_MAX: u8 = 12;
+/// A relay that has left so many sendings unacked may be stolen or have a new key, however well it is heard.
+const SENDINGS_TO_SHUN: u8 = 6;
+/// An hour's worth. Its sender then hears of it, and may find out why.
+const SENDINGS_MAX: u8 = 18;
+
+impl Handset {
+    pub(super) fn sender(&self, now: Time) -> Sender<'_> {
+        let (atlas, neighbours, place) = (&self.core.atlas, &self.core.neighbours, self.locator.place());
+        let price = if atlas.channels.is_single() { SINGLE_PRICE } else { HANDSET_PRICE }
+            * self.core.shares.scarcity(now, Duration::ZERO).max(neighbours.usual_scarcity(now)).price();
+        Sender {
+            atlas,
+            neighbours,
+            now,
+            site: place.spot,
+            price,
+            usual_price: neighbours.usual_scarcity(now).price(),
+            listening: Some(place.sf),
+            din: Din::in_market(self.access.load(now)),
+            names_takers: self.was_in_crowd(now),
+        }
+    }
+
+    pub(super) fn first_wait(&mut self, now: Time, to: End, urgency: Urgency) -> Duration {
+        if to.pocket().is_none() {
+            return Duration::ZERO;
+        }
+        let spent = (2.0 * self.core.shares.scarcity(now, Duration::ZERO).share() - 0.8).clamp(0.0, 1.0);
+        let load = self.access.load(now);
+        let patience = if urgency == Urgency::Payment { 1.0 } else { 3.0 };
+        COMPANY_WAIT_MAX.mul_f32(spent)
+            + self.core.jitter(CROWD_SPREAD.mul_f32(patience * (8.0 * load * load).min(8.0)))
+    }
+
+    /// The market that this handset can be heard in, if any.
+    fn market(&self) -> Option<Place> {
+        self.square().map(|market| self.core.atlas.place(market))
+    }
+
+    /// The same for longer, since a handset that waits on another channel hears nothing of the crowd.
+    pub fn was_in_crowd(&self, now: Time) -> bool {
+        let memory = if self.is_narrow() { narrow::CROWD_MEMORY } else { CROWD_MEMORY };
+        let was_away = |at| at < self.answer_due && !self.core.atlas.channels.is_single();
+        self.access
+            .crowd_heard
+            .is_some_and(|at| now.since(at) < memory || was_away(at) && now.since(self.answer_due) < memory)
+            && self.market().is_some()
+    }
+
+    pub(super) fn in_crowd(&self, now: Time) -> bool {
+        self.access.crowd_heard.is_some_and(|at| now.since(at) < CROWD_MEMORY) && self.market().is_some()
+    }
+
+    /// Where to try a handset directly, and how many times.
+    fn direct_way(&self, now: Time, held: &mut Held) -> Option<(Place, u8)> {
+        let End::Pocket(pocket, mut place) = held.piece.to else { return None };
+        let heard =
+            self.contacts.find(&self.core.atlas, now, pocket).filter(|&(_, at)| now.since(at) < CONTACT_LIFE);
+        if let Some((known, _)) = heard {
+            place = known;
+            held.piece.to = End::Pocket(pocket, place);
+        }
+        let chance = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf);
+        let is_payment = held.piece.urgency == Urgency::Payment;
+        // Someone who lives nearer another market is seldom at this one.
+        let in_crowd = self.in_crowd(now) && self.core.atlas.nearest_market(place.spot) == self.market();
+        let is_near = chance >= DIRECT_CHANCE_MIN;
+        if self.is_text_in_market(now, held) {
+            let is_in_market = self.core.atlas.markets.contains(&place.spot);
+            let tries = self.market_tries(
+                now,
+                held,
+                heard.map(|_| is_near).or((is_in_market || is_near).then_some(true)),
+            );
+            return Some((if is_near { place } else { self.locator.place() }, tries));
+        }
+        match self.market() {
+            // A payer is nearly always in the market, but may be in a room or lost in the rush.
+            Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),
+            _ if is_near => {
+                Some((place, if is_payment { 3 } else { 5 + u8::from(held.piece.is_handed_out) }))
+            }
+            Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
+            None => {
+                let here = self.locator.place();
+                self.way_to_market(now, held).map(|_| (here, u8::from(held.piece.is_handed_out)))
+            }
+        }
+    }
+
+    pub(super) fn route(&self, now: Time, held: &mut Held) -> Option<Route> {
+        if held.piece.from.pocket() == Some(self.pocket()) {
+            held.piece.from = self.end();
+        }
+        match held.piece.to {
+            End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
+            End::Room(_) => return Some(Route::direct(Hop::All, Sf7)),
+            _ if held.is_for_earshot => return Some(Route::direct(Hop::All, self.locator.place().sf)),
+            _ => {}
+        }
+        // A handset that has just started takes half a minute to earn each try.
+        let is_dry =
+            self.core.shares.allowance(now, false).headroom < patience::PROMPT_FRAME && !self.in_crowd(now);
+        if self.direct_way(now, held).is_some_and(|(_, tries)| held.pocket_misses >= tries) {
+            self.hand_out(now, held);
+        }
+        match self.direct_way(now, held) {
+            Some((place, tries)) if held.pocket_misses < if is_dry { 1 } else { tries } => {
+                return Some(Route::direct(Hop::Pocket, place.sf));
+            }
+
+            // A rush must not push a market's receipts onto the relays ahead of its payments.
+            Some(_) if self.in_crowd(now) => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
+            _ => {}
+        }
+        let sender = self.sender(now);
+        if let Some((_, Who::Relay(last))) = held.last
+            && held.sendings.saturating_sub(held.pocket_misses) >= SENDINGS_TO_SHUN
+            && !self.in_crowd(now)
+            && let Some(route) = sender.route_shunning(&held.piece, last)
+        {
+            return Some(route);
+        }
+
+        // In a crowd, relays that do not ack are spent or drowned, and longer frames only drown them more.
+        let retries =
+            if self.in_crowd(now) { held.sendings.saturating_sub(held.pocket_misses).min(4) } else { 0 };
+        Sender { price: sender.price * f32::from(1u16 << (2 * retries)), ..sender }.route(&mut held.piece, 0)
+    }
+
+    pub(super) fn retry(&mut self, now: Time, flight: Flight) {
+        if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
+            self.core.neighbours.missed(now, relay, chance);
+            if chance > 0.5 {
+                self.locator.missed(now);
+            }
+        }
+        let load = self.access.load(now);
+        let chance = self.core.jitter(Duration::from_secs(1)).as_secs_f32();
+        for mut held in flight.pieces {
+            let is_payment = held.piece.urgency == Urgency::Payment;
+            let pause_s = if let Who::Pocket(_) = flight.taker {
+                let doubling = f32::from(1u8 << held.pocket_misses.min(6));
+                held.pocket_misses += 1;
+                if self.direct_way(now, &mut held).is_some_and(|(_, tries)| held.pocket_misses == tries) {
+                    self.park(now, &mut held);
+                }
+                let is_elsewhere = held.pocket_misses > 1 && !is_payment && self.in_crowd(now);
+                (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
+                    + if is_elsewhere { CROWD_PAUSE_S } else { 0.0 }
+            } else if is_payment && self.in_crowd(now) {
+                0.3 * f32::from(3u16.pow(held.sendings.saturating_sub(2).min(5).into()))
+            } else if is_payment || flight.is_prompt {
+                0.2 * f32::from(1u8 << held.sendings.saturating_sub(2).min(7))
+            } else {
+                f32::from(1u16 << (2 * held.sendings.saturating_sub(held.pocket_misses + 1).min(5)))
+            };
+            // More often than not it was only the ack that was lost. Sent another way now, the piece would travel twice.
+            let is_asked_again = is_payment
+                && matches!(flight.taker, Who::Relay(_))
+                && !held.sendings.is_multiple_of(patience::SAME_WAY_SENDINGS);
+            let same_way = held.route.filter(|_| is_asked_again);
+            held.try_again(now + Duration::from_secs_f32(pause_s.min(300.0) * (0.5 + chance)));
+            held.route = same_way;
+            let is_unheeded = held.own && held.sendings.saturating_sub(held.pocket_misses) >= SENDINGS_MAX;
+            if is_payment && held.sendings >= PAYMENT_SENDINGS_MAX || is_unheeded {
+                self.core.give_up(now, held);
+            } else {
+                self.core.hold(now, held);
+            }
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The pieces that a node answers for: those that wait, and those that were sent but not yet acked.
+
+use alloc::vec::Vec;
+
+use harrow_base::radio::Purpose;
+use harrow_base::{Duration, Time};
+use harrow_charter::{RelayId, Urgency, WardId};
+
+use super::{Parked, patience};
+use crate::Port;
+use crate::route::Route;
+use crate::wire::{End, Hop, Piece, Receipt, Who};
+
+/// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
+const WAITING_MAX: usize = 8192;
+
+/// After this long among the errands, one of the ledger's joins the queue of texts.
+const LEDGER_ERRAND_WAIT: Duration = Duration::from_secs(2700);
+/// And a text's ack. At 15 minutes they took a tenth of the busiest relays from the texts.
+const ACK_WAIT: Duration = Duration::from_secs(10_800);
+/// A probe is a byte longer, and can wait.
+const ACK_BYTES_MAX: usize = 5;
+/// Too short for a signature: one witness's question to another, or the answer.
+const BRIEF_BYTES_MAX: usize = 48;
+/// A text is sent this often again the same way before another is tried.
+const STICKY_SENDINGS: u8 = 2;
+
+#[derive(Clone, Debug)]
+pub struct Held {
+    pub piece: Piece,
+    pub gist: u64,
+    pub purpose: Purpose,
+    pub own: bool,
+    /// The ward whose seats a word to all in earshot is meant for.
+    pub audience: Option<WardId>,
+    /// It is said once to whoever is in earshot, and not acked.
+    pub is_for_earshot: bool,
+    /// It serves one payment, and gives way to what serves many or is half done.
+    pub is_aside: bool,
+    pub parked: Option<Parked>,
+    /// It queues as if it had come this much later.
+    pub handicap: Duration,
+    /// The share that it draws on here, which for a flooder's is less than it asks for.
+    pub urgency: Urgency,
+    pub since: Time,
+    /// It is given up at this time.
+    pub stale: Time,
+    /// It does not leave before this.
+    pub ready: Time,
+    /// From then on it is worth a frame of its own.
+    pub due: Time,
+    pub sendings: u8,
+    /// How often the handset that it is for has not answered.
+    pub pocket_misses: u8,
+    /// The next hop, and when that was chosen.
+    pub route: Option<(Route, Time)>,
+    /// The frame that it last left in, and who was to take it. A late ack still counts.
+    pub last: Option<(Receipt, Who)>,
+}
+
+impl Held {
+    pub fn new(now: Time, piece: Piece) -> Self {
+        Self {
+            gist: piece.gist(),
+            purpose: piece.purpose(),
+            own: false,
+            audience: None,
+            is_for_earshot: false,
+            is_aside: false,
+            parked: None,
+            handicap: Duration::ZERO,
+            urgency: piece.urgency,
+            since: now,
+            stale: now + patience::life_of(&piece),
+            ready: now,
+            due: now,
+            sendings: 0,
+            pocket_misses: 0,
+            route: None,
+            last: None,
+            piece,
+        }
+    }
+
+    /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
+    /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
+    /// which a witness catches up, since the rest may be in vain until it has. The ledger's pieces pass the post's:
+    /// they are asked for again, so hours in a queue would multiply them.
+    fn rank(&self) -> (Urgency, bool, bool, bool, bool, Time) {
+        let goes_ahead = matches!(self.piece.to, End::Around(_))
+            || self.is_for_earshot && self.piece.is_handed_out
+            || self.urgency == Urgency::Payment && !self.is_fresh_payment();
+        let is_brief = self.urgency == Urgency::Payment
+            && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
+            && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
+        (
+            self.urgency,
+            self.is_aside,
+            !is_brief,
+            !goes_ahead,
+            self.piece.port == Port::Post,
+            self.since + self.handicap,
+        )
+    }
+
+    /// Whether its route is that of an early sending, which may well have got there. Trying the same relay
+    /// again cannot make a twin.
+    pub fn sticks(&self) -> bool {
+        let taker = self.route.and_then(|(route, _)| match route.hop {
+            Hop::Relay { near, .. } => Some(Who::Relay(near)),
+            _ => None,
+        });
+        (1..=STICKY_SENDINGS).contains(&self.sendings)
+            && self.piece.urgency != Urgency::Payment
+            && taker.is_some()
+            && taker == self.last.map(|(_, who)| who)
+    }
+
+    /// After a sending that was not acked.
+    pub fn try_again(&mut self, at: Time) {
+        let route = self.route.filter(|_| self.sticks());
+        self.put_off(at);
+        self.route = route;
+    }
+
+    /// Whether it was sent to several takers, for whose ack an echo can stand.
+    pub fn has_takers(&self) -> bool {
+        self.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
+    }
+
+    pub fn parked_until(&self) -> Time {
+        self.parked.map_or(Time::ZERO, |parked| parked.until)
+    }
+
+    /// One of its ends has moved, so no traveller will bring it.
+    pub fn unpark(&mut self, now: Time) {
+        (self.parked, self.piece.is_handed_out, self.pocket_misses) = (None, false, 0);
+        self.put_off(now);
+    }
+
+    pub fn is_fresh_payment(&self) -> bool {
+        self.urgency == Urgency::Payment && self.piece.from.pocket().is_some()
+    }
+
+    pub fn put_off(&mut self, until: Time) {
+        (self.ready, self.due, self.route) = (until, until, None);
+    }
+}
+
+/// The pieces of one frame that went the same way.
+#[derive(Debug)]
+pub struct Flight {
+    pub receipt: Receipt,
+    pub taker: Who,
+    /// Its ack is as good as the taker's.
+    pub far: Option<RelayId>,
+    /// The chance of an ack if the taker is working. `None` if it was never expected to hear.
+    pub chance: Option<f32>,
+    /// A frame that the taker starts after this would have the ack in it.
+    pub settled: Time,
+    pub until: Time,
+    /// The ack comes at once or not at all, so the radio stays quiet for it.
+    pub is_prompt: bool,
+    pub pieces: Vec<Held>,
+}
+
+#[derive(Default)]
+pub struct Custody {
+    /// Most urgent first, and oldest first within an urgency.
+    pub waiting: Vec<Held>,
+    /// Bounded by the frames that fit in the longest wait for an ack.
+    pub flights: Vec<Flight>,
+}
+
+impl Custody {
+    /// The piece that there is no longer room for.
+    pub fn hold(&mut self, mut held: Held) -> Option<Held> {
+        (held.ready, held.due) = (held.ready.max(held.parked_until()), held.due.max(held.parked_until()));
+        let place = self.waiting.partition_point(|other| other.rank() <= held.rank());
+        self.waiting.insert(place, held);
+        if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Held> {
+        self.waiting.iter().chain(self.flights.iter().flat_map(|flight| &flight.pieces))
+    }
+
+    pub fn payments(&self) -> impl Iterator<Item = &Held> {
+        let waiting = self.waiting.iter().take_while(|held| held.urgency == Urgency::Payment);
+        waiting.chain(
+            self.flights
+                .iter()
+                .flat_map(|flight| &flight.pieces)
+                .filter(|held| held.urgency == Urgency::Payment),
+        )
+    }
+
+    pub fn let_go(&mut self, is_done: impl Fn(&Held) -> bool) {
+        self.waiting.retain(|held| !is_done(held));
+        for flight in &mut self.flights {
+            flight.pieces.retain(|held| !is_done(held));
+        }
+        self.flights.retain(|flight| !flight.pieces.is_empty());
+    }
+
+    /// The same without a walk through the texts. Whether there was any.
+    pub fn let_go_payments(&mut self, is_done: impl Fn(&Held) -> bool) -> bool {
+        let payments = self.waiting.partition_point(|held| held.urgency == Urgency::Payment);
+        let mut done = self.waiting.extract_if(..payments, |held| is_done(held)).count();
+        for flight in &mut self.flights {
+            done += flight.pieces.extract_if(.., |held| is_done(held)).count();
+        }
+        self.flights.retain(|flight| !flight.pieces.is_empty());
+        done > 0
+    }
+
+    pub fn holds(&self, gist: u64) -> bool {
+        self.all().any(|held| held.gist == gist)
+    }
+
+    /// Lets go of what `speaker` has acked, and returns those flights.
+    pub fn take_acked(&mut self, speaker: Who, acks: &[Receipt]) -> Vec<Flight> {
+        if acks.is_empty() {
+            return Vec::new();
+        }
+        self.waiting.retain(|held| {
+            !held.last.is_some_and(|(receipt, who)| who == speaker && acks.contains(&receipt))
+        });
+        let is_acked = |flight: &mut Flight| {
+            (flight.taker == speaker || flight.far.map(Who::Relay) == Some(speaker))
+                && acks.contains(&flight.receipt)
+        };
+        self.flights.extract_if(.., is_acked).collect()
+    }
+
+    /// A relay began a frame at `began` without the ack in it, so there is no use in waiting for that.
+    /// Whether any flight was waiting.
+    pub fn passed_over(&mut self, relay: RelayId, began: Time) -> bool {
+        let mut any = false;
+        for flight in &mut self.flights {
+            if flight.taker == Who::Relay(relay) && flight.settled <= began {
+                flight.until = began;
+                any = true;
+            }
+        }
+        any
+    }
+
+    pub fn take_unacked(&mut self, now: Time) -> Vec<Flight> {
+        self.flights.extract_if(.., |flight| flight.until <= now).collect()
+    }
+
+    /// An errand that starves is asked for again and again, which costs more than carrying it.
+    pub fn promote_old_errands(&mut self, now: Time) {
+        let errands = self.waiting.partition_point(|held| held.urgency < Urgency::Errand);
+        let is_due = |held: &mut Held| match held.piece.port {
+            Port::Ledger => now.since(held.since) >= LEDGER_ERRAND_WAIT,
+            Port::Post => now.since(held.since) >= ACK_WAIT && held.piece.bytes.len() <= ACK_BYTES_MAX,
+        };
+        for held in self.waiting.extract_if(errands.., is_due).collect::<Vec<_>>() {
+            self.hold(Held { urgency: Urgency::Text, since: now, ..held });
+        }
+    }
+
+    pub fn take_stale(&mut self, now: Time) -> Vec<Held> {
+        self.waiting.extract_if(.., |held| held.stale <= now).collect()
+    }
+
+    pub fn awaits_prompt_ack(&self) -> bool {
+        self.flights.iter().any(|flight| flight.is_prompt)
+    }
+
+    /// When a flight runs out, or a piece falls due, after `now`.
+    pub fn next_change(&self, now: Time) -> Option<Time> {
+        let dues = self.waiting.iter().map(|held| held.due).filter(|&due| due > now);
+        self.flights.iter().map(|flight| flight.until).chain(dues).min()
+    }
+}

@@ -1,0 +1,152 @@
+//! One hop: what a relay and a handset both do to keep a piece until the next radio has it.
+
+mod custody;
+mod draft;
+mod parking;
+pub mod patience;
+mod pieces;
+mod proof;
+mod seen;
+
+use alloc::collections::VecDeque;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+pub use custody::{Custody, Flight, Held};
+pub use draft::Draft;
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::Parcel;
+pub use parking::{BAG_LIFE, Parked};
+pub use proof::{Proofs, digest};
+use rand::Rng;
+use seen::Seen;
+
+use crate::airtime::Shares;
+use crate::route::Neighbours;
+use crate::wire::{self, End, Piece};
+use crate::{Atlas, Event, Port};
+
+/// A driver polls after every call, so only a broken one ever gets near this.
+const EVENTS_MAX: usize = 1024;
+
+pub struct Core {
+    pub atlas: Arc<Atlas>,
+    pub dice: Dice,
+    pub shares: Shares,
+    pub neighbours: Neighbours,
+    pub custody: Custody,
+    pub seen: Seen,
+    pub events: VecDeque<Event>,
+    halves: pieces::Halves,
+    /// The radio has a command that it has not answered.
+    radio_busy: bool,
+    /// Nothing can need doing before this.
+    wake: Option<Time>,
+}
+
+impl Core {
+    pub fn new(atlas: Arc<Atlas>, start: Start, dice: Dice, now: Time) -> Self {
+        Self {
+            shares: Shares::new(&atlas.charter().band, start, now),
+            atlas,
+            dice,
+            neighbours: Neighbours::default(),
+            custody: Custody::default(),
+            seen: Seen::default(),
+            events: VecDeque::new(),
+            halves: pieces::Halves::default(),
+            radio_busy: false,
+            wake: Some(now),
+        }
+    }
+
+    pub fn wake_at(&mut self, time: Time) {
+        self.wake = Some(self.wake.map_or(time, |wake| wake.min(time)));
+    }
+
+    /// Whether it is worth looking for something to send. Whoever looks must set the next wake.
+    pub fn begin_turn(&mut self, now: Time) -> bool {
+        !self.radio_busy && self.wake.take_if(|wake| *wake <= now).is_some()
+    }
+
+    pub fn await_answer(&mut self) {
+        self.radio_busy = true;
+    }
+
+    pub fn handle_answer(&mut self, now: Time) {
+        self.radio_busy = false;
+        self.wake_at(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.wake.filter(|_| !self.radio_busy)
+    }
+
+    /// Anything up to `span`.
+    pub fn jitter(&mut self, span: Duration) -> Duration {
+        span.mul_f32(self.dice.random())
+    }
+
+    pub fn tell(&mut self, event: Event) {
+        if self.events.len() < EVENTS_MAX {
+            self.events.push_back(event);
+        }
+    }
+
+    /// Cuts one of this node's own parcels into pieces, leaving out any that it still holds.
+    pub fn cut(&mut self, now: Time, port: Port, from: End, to: End, parcel: &Parcel) -> Vec<Held> {
+        let mut all = Vec::new();
+        let is_one_hop = from.pocket().is_some() && to == End::Nearby;
+        let room = self.atlas.one_frame_bytes + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
+        for piece in pieces::cut(port, from, to, parcel, room) {
+            let mut held = Held { own: true, purpose: parcel.purpose, ..Held::new(now, piece) };
+            if self.custody.holds(held.gist) && !matches!(to, End::Nearby | End::Room(_)) {
+                continue;
+            }
+            held.piece.serial = self.dice.random_range(0..Piece::SERIALS);
+            for _ in 0..Piece::SERIALS {
+                held.piece.serial = (held.piece.serial + 1) % Piece::SERIALS;
+                if self.is_new(now, &held) {
+                    break;
+                }
+            }
+            all.push(held);
+        }
+        all
+    }
+
+    /// Whether this is no duplicate. From now on it would be.
+    pub fn is_new(&mut self, now: Time, held: &Held) -> bool {
+        self.seen.insert(now, held.piece.name(held.gist), patience::memory(held.piece.urgency))
+    }
+
+    /// A piece has reached the end of its way.
+    pub fn arrive(&mut self, now: Time, piece: Piece) {
+        let (port, from) = (piece.port, piece.from.address());
+        if let (Some(from), Some(bytes)) = (from, self.halves.add(now, piece)) {
+            self.tell(Event::Arrived { port, from, bytes });
+        }
+    }
+
+    pub fn give_up(&mut self, now: Time, held: Held) {
+        let Held { piece: Piece { port, urgency, to, part, bytes, .. }, purpose, own, .. } = held;
+        if let (true, None, Some(to)) = (own, part, to.address()) {
+            self.tell(Event::Stranded { port, parcel: Parcel { to, urgency, purpose, bytes } });
+            self.wake_at(now);
+        }
+    }
+
+    /// Puts a piece among those that wait, in place of a less urgent one if there are too many.
+    pub fn hold(&mut self, now: Time, held: Held) {
+        self.wake_at(held.due.max(now));
+        if let Some(dropped) = self.custody.hold(held) {
+            self.give_up(now, dropped);
+        }
+    }
+
+    pub fn give_up_stale(&mut self, now: Time) {
+        for held in self.custody.take_stale(now) {
+            self.give_up(now, held);
+        }
+    }
+}

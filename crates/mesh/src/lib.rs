@@ -1,0 +1,254 @@
+//! Frames, routes and airtime. The mesh carries parcels and knows nothing of what is in them.
+//!
+//! From the bottom up: `wire` is what goes on the air, `airtime` says when a radio may send, `route`
+//! says to whom, and `hop` keeps a piece until the next radio has it. `relay` and `handset` put these
+//! together. The rules are in `docs/mesh.md`, `docs/echo.md` and `docs/by-hand.md`. Nothing is kept on disk.
+#![no_std]
+
+extern crate alloc;
+
+pub mod airtime;
+mod atlas;
+mod channels;
+mod crowds;
+mod handset;
+mod hop;
+mod relay;
+mod route;
+pub mod wire;
+
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+pub use atlas::Atlas;
+use harrow_base::radio::{Answer, Command, Heard};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+
+use crate::handset::Handset;
+use crate::hop::Core;
+use crate::relay::Relay;
+
+/// Whose parcel it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Port {
+    Ledger,
+    Post,
+}
+
+/// Who this node is.
+#[derive(Clone)]
+pub enum Role {
+    Relay {
+        id: RelayId,
+        secret: Secret,
+    },
+    /// `secret` is that of the household's first member.
+    Handset {
+        id: HandsetId,
+        secret: Secret,
+        forwards: bool,
+    },
+    Guest {
+        member: MemberId,
+        secret: Secret,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A parcel for this node. `from` is only a claim. It may come twice, late or out of order.
+    Arrived { port: Port, from: Address, bytes: Vec<u8> },
+    /// Relays only: a whole ledger parcel that was heard on its way to someone else, or called out to a crowd.
+    Overheard { from: Address, to: Address, bytes: Vec<u8> },
+    /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
+    /// given up in silence.
+    Stranded { port: Port, parcel: Parcel },
+}
+
+/// One node's share of the mesh.
+pub struct Mesh(Kind);
+
+enum Kind {
+    Relay(Box<Relay>),
+    Handset(Box<Handset>),
+}
+
+impl Mesh {
+    pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, dice: Dice, now: Time) -> Self {
+        let core = Core::new(atlas, start, dice, now);
+        Self(match role {
+            Role::Relay { id, secret } => Kind::Relay(Box::new(Relay::new(core, id, secret, start, now))),
+            Role::Handset { id, secret, forwards } => {
+                Kind::Handset(Box::new(Handset::of_household(core, id, secret, forwards, start, now)))
+            }
+            Role::Guest { member, secret } => {
+                Kind::Handset(Box::new(Handset::of_guest(core, member, secret, now)))
+            }
+        })
+    }
+
+    pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.send(now, port, parcel),
+            Kind::Handset(handset) => handset.send(now, port, parcel),
+        }
+    }
+
+    /// Relays only: says a parcel once to the handsets that this relay keeps, whatever its address.
+    pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel) {
+        if let Kind::Relay(relay) = &mut self.0 {
+            relay.cry(now, port, parcel);
+        }
+    }
+
+    /// Relays only: the ledger's answers to handsets that begin with these bytes are not worth carrying any more.
+    pub fn drop_answers(&mut self, now: Time, opening: [u8; 4]) {
+        if let Kind::Relay(relay) = &mut self.0 {
+            relay.drop_answers(now, opening);
+        }
+    }
+
+    /// Takes up an amended charter. Its survey and the lengths of its lists are the same, and keys may differ.
+    pub fn adopt(&mut self, atlas: Arc<Atlas>) {
+        self.core_mut().atlas = atlas;
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.forget_keys(),
+            Kind::Handset(handset) => handset.forget_keys(),
+        }
+    }
+
+    /// The share of its budget that this radio has used in the last window, and how many pieces wait.
+    pub fn load(&self, now: Time) -> (f32, usize) {
+        (self.core().shares.spent(now), self.core().custody.waiting.len())
+    }
+
+    /// Handsets only: listen in a ward's room, or with `None` go back to the common channel. Relays
+    /// cannot reach a handset while it is in a room.
+    /// A visitor listens there only once it has had its say, which in a rush can take many seconds.
+    pub fn enter_room(&mut self, now: Time, room: Option<WardId>, is_visit: bool) {
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.enter_room(now, room, is_visit);
+        }
+    }
+
+    /// Handsets only: whether a certificate may be called out for it. If not, it leaves a market's common channel now and
+    /// then to listen for texts. In a rush, texts give way altogether.
+    pub fn note_trade(&mut self, now: Time, is_trading: bool, is_rush: bool) {
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.note_trade(now, is_trading, is_rush);
+        }
+    }
+
+    /// Whether frames were heard at all matters to a driver: `false` means that there is nothing new
+    /// to poll for.
+    pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.handle_frame(now, heard),
+            Kind::Handset(handset) => handset.handle_frame(now, heard),
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
+        self.core_mut().handle_answer(now);
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.handle_answer(now, answer);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.handle_timeout(now),
+            Kind::Handset(handset) => handset.handle_timeout(now),
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.core_mut().events.pop_front()
+    }
+
+    /// Called after the events have been dealt with, so that a reply can share a frame with an ack.
+    pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
+        if !self.core_mut().begin_turn(now) {
+            return None;
+        }
+        match &mut self.0 {
+            Kind::Relay(relay) => relay.poll_radio(now),
+            Kind::Handset(handset) => handset.poll_radio(now),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.core().poll_timeout()
+    }
+
+    /// What a millisecond of a relay's airtime is worth, from 1 for an idle one. `None` if it seems to be down.
+    pub fn price_of(&self, now: Time, relay: RelayId) -> Option<f32> {
+        self.core()
+            .neighbours
+            .prices(&self.core().atlas, now)
+            .get(relay.index())
+            .copied()
+            .filter(|&price| price < route::GONE_PRICE)
+    }
+
+    /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent
+    /// their hour, and up to 1.5 with a backlog.
+    pub fn scarcity(&self, now: Time) -> f32 {
+        self.core().neighbours.usual_scarcity(now).share()
+    }
+
+    /// How far the relays in earshot have spent their reserves, from 0 to 3. Waiting texts do not count, as they do in `scarcity`.
+    pub fn strain(&self, now: Time) -> f32 {
+        self.core().neighbours.usual_strain(now)
+    }
+
+    /// Whether this is a handset in a market, and hears many others.
+    pub fn is_in_crowd(&self, now: Time) -> bool {
+        matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
+    }
+
+    /// For how long a handset has been neither in a room nor waiting for a ward's answer.
+    pub fn listened_for(&self, now: Time) -> Duration {
+        if let Kind::Handset(handset) = &self.0 { handset.listened_for(now) } else { Duration::MAX }
+    }
+
+    /// When this handset last spoke in a room, or `now` while it is waiting to.
+    pub fn spoke_in_room_at(&self, now: Time) -> Time {
+        if let Kind::Handset(handset) = &self.0 { handset.spoke_in_room_at(now) } else { Time::ZERO }
+    }
+
+    /// The airtime that this node could spend on payments at once.
+    pub fn reserve(&self, now: Time) -> Duration {
+        self.core().shares.allowance(now, false).of(Urgency::Payment)
+    }
+
+    /// A handset's address with its place in it, for passing to a relay that will answer it.
+    pub fn locate(&self, now: Time, address: Address) -> Address {
+        match &self.0 {
+            Kind::Relay(relay) => relay.locate(now, address).unwrap_or(address),
+            Kind::Handset(_) => address,
+        }
+    }
+
+    /// The largest parcel that crosses the mesh in one frame.
+    pub fn one_frame_bytes(&self) -> usize {
+        self.core().atlas.one_frame_bytes
+    }
+
+    fn core(&self) -> &Core {
+        match &self.0 {
+            Kind::Relay(relay) => &relay.core,
+            Kind::Handset(handset) => &handset.core,
+        }
+    }
+
+    fn core_mut(&mut self) -> &mut Core {
+        match &mut self.0 {
+            Kind::Relay(relay) => &mut relay.core,
+            Kind::Handset(handset) => &mut handset.core,
+        }
+    }
+}

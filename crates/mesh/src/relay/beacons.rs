@@ -1,0 +1,82 @@
+//! Handsets tell where they are from the relays that they hear, so a relay that keeps a spot is never
+//! silent there for long. This is all the upkeep that a relay has.
+
+use harrow_base::radio::SpreadingFactor;
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::{RelayId, SiteId};
+
+use crate::hop::Core;
+
+/// At SF7 this takes 0.8% of a relay's budget, and only when it has nothing else to say.
+const SILENCE_MAX: Duration = Duration::from_secs(480);
+/// Hails are answered this often at most, at SF7, and less often in step with the airtime.
+const ANSWER_GAP: Duration = Duration::from_secs(60);
+const ANSWERS_SAVED_MAX: u32 = 5;
+
+#[derive(Clone, Copy, Default)]
+struct Beacon {
+    is_kept: bool,
+    /// When it will have all its answers saved up again.
+    rested: Time,
+    due: Option<Time>,
+    hailed: Option<Time>,
+}
+
+/// One for each spreading factor, on the common channel.
+pub struct Beacons([Beacon; 4]);
+
+impl Beacons {
+    pub fn new(core: &mut Core, id: RelayId, start: Start, now: Time) -> Self {
+        let mut beacons = Self(Default::default());
+        let atlas = core.atlas.clone();
+        for link in atlas.links(SiteId::from(id)).iter().filter(|link| atlas.keeper(link.to) == Some(id)) {
+            let due = Some(now + core.jitter(SILENCE_MAX));
+            *beacons.at(atlas.place(link.to).sf) = Beacon { is_kept: true, due, ..Default::default() };
+        }
+        if start == Start::Restart {
+            // Its neighbours take it to be down until they hear it.
+            beacons.at(SpreadingFactor::Sf7).due = Some(now);
+        }
+        beacons
+    }
+
+    /// The relay that heard the hail best answers first, and the others then hold their peace.
+    pub fn hailed(&mut self, now: Time, sf: SpreadingFactor, snr_db: f32) {
+        let gap = ANSWER_GAP * (1 << (sf as u32 - 7));
+        let beacon = self.at(sf);
+        if beacon.hailed.is_none() && beacon.rested < now + gap * ANSWERS_SAVED_MAX {
+            beacon.rested = beacon.rested.max(now) + gap;
+            let delay_ms = 10.0 + (22.0 - snr_db).clamp(0.0, 40.0) * 25.0;
+            beacon.hailed = Some(now + Duration::from_millis(delay_ms as u64));
+        }
+    }
+
+    /// The same for a relay that has been missed, for which no other can answer.
+    pub fn speak_up(&mut self, now: Time, snr_db: f32) {
+        self.hailed(now, SpreadingFactor::Sf7, snr_db);
+        let beacon = self.at(SpreadingFactor::Sf7);
+        beacon.due = beacon.due.into_iter().chain(beacon.hailed.take()).min();
+    }
+
+    pub fn another_spoke(&mut self, sf: SpreadingFactor) {
+        self.at(sf).hailed = None;
+    }
+
+    pub fn spoke(&mut self, now: Time, sf: SpreadingFactor) {
+        let beacon = self.at(sf);
+        *beacon = Beacon { due: beacon.is_kept.then_some(now + SILENCE_MAX), hailed: None, ..*beacon };
+    }
+
+    pub fn next(&self) -> Option<(Time, SpreadingFactor)> {
+        let beacons = self.0.iter().zip(SpreadingFactor::ALL);
+        beacons
+            .flat_map(|(beacon, sf)| {
+                [beacon.due, beacon.hailed].into_iter().flatten().map(move |at| (at, sf))
+            })
+            .min()
+    }
+
+    fn at(&mut self, sf: SpreadingFactor) -> &mut Beacon {
+        &mut self.0[sf as usize - 7]
+    }
+}

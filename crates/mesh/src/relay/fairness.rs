@@ -1,0 +1,80 @@
+//! Each member has a share of a relay's airtime. Beyond it their pieces count as errands, and only a
+//! few of those are taken.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Charter, MemberId, RelayId};
+
+use crate::hop::{Proofs, digest};
+use crate::wire::{End, Hop, Opened, Piece, Speaker};
+
+/// A share is a byte in this time: a twentieth of what a relay can send.
+const BYTE_TIME: Duration = Duration::from_millis(3000);
+/// What can be saved up: a clerk's run of batches, or three of the longest texts.
+const BYTES_SAVED_MAX: u32 = 4000;
+/// How much more is taken as errands.
+const BYTES_OVER_MAX: u32 = 4000;
+/// What a piece costs beside its bytes.
+const PIECE_BYTES: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Within,
+    Over,
+    /// The frame is not taken.
+    Refused,
+}
+
+#[derive(Default)]
+pub struct Share {
+    whole_at: Time,
+}
+
+impl Share {
+    pub fn charge(&mut self, now: Time, pieces: &[(Hop, Piece)]) -> Standing {
+        let bytes: usize = pieces.iter().map(|(_, piece)| piece.bytes.len() + PIECE_BYTES).sum();
+        let after = self.whole_at.max(now) + BYTE_TIME * bytes as u32;
+        if after > now + BYTE_TIME * (BYTES_SAVED_MAX + BYTES_OVER_MAX) {
+            return Standing::Refused;
+        }
+        self.whole_at = after;
+        if after > now + BYTE_TIME * BYTES_SAVED_MAX { Standing::Over } else { Standing::Within }
+    }
+}
+
+pub struct Fairness {
+    pub proofs: Proofs<MemberId>,
+    id: RelayId,
+    shares: BTreeMap<MemberId, Share>,
+    unproved: Share,
+}
+
+impl Fairness {
+    pub fn new(id: RelayId, secret: Secret) -> Self {
+        Self { proofs: Proofs::new(secret), id, shares: BTreeMap::new(), unproved: Share::default() }
+    }
+
+    /// Charges a frame to the member who sent it. `proof` is the place of this relay's among its proofs.
+    pub fn charge(&mut self, charter: &Charter, now: Time, frame: &Opened, proof: usize) -> Standing {
+        // A handset may lack the key of someone who has joined its household, or left it.
+        let household = match &frame.speaker {
+            Speaker::Relay { .. } => return Standing::Within,
+            Speaker::Handset { id, .. } => charter.handset(*id).members.as_slice(),
+            Speaker::Guest { member, .. } => core::slice::from_ref(member),
+        };
+        let Some(&member) = household.first() else { return Standing::Refused };
+        let pieces = &frame.body.pieces;
+        let mut expected = household
+            .iter()
+            .map(|&it| self.proofs.make(it, &charter.member(it).key, frame.ticks, digest(pieces)));
+        if !expected.any(|expected| frame.body.proofs.get(proof) == Some(&expected)) && !cfg!(fuzzing) {
+            // A handset that hears no other relay can learn of this one's new key only by asking it.
+            let is_question = |(_, piece): &(Hop, Piece)| piece.to == End::Relay(self.id);
+            let may_ask = charter.was_replaced(self.id) && pieces.iter().any(is_question);
+            return if may_ask { self.unproved.charge(now, pieces) } else { Standing::Refused };
+        }
+        self.shares.entry(member).or_default().charge(now, pieces)
+    }
+}

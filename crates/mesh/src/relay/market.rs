@@ -1,0 +1,55 @@
+//! What a relay carries for payments while a market is on. A batch and its seal speak for thirty payers, so when
+//! airtime is short all else gives way to them. `journal/overload.md` and `journal/market-storms.md` have the trials.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+
+use super::Relay;
+use crate::hop::{Held, patience};
+use crate::wire::{End, Piece};
+
+/// A market's batches queue on their clerks' handsets, which send them again. One that came out of a relay's queue any
+/// later than this would be a twin, and so would its seal.
+const QUEUE_LIFE: Duration = Duration::from_secs(60);
+
+/// A relay that a market hears less surely than this passes on an answer that was missed. Two in five of those lost on
+/// the last hop were tried four times by such a relay.
+const LOUD_CHANCE: f32 = 0.85;
+
+impl Relay {
+    /// What serves one payer is an *aside*. Shoppers who went home unpaid would otherwise see to it that the rest did too.
+    pub(super) fn sort_for_market(&self, now: Time, held: &mut Held) {
+        if held.urgency != Urgency::Payment {
+            return;
+        }
+        let Piece { from, to, ref bytes, .. } = held.piece;
+        let (is_market_on, is_long) =
+            (self.core.shares.is_market_on(now), bytes.len() > patience::BATCH_BYTES);
+        match (from, to) {
+            (_, End::Ward(_) | End::Relay(_)) if is_market_on && self.is_at_market(from) => {
+                held.stale = now + QUEUE_LIFE
+            }
+            // A batch's certificate is called out there, for all its payers and payees.
+            (_, End::Pocket(..)) if is_long && self.is_at_market(to) => {}
+            (End::Pocket(..), End::Pocket(..)) => held.is_aside = true,
+            (End::Pocket(..), _) => held.is_aside = is_market_on,
+            _ => {}
+        }
+    }
+
+    pub(super) fn is_market_answer(&self, now: Time, piece: &Piece) -> bool {
+        piece.urgency == Urgency::Payment
+            && matches!(piece.from, End::Relay(_))
+            && self.is_at_market(piece.to)
+            && self.core.shares.is_market_on(now)
+    }
+
+    /// Whether a miss there is no reason to let another relay try.
+    pub(super) fn is_loud_at(&self, end: End) -> bool {
+        matches!(end, End::Pocket(_, place) if self.core.atlas.chance(self.id, place.spot, place.sf) > LOUD_CHANCE)
+    }
+
+    pub(super) fn is_at_market(&self, end: End) -> bool {
+        matches!(end, End::Pocket(_, place) if self.core.atlas.markets.contains(&place.spot))
+    }
+}

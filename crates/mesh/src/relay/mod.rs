@@ -1,0 +1,272 @@
+//! A relay: it hears every channel, cannot sense the carrier, and is short of airtime.
+
+mod acks;
+mod beacons;
+mod by_hand;
+mod claims;
+mod cry;
+mod ears;
+mod expect;
+mod express;
+mod fairness;
+mod find;
+mod hear;
+mod market;
+mod market_day;
+mod posers;
+mod rivals;
+mod speak;
+mod spent;
+mod trail;
+mod tuning;
+mod twins;
+
+use core::ops::Range;
+
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Parcel, RelayId, Urgency};
+
+use self::acks::{Acks, Receipts};
+use self::beacons::Beacons;
+use self::by_hand::Travel;
+use self::claims::Claims;
+use self::ears::Ears;
+use self::express::Express;
+use self::fairness::Fairness;
+use self::posers::Posers;
+use self::spent::Spent;
+use self::tuning::Crowd;
+use crate::Port;
+use crate::airtime::Scarcity;
+use crate::hop::{Core, Flight, Held, patience};
+use crate::route::{DinMeter, Sender, Whereabouts};
+use crate::wire::{End, Hop, Piece, Pocket, Who};
+
+/// Room for guests, beside every handset of the directory.
+const GUESTS_MAX: usize = 256;
+/// A payment's piece that has failed this often here is stale, and its sender will try again.
+const PAYMENT_SENDINGS_MAX: u8 = 10;
+
+/// The longest pause before a piece is sent again, where other relays are on the air all the time.
+const BUSY_PAUSE: Duration = Duration::from_secs(10);
+const SENDINGS_MAX: u8 = 40;
+
+/// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
+const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
+const ERRAND_WAIT_FACTOR: u32 = 8;
+/// A text queues as if it had come this much later than it did, so that acks which have waited their time pass a backlog.
+const TEXT_HANDICAP: Duration = Duration::from_secs(1200);
+/// And later again the further it goes, since one far text takes the airtime of several near ones,
+const HANDICAP_PER_KM: Duration = Duration::from_secs(200);
+const HANDICAP_KM_MAX: f64 = 15.0;
+/// and if it may yet be brought by hand.
+const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
+
+pub struct Relay {
+    pub core: Core,
+    id: RelayId,
+    whereabouts: Whereabouts,
+    travel: Travel,
+    fairness: Fairness,
+    posers: Posers,
+    /// The channels that it may use towards other relays.
+    trunks: Range<u8>,
+    acks: Acks,
+    receipts: Receipts,
+    express: Express,
+    claims: Claims,
+    ears: Ears,
+    beacons: Beacons,
+    crowd: Crowd,
+    spent: Spent,
+    din: DinMeter,
+    /// As of the last turn.
+    scarcity: Scarcity,
+    /// Someone else's answer is due on the air, or a handset is still retuning.
+    quiet_until: Time,
+}
+
+impl Relay {
+    pub fn new(mut core: Core, id: RelayId, secret: Secret, start: Start, now: Time) -> Self {
+        Self {
+            id,
+            whereabouts: Whereabouts::new(core.atlas.charter().capacity().handsets + GUESTS_MAX),
+            travel: Travel::default(),
+            fairness: Fairness::new(id, secret.clone()),
+            posers: Posers::new(id, secret),
+            trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
+            acks: Acks::default(),
+            receipts: Receipts::default(),
+            express: Express::default(),
+            claims: Claims::default(),
+            ears: Ears::default(),
+            beacons: Beacons::new(&mut core, id, start, now),
+            crowd: Crowd::default(),
+            spent: Spent::default(),
+            din: DinMeter::default(),
+            scarcity: Scarcity::default(),
+            quiet_until: now,
+            core,
+        }
+    }
+
+    pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
+        let Some(mut to) = End::of(&self.core.atlas, parcel.to) else { return };
+        match to {
+            End::Room(_) => return,
+            End::Pocket(pocket, home) => {
+                let is_told = matches!(parcel.to, Address::HandsetAt { .. });
+                let known = self
+                    .whereabouts
+                    .find(&self.core.atlas, now, pocket)
+                    .filter(|(known, _)| !is_told || known.spot == home.spot);
+                to = End::Pocket(pocket, known.map_or(home, |(place, _)| place));
+            }
+            End::Ward(ward) if parcel.bytes.len() > self.core.atlas.one_frame_bytes => {
+                to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
+            }
+            _ => {}
+        }
+        let audience = if let Address::Seats(ward) = parcel.to { Some(ward) } else { None };
+        for held in self.core.cut(now, port, End::Relay(self.id), to, &parcel) {
+            self.take(now, Held { audience, ..held });
+        }
+    }
+
+    pub fn locate(&self, now: Time, address: Address) -> Option<Address> {
+        let Address::Handset(handset) = address else { return None };
+        let (place, _) = self.whereabouts.find(&self.core.atlas, now, Pocket::Handset(handset))?;
+        Some(Address::HandsetAt { handset, near: place.spot })
+    }
+
+    pub fn forget_keys(&mut self) {
+        self.fairness.proofs.forget();
+        self.posers.forget_keys();
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.take_in_turn(now);
+        for flight in self.core.custody.take_unacked(now) {
+            self.retry(now, flight);
+        }
+        self.core.give_up_stale(now);
+        self.core.custody.promote_old_errands(now);
+    }
+
+    fn sender(&self, now: Time) -> Sender<'_> {
+        let Core { atlas, neighbours, .. } = &self.core;
+        Sender {
+            atlas,
+            neighbours,
+            now,
+            site: self.id.into(),
+            price: self.scarcity.price(),
+            usual_price: neighbours.usual_scarcity(now).price(),
+            listening: None,
+            names_takers: true,
+            din: self.din.read(now),
+        }
+    }
+
+    /// For a piece that must queue here, this relay's own airtime is dearer by its backlog.
+    fn sender_of(&self, now: Time, urgency: Urgency) -> Sender<'_> {
+        let factor = if urgency == Urgency::Payment { 1.0 } else { self.scarcity.backlog_factor() };
+        Sender { price: self.scarcity.price() * factor, ..self.sender(now) }
+    }
+
+    fn is_end_of(&self, to: End) -> bool {
+        match to {
+            End::Relay(relay) => relay == self.id,
+            End::Ward(ward) => self.core.atlas.charter().ward(ward).seats.contains(&self.id),
+            _ => false,
+        }
+    }
+
+    /// This relay now answers for the piece.
+    fn take(&mut self, now: Time, mut held: Held) {
+        if self.is_end_of(held.piece.to) {
+            return self.core.arrive(now, held.piece);
+        } else if self.spent.contains(now, &held.piece) {
+            return;
+        }
+        self.sort_for_market(now, &mut held);
+        held.due = now + self.company_wait(held.urgency);
+        if held.piece.port == Port::Post {
+            self.hand_out(now, &mut held);
+        }
+        self.core.hold(now, held);
+    }
+
+    fn handicap(&self, piece: &Piece) -> Duration {
+        let (Port::Post, End::Pocket(_, from), End::Pocket(_, to)) = (piece.port, piece.from, piece.to)
+        else {
+            return Duration::ZERO;
+        };
+        let km = self.core.atlas.charter().survey.km(from.spot, to.spot);
+        let by_hand = if piece.is_handed_out { HANDED_OUT_HANDICAP } else { Duration::ZERO };
+        TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX)) + by_hand
+    }
+
+    fn company_wait(&mut self, urgency: Urgency) -> Duration {
+        let share = self.scarcity.share().min(1.0);
+        let wait = COMPANY_WAIT_MAX.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
+        match urgency {
+            Urgency::Payment => Duration::ZERO,
+            Urgency::Text => wait,
+            Urgency::Errand => wait * ERRAND_WAIT_FACTOR,
+        }
+    }
+
+    /// Where the air is busy, a piece that is sent again at once spoils another, and a late ack is likely.
+    fn retry_pause(&mut self, now: Time) -> Duration {
+        let busy = BUSY_PAUSE.mul_f32(self.din.read(now).relays.min(1.0));
+        self.core.jitter(Duration::from_millis(200) + busy)
+    }
+
+    fn retry(&mut self, now: Time, mut flight: Flight) {
+        // An echo that was not heard says nothing of the takers.
+        let is_unechoed = |held: &mut Held| {
+            held.route.is_some_and(|(route, _)| route.echo.is_some())
+                && held.has_takers()
+                && flight.chance.is_none()
+        };
+        for mut held in
+            flight.pieces.extract_if(.., |held| is_unechoed(held) && held.sendings < PAYMENT_SENDINGS_MAX)
+        {
+            held.put_off(now + self.retry_pause(now));
+            self.core.hold(now, held);
+        }
+        // More often than not the piece did go on, unheard, so no taker is given up on yet.
+        let is_asked_again = |held: &mut Held| {
+            held.sendings < patience::SAME_WAY_SENDINGS
+                && held.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
+        };
+        for mut held in flight.pieces.extract_if(.., is_asked_again) {
+            held.put_off(now + self.retry_pause(now));
+            self.core.hold(now, held);
+        }
+        if flight.pieces.is_empty() {
+            return;
+        }
+
+        if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
+            self.core.neighbours.missed(now, relay, chance);
+        }
+        // Two relays whose frames collided must not try again in step.
+        let again =
+            now + flight.chance.map_or(Duration::ZERO, |_| self.core.jitter(Duration::from_millis(300)));
+        for mut held in flight.pieces {
+            held.try_again(again);
+            held.due += self.company_wait(held.urgency) / 2;
+            let most =
+                if held.piece.urgency == Urgency::Payment { PAYMENT_SENDINGS_MAX } else { SENDINGS_MAX };
+            let is_sought = !matches!(flight.taker, Who::Pocket(_)) || self.keep_looking(now, &mut held);
+            if is_sought && held.sendings < most {
+                self.core.hold(now, held)
+            } else {
+                self.core.give_up(now, held)
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Every member has the network key, and so could speak in a relay's name and escape their share.
+//!
+//! A relay and each of its hearers can work out a code for a frame that nobody else can. A true relay never
+//! sends a frame whose code is *forbidden* at any hearer: it stamps it a tick later instead. That costs no
+//! airtime, and a poser, who cannot tell, soon sends one. The hearer is then *wary* for a day, and says so. Its
+//! neighbours put the code into their frames, and all frames without it draw on one member's share.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::RelayId;
+use harrow_charter::keys::Secret;
+
+use super::fairness::{Share, Standing};
+use crate::hop::{Draft, Proofs, digest};
+use crate::wire::{Body, End, Header, Opened, Piece, Speaker, TICK, Wariness};
+use crate::{Atlas, Port};
+
+/// So many frames get past on average. A true relay with twenty hearers tries two stamps.
+const FORBIDDEN_ONE_IN: u16 = 32;
+/// Past this it is likelier that a relay has hundreds of hearers than that it is unlucky.
+const STAMPS_MAX: u32 = 256;
+const WARY_SPELL: Duration = Duration::from_secs(24 * 3600);
+/// A wary relay says so in every frame.
+const WARY_MEMORY: Duration = Duration::from_secs(3600);
+
+pub struct Posers {
+    id: RelayId,
+    proofs: Proofs<RelayId>,
+    wary_until: Time,
+    /// Until when each relay that said so is taken to be wary.
+    wary_neighbours: BTreeMap<RelayId, Time>,
+    strangers: Share,
+    /// No two frames may share a stamp.
+    next_stamp: Time,
+}
+
+impl Posers {
+    pub fn new(id: RelayId, secret: Secret) -> Self {
+        let (wary_until, wary_neighbours, strangers, next_stamp) = Default::default();
+        Self { id, proofs: Proofs::new(secret), wary_until, wary_neighbours, strangers, next_stamp }
+    }
+
+    /// A neighbour with a new key looks like a poser until the amendment has come.
+    pub fn forget_keys(&mut self) {
+        self.proofs.forget();
+        self.wary_until = Time::ZERO;
+    }
+
+    /// Whether a frame is to be heeded.
+    pub fn admit(&mut self, atlas: &Atlas, now: Time, frame: &Opened) -> bool {
+        let Opened { speaker, ticks, ref body, .. } = *frame;
+        let Speaker::Relay { id: speaker, .. } = speaker else {
+            let is_own = |from: End| from.pocket() == body.speakers_end(speaker).pocket();
+            // A text that was brought by hand draws on the share of whoever brought it.
+            let is_text = |piece: &Piece| {
+                piece.port == Port::Post && piece.from.pocket().and(piece.to.pocket()).is_some()
+            };
+            return body.pieces.iter().all(|(_, piece)| is_own(piece.from) || is_text(piece));
+        };
+        if body.wariness.as_ref().is_some_and(|it| it.is_wary) {
+            self.wary_neighbours.insert(speaker, now + WARY_MEMORY);
+        }
+        if body.pieces.is_empty() || cfg!(fuzzing) {
+            return true;
+        }
+        if hearers(atlas, speaker, body).any(|hearer| hearer == self.id) {
+            let code =
+                self.proofs.make(speaker, &atlas.charter().relay(speaker).key, ticks, digest(&body.pieces));
+            if is_forbidden(code) {
+                self.wary_until = now + WARY_SPELL;
+            } else if now >= self.wary_until
+                || body.wariness.as_ref().is_some_and(|it| it.codes.contains(&shown(code)))
+            {
+                return true;
+            }
+        }
+        self.strangers.charge(now, &body.pieces) == Standing::Within
+    }
+
+    /// Makes room in a frame for as many codes as are wanted and fit.
+    pub fn make_room(&self, atlas: &Atlas, now: Time, draft: &mut Draft, allowed: Duration) {
+        let (is_wary, wanted) = (now < self.wary_until, self.wary_hearers(atlas, now, &draft.body).len());
+        for count in (usize::from(!is_wary)..=wanted).rev() {
+            draft.body.wariness = Some(Wariness { is_wary, codes: alloc::vec![0; count] });
+            if draft.fits(atlas, allowed) {
+                return;
+            }
+        }
+        draft.body.wariness = None;
+    }
+
+    /// Chooses the stamp of a frame that is full, and writes its codes.
+    pub fn vouch(&mut self, atlas: &Atlas, now: Time, draft: &mut Draft) {
+        let (first, digest) = (now.max(self.next_stamp), digest(&draft.body.pieces));
+        let wary = self.wary_hearers(atlas, now, &draft.body);
+        let mut code = |stamp, hearer| {
+            let ticks = Header::new(draft.speaker, stamp).ticks(stamp);
+            self.proofs.make(hearer, &atlas.charter().relay(hearer).key, ticks, digest)
+        };
+        let is_lawful = |&stamp: &Time| {
+            draft.body.pieces.is_empty()
+                || !hearers(atlas, self.id, &draft.body).any(|it| is_forbidden(code(stamp, it)))
+        };
+        let stamp = (0..STAMPS_MAX).map(|ticks| first + TICK * ticks).find(is_lawful).unwrap_or(first);
+        for (place, hearer) in draft.body.wariness.iter_mut().flat_map(|it| &mut it.codes).zip(wary) {
+            *place = shown(code(stamp, hearer));
+        }
+        (draft.stamp, self.next_stamp) = (Some(stamp), stamp + TICK);
+    }
+
+    /// Those that the frame names come first.
+    fn wary_hearers(&self, atlas: &Atlas, now: Time, body: &Body) -> Vec<RelayId> {
+        let mut wary: Vec<_> = (self.wary_neighbours.iter())
+            .filter(|&(_, &until)| now < until && !body.pieces.is_empty())
+            .map(|(&relay, _)| relay)
+            .filter(|&relay| hearers(atlas, self.id, body).any(|hearer| hearer == relay))
+            .collect();
+        wary.sort_by_key(|&relay| {
+            !body.pieces.iter().any(|(hop, _)| hop.relays().any(|named| named == relay))
+        });
+        wary.truncate(Wariness::CODES_MAX);
+        wary
+    }
+}
+
+fn hearers(atlas: &Atlas, speaker: RelayId, body: &Body) -> impl Iterator<Item = RelayId> {
+    let echoed = body.echo.into_iter().flat_map(|echo| atlas.crowds.hearers(echo.spot)).map(|it| it.relay);
+    atlas.relay_links(speaker.into()).iter().map(|link| RelayId(link.to.0)).chain(echoed)
+}
+
+fn is_forbidden(code: u16) -> bool {
+    code.is_multiple_of(FORBIDDEN_ONE_IN)
+}
+
+fn shown(code: u16) -> u8 {
+    code.to_be_bytes()[0]
+}

@@ -1,0 +1,291 @@
+//! When a relay sends, and what goes into the frame.
+
+use harrow_base::radio::{Command, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::Urgency;
+use rand::Rng;
+
+use super::Relay;
+use super::acks::Owed;
+use super::claims::Claim;
+use crate::airtime::{Allowance, Scarcity};
+use crate::channels::COMMON;
+use crate::hop::{Draft, patience};
+use crate::route::{Route, cost};
+use crate::wire::{Body, End, Hop, Speaker};
+
+/// A next hop that was chosen longer ago is chosen again.
+const ROUTE_LIFE: Duration = Duration::from_secs(15);
+/// How long a piece with no way waits, unless a relay is heard to be back first.
+const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
+/// How many waiting pieces are tried for the room that is left in a frame.
+pub const RIDERS_MAX: usize = 40;
+/// How many stamps are tried for a receipt that is not in use.
+const STAMPS_MAX: usize = 3;
+/// When airtime is short, texts wait until there is enough for this share of a full frame.
+const LEAST_FRAME: f32 = 0.5;
+/// No label is shorter.
+const LABEL_BYTES_MIN: usize = 2;
+/// A label, a header and a tag.
+const FRAME_OVERHEAD_BYTES: usize = 24;
+
+impl Relay {
+    pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
+        self.handle_timeout(now);
+        self.acks.forget_stale(now);
+        let command = self.draft(now).map(|draft| self.send_draft(now, draft));
+        let acks = self.acks.pressing().map(|owed| owed.due);
+        let timers = acks
+            .chain(self.beacons.next().map(|(due, _)| due))
+            .chain(self.express.due())
+            .chain(self.claims.dues())
+            .chain([self.quiet_until]);
+        if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
+            self.core.wake_at(next);
+        }
+        command
+    }
+
+    fn draft(&mut self, now: Time) -> Option<Draft> {
+        if now < self.quiet_until {
+            return None;
+        }
+        let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
+        let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
+        self.scarcity = self.scarcity_at(now);
+
+        if let Some(draft) = self.draft_for_claim(now, allowance) {
+            return Some(draft);
+        }
+        if self.core.custody.awaits_prompt_ack() {
+            // Two relays may each be waiting for the other's.
+            return self.draft_for_ack(now, allowance, |due, is_prompt| is_prompt && due <= now);
+        }
+        let mut draft = self.draft_for_piece(now, allowance);
+        draft = draft.or_else(|| self.draft_for_ack(now, allowance, |due, _| due <= now));
+        let mut draft = draft.or_else(|| self.draft_beacon(now, allowance))?;
+        // A prompt ack is no use at the end of a long frame.
+        let is_prompt = self.acks.pressing().any(|owed| owed.is_prompt);
+        let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
+        self.posers.make_room(&self.core.atlas, now, &mut draft, allowance.headroom);
+        self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
+        self.fill(now, &mut draft, allowance, longest);
+        self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
+        Some(draft)
+    }
+
+    pub(super) fn scarcity_at(&self, now: Time) -> Scarcity {
+        let due = self
+            .core
+            .custody
+            .waiting
+            .iter()
+            .filter(|held| held.due <= now && held.urgency != Urgency::Errand);
+        let backlog = SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum());
+        self.core.shares.scarcity(now, backlog)
+    }
+
+    fn empty_draft(&self, tuning: Tuning) -> Draft {
+        Draft::new(tuning, Speaker::Relay { id: self.id, scarcity: self.scarcity }, Body::default())
+    }
+
+    /// Whether a frame may start now. If not, the relay wakes when it may.
+    fn may_start(&mut self, now: Time, channel: u8, airtime: Duration, allowed: Duration) -> bool {
+        let wait = if allowed < airtime {
+            Some(now + self.core.shares.time_to_earn(airtime - allowed).clamp(patience::SLACK, NO_WAY_PAUSE))
+        } else if channel == COMMON {
+            self.crowd.wait(now)
+        } else {
+            None
+        };
+        wait.inspect(|&until| self.core.wake_at(until)).is_none()
+    }
+
+    /// A frame for the most urgent piece that is due and can be paid for.
+    fn draft_for_piece(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        let full_frame = SpreadingFactor::Sf7.time_on_air(self.core.atlas.charter().band.max_frame_bytes);
+        let mut index = 0;
+        while let Some(held) = self.core.custody.waiting.get(index) {
+            let (urgency, bytes) = (held.urgency, held.piece.bytes.len() + FRAME_OVERHEAD_BYTES);
+            let allowed = allowance.for_piece(held);
+            index += 1;
+            if held.due > now {
+                continue;
+            }
+            let Some(route) = self.route(now, index - 1) else { continue };
+            let least =
+                if urgency == Urgency::Payment { Duration::ZERO } else { full_frame.mul_f32(LEAST_FRAME) };
+            let airtime = self.core.atlas.charter().band.time_on_air(route.sf, bytes);
+            let channel = self.channel_for(now, index - 1, route);
+            if !self.may_start(now, channel, airtime.max(least), allowed) {
+                if allowed < airtime.max(least) {
+                    index = self.core.custody.waiting.partition_point(|held| held.urgency <= urgency);
+                }
+                continue;
+            }
+            // An ack that cannot ride goes first. Sent after, it would deafen this relay to the next hop's answer.
+            let is_left_behind = |owed: &Owed| {
+                owed.is_prompt && owed.tuning.is_some_and(|tuning| tuning != Tuning { channel, sf: route.sf })
+            };
+            if (airtime > patience::PROMPT_FRAME + patience::SLACK / 4
+                || self.acks.pressing().any(is_left_behind))
+                && let Some(draft) = self.draft_for_ack(now, allowance, |_, is_prompt| is_prompt)
+            {
+                return Some(draft);
+            }
+            let mut draft = self.empty_draft(Tuning { channel, sf: route.sf });
+            if draft.add_piece(&mut self.core, index - 1, route, allowance.headroom) {
+                if let Hop::Relay { near, .. } = route.hop {
+                    self.core
+                        .neighbours
+                        .probe(near, now + patience::ack_wait(urgency, route.ack_sf, true, self.scarcity));
+                }
+                return Some(draft);
+            }
+            self.core.custody.waiting[index - 1].put_off(now + NO_WAY_PAUSE);
+        }
+        None
+    }
+
+    fn draft_for_ack(
+        &mut self,
+        now: Time,
+        allowance: Allowance,
+        is_due: impl Fn(Time, bool) -> bool,
+    ) -> Option<Draft> {
+        let trunk = self.core.dice.random_range(self.trunks.clone());
+        let due = self.acks.pressing().filter(|owed| is_due(owed.due, owed.is_prompt));
+        let owed = due.min_by_key(|owed| (!owed.is_prompt, owed.tuning.is_none()))?;
+        let is_prompt = owed.is_prompt;
+        // On a single channel, the repeats of a text that goes unacked would drown the payments.
+        let is_owed_anyway = self.core.atlas.channels.is_single();
+        let allowed =
+            if is_prompt || is_owed_anyway { allowance.headroom } else { allowance.of(Urgency::Text) };
+        let (receipt, to, tuning) =
+            (owed.receipt, owed.to, owed.tuning(&self.core.atlas, self.id.into(), trunk));
+        let airtime = self.core.atlas.charter().band.time_on_air(tuning.sf, cost::ACK_FRAME_BYTES + 2);
+        let mut draft = self.empty_draft(tuning);
+        draft.is_prompt = is_prompt;
+        let may_start = self.may_start(now, tuning.channel, airtime, allowed);
+        (may_start && draft.add_ack(&self.core.atlas, receipt, allowance.headroom)).then(|| {
+            self.acks.settle(receipt, to);
+            draft
+        })
+    }
+
+    fn draft_for_claim(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        let Claim { sf, spot, is_for_market, .. } = self.claims.due(now)?;
+        let trunk = self.core.dice.random_range(self.core.atlas.channels.trunks(is_for_market));
+        let channel = if spot.is_some() { COMMON } else { trunk };
+        let mut draft = self.empty_draft(Tuning { channel, sf });
+        draft.is_prompt = true;
+        self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
+        (!draft.body.acks.is_empty()).then_some(draft)
+    }
+
+    fn draft_beacon(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        let (_, sf) = self.beacons.next().filter(|&(due, _)| due <= now)?;
+        let draft = self.empty_draft(Tuning { channel: COMMON, sf });
+        self.may_start(now, COMMON, draft.airtime(&self.core.atlas), allowance.of(Urgency::Text))
+            .then_some(draft)
+    }
+
+    /// Adds whatever else is ready and can go the same way.
+    fn fill(&mut self, now: Time, draft: &mut Draft, allowance: Allowance, longest: Duration) {
+        let (mut index, mut tried, mut bytes) = (0, 0, draft.bytes(&self.core.atlas));
+        let is_express = draft.body.echo.is_some()
+            && draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
+        while let Some(held) = self.core.custody.waiting.get(index)
+            && tried < RIDERS_MAX
+        {
+            let allowed = allowance.for_piece(held).min(longest);
+            // Every byte on a payment's echo is sent again slowly, and more than once.
+            let is_welcome = !is_express || held.urgency == Urgency::Payment || held.piece.is_word();
+            let is_worth_trying = held.ready <= now && !allowed.is_zero() && is_welcome;
+            tried += usize::from(is_worth_trying);
+            // To choose a hop is the dearest thing that a relay does, and most of a long queue cannot fit.
+            let least = bytes + LABEL_BYTES_MIN + held.piece.bytes.len();
+            let may_fit = is_worth_trying && draft.could_grow_to(&self.core.atlas, least, allowed);
+            let route = may_fit.then(|| self.route(now, index)).flatten();
+            let route = route.filter(|&route| self.suits(route, draft.tuning));
+            if route.is_some_and(|route| draft.add_piece(&mut self.core, index, route, allowed)) {
+                bytes = draft.bytes(&self.core.atlas);
+            } else {
+                index += 1;
+            }
+        }
+    }
+
+    /// The next hop of the waiting piece at `index`. With none, the piece is put off.
+    pub(super) fn route(&mut self, now: Time, index: usize) -> Option<Route> {
+        let held = &self.core.custody.waiting[index];
+        if let Some((route, _)) = held.route.filter(|&(route, at)| {
+            (now.since(at) < ROUTE_LIFE || held.sticks()) && self.core.neighbours.still_take(now, route.hop)
+        }) {
+            return Some(route);
+        }
+        if held.is_for_earshot {
+            return Some(Route { channel: Some(COMMON), ..Route::direct(Hop::All, SpreadingFactor::Sf7) });
+        }
+        let mut held = held.clone();
+        self.redirect(now, &mut held);
+        let route = match held.piece.to {
+            End::Nearby => Some(match held.audience {
+                Some(ward) => self.sender(now).call(&held.piece, ward),
+                None => Route::direct(Hop::All, SpreadingFactor::Sf7),
+            }),
+            // Handed to the next relay, it would only be missed as often again.
+            End::Pocket(..)
+                if held.pocket_misses > 0
+                    && self.is_market_answer(now, &held.piece)
+                    && self.core.atlas.is_in_square(self.id.into())
+                    && (held.pocket_misses > 1 || self.is_loud_at(held.piece.to)) =>
+            {
+                self.sender(now).last_try(&held.piece, held.pocket_misses)
+            }
+            _ => (self.route_of_cry(&held.piece)).or_else(|| {
+                self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
+            }),
+        };
+        let is_to_square = route.is_some_and(|route| route.hop == Hop::Pocket && route.channel.is_some());
+        let ear = held.piece.to.pocket().filter(|_| is_to_square && held.pocket_misses < 2);
+        if let Some(until) = ear.and_then(|it| self.ears.deaf_until(it)).filter(|&until| until > now) {
+            held.put_off(until);
+            self.core.custody.waiting[index] = held;
+            self.core.wake_at(until);
+            return None;
+        }
+        let channel = ear.and_then(|it| self.ears.channel_of(now, it));
+        let route = route.map(|route| Route { channel: channel.or(route.channel), ..route });
+        held.route = route.map(|route| (route, now));
+        if route.is_none() {
+            let is_payment = held.piece.urgency == Urgency::Payment;
+            held.put_off(now + if is_payment { NO_WAY_PAUSE / 8 } else { NO_WAY_PAUSE });
+            if is_payment && held.own {
+                // Its sender can choose someone else.
+                held.stale = now;
+                self.core.wake_at(now);
+            }
+        }
+        self.core.custody.waiting[index] = held;
+        route
+    }
+
+    fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
+        self.tell_of_outage(now, &mut draft);
+        for _ in 0..STAMPS_MAX {
+            self.posers.vouch(&self.core.atlas, now, &mut draft);
+            if self.receipts.is_new(draft.receipt(&self.core.atlas, now)) {
+                break;
+            }
+        }
+        if draft.body.pieces.iter().any(|(hop, _)| matches!(hop, Hop::Any(_))) {
+            self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
+        }
+        self.expect_answers(now, &draft.body);
+        if draft.tuning.channel == COMMON {
+            self.beacons.spoke(now, draft.tuning.sf);
+        }
+        draft.send(&mut self.core, now).0
+    }
+}

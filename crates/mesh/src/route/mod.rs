@@ -1,0 +1,26 @@
+//! To whom a piece goes next. Routes come from the survey and from what is overheard. None is
+//! advertised.
+
+mod anypath;
+mod call;
+mod choice;
+pub mod cost;
+mod din;
+mod hush;
+mod journey;
+mod leap;
+mod neighbours;
+mod odds;
+mod outages;
+mod reach;
+mod slope;
+mod whereabouts;
+
+pub use choice::{KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};
+pub use din::{Din, DinMeter};
+pub use hush::{Ack, Earshot, Hush};
+pub use journey::Journey;
+pub use neighbours::{GONE_PRICE, Neighbours};
+pub use odds::Odds;
+pub use slope::height_of;
+pub use whereabouts::Whereabouts;

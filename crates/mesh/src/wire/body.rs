@@ -1,0 +1,308 @@
+//! The encrypted part of a frame: acks, then the label of each piece, then the pieces' bytes.
+
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::{RelayId, SiteId};
+
+use super::echo::{emit_spot, parse_spot};
+use super::end::{emit_sf, parse_sf};
+use super::{Echo, End, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
+use crate::Atlas;
+
+/// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
+pub const RECEIPT_BITS: u32 = 14;
+pub const PROOF_BITS: u32 = 16;
+
+/// Names a frame by the start of its tag. Saying it means "I have every piece of that frame that named me".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Receipt(pub u16);
+
+impl Receipt {
+    pub(super) fn of(tag: [u8; TAG_BYTES]) -> Self {
+        Self(u16::from_be_bytes([tag[0], tag[1]]) >> (16 - RECEIPT_BITS))
+    }
+}
+
+/// One to four relays, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Takers([Option<RelayId>; Self::MAX]);
+
+impl Takers {
+    pub const MAX: usize = 4;
+
+    pub fn iter(self) -> impl Iterator<Item = RelayId> {
+        self.0.into_iter().flatten()
+    }
+
+    pub fn place_of(self, relay: RelayId) -> Option<usize> {
+        self.iter().position(|taker| taker == relay)
+    }
+}
+
+impl FromIterator<RelayId> for Takers {
+    fn from_iter<I: IntoIterator<Item = RelayId>>(relays: I) -> Self {
+        let mut relays = relays.into_iter();
+        Self(core::array::from_fn(|_| relays.next()))
+    }
+}
+
+/// Who is to take a piece from this frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// `far` takes it if it hears it. `near` takes it too, and lets go once it hears `far`'s ack.
+    Relay { near: RelayId, far: Option<RelayId> },
+    /// The first of these that hears it.
+    Any(Takers),
+    /// The handset that it is for.
+    Pocket,
+    /// Whoever hears it. Nobody acks.
+    All,
+}
+
+impl Hop {
+    /// Those that it names, in the order of a handset's proofs.
+    pub fn relays(self) -> impl Iterator<Item = RelayId> {
+        match self {
+            Self::Relay { near, far } => Takers([Some(near), far, None, None]).iter(),
+            Self::Any(takers) => takers.iter(),
+            Self::Pocket | Self::All => Takers([None; Takers::MAX]).iter(),
+        }
+    }
+
+    /// A relay is named by its place among those that hear the speaker, and a taker among those that hear the echo.
+    fn emit(self, atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, out: &mut Writer) {
+        let emit_relay = |from: SiteId, relay: RelayId, out: &mut Writer| {
+            emit_listed(atlas, relay, linked(atlas, from), out);
+        };
+        out.flag(matches!(self, Self::Relay { .. }));
+        let (near, far) = match self {
+            Self::Relay { near, far } => (near, far),
+            Self::Any(takers) => {
+                out.fixed(0b01, 2);
+                out.index(takers.iter().count() - 1, Takers::MAX);
+                let Some(hearers) = echo.map(|echo| atlas.crowds.hearers(echo.spot)) else {
+                    return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
+                };
+                for taker in takers.iter() {
+                    emit_listed(atlas, taker, hearers.iter().map(|hearer| hearer.relay), out);
+                }
+                return;
+            }
+            Self::Pocket => return out.fixed(0b1, 1),
+            _ => return out.fixed(0b00, 2),
+        };
+        emit_relay(speaker, near, out);
+        out.flag(far.is_some());
+        if let Some(far) = far {
+            emit_relay(speaker, far, out);
+        }
+    }
+
+    fn parse(
+        atlas: &Atlas,
+        speaker: SiteId,
+        echo: Option<Echo>,
+        input: &mut Reader,
+    ) -> Result<Self, Malformed> {
+        if !input.flag()? {
+            if input.flag()? {
+                return Ok(Self::Pocket);
+            } else if !input.flag()? {
+                return Ok(Self::All);
+            }
+            let count = input.index(Takers::MAX)? + 1;
+            let taker = |_| match echo.map(|echo| atlas.crowds.hearers(echo.spot)) {
+                Some(hearers) => parse_listed(atlas, hearers.iter().map(|hearer| hearer.relay), input),
+                None => parse_listed(atlas, linked(atlas, speaker), input),
+            };
+            return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
+        }
+        let near = parse_listed(atlas, linked(atlas, speaker), input)?;
+        let far =
+            if input.flag()? { Some(parse_listed(atlas, linked(atlas, speaker), input)?) } else { None };
+        Ok(Self::Relay { near, far })
+    }
+}
+
+/// The relays that hear a speaker. An added relay may name any, since a node that lags does not know its links.
+fn linked(atlas: &Atlas, speaker: SiteId) -> impl Iterator<Item = RelayId> + Clone {
+    let is_added = atlas.relay_at(speaker).is_some_and(|it| it.index() >= atlas.charter().founded().relays);
+    let (all, links) = if is_added { (speaker.0, &[][..]) } else { (0, atlas.relay_links(speaker)) };
+    (0..all).chain(links.iter().map(|link| link.to.0)).map(RelayId)
+}
+
+/// The founding relays of a list, and then every later number, so that all editions count the same choices.
+fn choices(
+    atlas: &Atlas,
+    list: impl Iterator<Item = RelayId> + Clone,
+) -> impl Iterator<Item = RelayId> + Clone {
+    let (founded, capacity) = (atlas.charter().founded().relays, atlas.charter().capacity().relays);
+    list.take_while(move |relay| relay.index() < founded).chain((founded..capacity).map(RelayId::at))
+}
+
+fn emit_listed(atlas: &Atlas, relay: RelayId, list: impl Iterator<Item = RelayId> + Clone, out: &mut Writer) {
+    let choices = choices(atlas, list);
+    let place = choices.clone().position(|it| it == relay);
+    out.index(place.expect("routes follow the survey's links"), choices.count());
+}
+
+fn parse_listed(
+    atlas: &Atlas,
+    list: impl Iterator<Item = RelayId> + Clone,
+    input: &mut Reader,
+) -> Result<RelayId, Malformed> {
+    let mut choices = choices(atlas, list);
+    choices.nth(input.index(choices.clone().count())?).ok_or(Malformed)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wariness {
+    /// The speaker wants a code in every frame that it is to heed.
+    pub is_wary: bool,
+    /// For the hearers that have said the same.
+    pub codes: Vec<u8>,
+}
+
+impl Wariness {
+    pub const CODES_MAX: usize = 7;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Body {
+    /// Handsets only: the spreading factor that the speaker listens at.
+    pub listening: SpreadingFactor,
+    /// Handsets only: asks any relay to say something, so that the speaker can tell where it is.
+    pub hail: bool,
+    /// Handsets only: shows each relay that is named whose share the frame draws on.
+    pub proofs: Vec<u16>,
+    /// Relays only, and only once someone has posed as one.
+    pub wariness: Option<Wariness>,
+    /// Relays only.
+    pub outage: Option<Outage>,
+    pub echo: Option<Echo>,
+    /// Relays only: the spot that is to echo the acks alone, in a frame of its own.
+    pub ack_echo: Option<SiteId>,
+    pub acks: Vec<Receipt>,
+    pub pieces: Vec<(Hop, Piece)>,
+}
+
+impl Default for Body {
+    fn default() -> Self {
+        let (proofs, acks, pieces) = Default::default();
+        Self {
+            listening: SpreadingFactor::Sf7,
+            hail: false,
+            proofs,
+            wariness: None,
+            outage: None,
+            echo: None,
+            ack_echo: None,
+            acks,
+            pieces,
+        }
+    }
+}
+
+impl Body {
+    /// The speaker, as the end that its own pieces come from.
+    pub fn speakers_end(&self, speaker: Speaker) -> End {
+        match speaker.who() {
+            Who::Pocket(pocket) => End::Pocket(pocket, Place { spot: speaker.site(), sf: self.listening }),
+            _ => End::Relay(RelayId(speaker.site().0)),
+        }
+    }
+
+    pub fn len(&self, atlas: &Atlas, speaker: Speaker) -> usize {
+        let bytes: usize = self.pieces.iter().map(|(_, piece)| piece.bytes.len()).sum();
+        self.emit_labels(atlas, speaker).len() + bytes
+    }
+
+    pub fn emit(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
+        let mut bytes = self.emit_labels(atlas, speaker);
+        bytes.extend(self.pieces.iter().flat_map(|(_, piece)| &piece.bytes));
+        bytes
+    }
+
+    fn emit_labels(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
+        let mut out = Writer::new();
+        if let Who::Pocket(_) = speaker.who() {
+            emit_sf(self.listening, &mut out);
+            out.flag(self.hail);
+            out.index(self.proofs.len(), Takers::MAX + 1);
+            for &proof in &self.proofs {
+                out.fixed(proof.into(), PROOF_BITS);
+            }
+        } else {
+            out.flag(self.wariness.is_some());
+            if let Some(Wariness { is_wary, codes }) = &self.wariness {
+                out.flag(*is_wary);
+                out.index(codes.len(), Wariness::CODES_MAX + 1);
+                out.bytes(codes);
+            }
+            out.flag(self.outage.is_some());
+            self.outage.into_iter().for_each(|outage| outage.emit(atlas, &mut out));
+        }
+        out.flag(self.echo.is_some());
+        if let Some(echo) = self.echo {
+            echo.emit(atlas, speaker.site(), &mut out);
+        }
+        for receipt in &self.acks {
+            out.flag(true);
+            out.fixed(receipt.0.into(), RECEIPT_BITS);
+        }
+        out.flag(false);
+        if !self.acks.is_empty() && atlas.relay_at(speaker.site()).is_some() {
+            out.flag(self.ack_echo.is_some());
+            self.ack_echo.into_iter().for_each(|spot| emit_spot(atlas, speaker.site(), spot, &mut out));
+        }
+        for (hop, piece) in &self.pieces {
+            out.flag(true);
+            hop.emit(atlas, speaker.site(), self.echo, &mut out);
+            piece.emit_label(atlas, self.speakers_end(speaker), &mut out);
+        }
+        out.flag(false);
+        out.finish()
+    }
+
+    pub fn parse(atlas: &Atlas, speaker: Speaker, bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut input = Reader::new(bytes);
+        let mut body = Self::default();
+        if let Who::Pocket(_) = speaker.who() {
+            body.listening = parse_sf(&mut input)?;
+            body.hail = input.flag()?;
+            for _ in 0..input.index(Takers::MAX + 1)? {
+                body.proofs.push(input.fixed(PROOF_BITS)? as u16);
+            }
+        } else {
+            if input.flag()? {
+                let (is_wary, count) = (input.flag()?, input.index(Wariness::CODES_MAX + 1)?);
+                let codes = (0..count).map(|_| Ok(input.fixed(8)? as u8)).collect::<Result<_, _>>()?;
+                body.wariness = Some(Wariness { is_wary, codes });
+            }
+            body.outage = input.flag()?.then(|| Outage::parse(atlas, &mut input)).transpose()?;
+        }
+        if input.flag()? {
+            body.echo = Some(Echo::parse(atlas, speaker.site(), &mut input)?);
+        }
+        while input.flag()? {
+            body.acks.push(Receipt(input.fixed(RECEIPT_BITS)? as u16));
+        }
+        if !body.acks.is_empty() && atlas.relay_at(speaker.site()).is_some() && input.flag()? {
+            body.ack_echo = Some(parse_spot(atlas, speaker.site(), &mut input)?);
+        }
+        let mut lengths = Vec::new();
+        while input.flag()? {
+            let hop = Hop::parse(atlas, speaker.site(), body.echo, &mut input)?;
+            let (piece, length) = Piece::parse_label(atlas, body.speakers_end(speaker), &mut input)?;
+            body.pieces.push((hop, piece));
+            lengths.push(length);
+        }
+        let mut rest = &bytes[bytes.len() - input.bits_left() / 8..];
+        for ((_, piece), length) in body.pieces.iter_mut().zip(lengths) {
+            piece.bytes = rest.split_off(..length).ok_or(Malformed)?.into();
+        }
+        if rest.is_empty() { Ok(body) } else { Err(Malformed) }
+    }
+}

@@ -1,0 +1,69 @@
+//! What goes on the air. A frame is a clear [`Header`], an encrypted [`Body`] and a four-byte tag.
+
+mod body;
+mod echo;
+mod end;
+mod entry;
+mod header;
+mod manifest;
+mod outage;
+mod piece;
+mod seal;
+
+pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
+pub use echo::Echo;
+pub use end::{End, Place, Pocket};
+pub use entry::Entry;
+use harrow_base::bits::{Malformed, width};
+use harrow_charter::{Charter, HandsetId, SiteId};
+pub use header::{Header, Hint, Speaker, TICK, Who};
+pub use manifest::{Manifest, Mark};
+pub use outage::Outage;
+pub use piece::{AVOID_MAX, Moment, Part, Piece};
+pub(crate) use seal::NetworkKey;
+pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};
+
+use crate::Atlas;
+
+/// The most that a piece's [`Part`] adds to it.
+pub(crate) const PART_BYTES: usize = 5;
+
+/// What a handset's frame to those nearby has to spare, since it names no far end and no relay.
+pub(crate) const ONE_HOP_BYTES: usize = 9;
+
+/// Reads a frame that is not encrypted and has no tag, which lets a fuzzer get behind the seal.
+pub fn parse_unsealed(atlas: &Atlas, bytes: &[u8]) -> Result<(Header, Body), Malformed> {
+    let (header, header_bytes) = Header::parse(atlas, bytes)?;
+    Ok((header, Body::parse(atlas, header.speaker, &bytes[header_bytes..])?))
+}
+
+/// Whether a piece would fit in a frame of its own from this site.
+pub(crate) fn fits_alone(atlas: &Atlas, site: SiteId, hop: Hop, echo: Option<Echo>, piece: &Piece) -> bool {
+    let speaker = match (atlas.relay_at(site), piece.from.pocket()) {
+        (Some(id), _) => Speaker::Relay { id, scarcity: Default::default() },
+        (_, Some(Pocket::Guest(number))) => {
+            Speaker::Guest { member: harrow_charter::MemberId(0), number, spot: site, hint: Hint::NONE }
+        }
+        (_, Some(Pocket::Handset(id))) => Speaker::Handset { id, spot: site, hint: Hint::NONE },
+        (_, None) => Speaker::Handset { id: HandsetId(0), spot: site, hint: Hint::NONE },
+    };
+    let proofs = hop.relays().map(|_| 0).filter(|_| atlas.relay_at(site).is_none()).collect();
+    let body = Body { echo, proofs, pieces: [(hop, piece.clone())].into(), ..Body::default() };
+    frame_bytes(atlas, speaker, &body) <= atlas.charter().band.max_frame_bytes
+}
+
+/// The length of a frame, or of its copies if it has any.
+pub(crate) fn frame_bytes(atlas: &Atlas, speaker: Speaker, body: &Body) -> usize {
+    let header = Header::new(speaker, harrow_base::Time::ZERO).emit(atlas).len();
+    header + body.len(atlas, speaker) + TAG_BYTES + body.echo.map_or(0, |_| Echo::MARK_BYTES)
+}
+
+/// The room that is left for a parcel on the hop with the longest headers.
+pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
+    let (site, relay) = (width(charter.survey.sites.len()), width(charter.relays.len()));
+    let pocket_end = (1 + width(charter.capacity().handsets)).max(5 + 16) + 4 + site;
+    let piece = 2 + 2 * relay.min(6) + 26 + pocket_end;
+    let from_handset = 20 + site + width(charter.capacity().members) + 16 + 9 + 9 + 2 * PROOF_BITS + piece;
+    let from_relay = 16 + site + 8 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
+    charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + from_handset.max(from_relay).div_ceil(8) as usize)
+}

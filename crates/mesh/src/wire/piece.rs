@@ -1,0 +1,232 @@
+//! A parcel on its way, or one piece of a parcel that is too long for a frame.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::radio::Purpose;
+use harrow_charter::signature::Signature;
+use harrow_charter::{Parcel, RelayId, Urgency};
+
+use super::End;
+use crate::{Atlas, Port};
+
+/// How many dead relays a piece can be told to go round.
+pub const AVOID_MAX: usize = 3;
+const SERIAL_BITS: u32 = 3;
+const CHECK_BITS: u32 = 20;
+/// Five bits for the length of an ack, seven for most texts.
+const LENGTH_ORDER: u32 = 4;
+const URGENCIES: [Urgency; 3] = [Urgency::Payment, Urgency::Text, Urgency::Errand];
+
+/// A time within the last day and a half, to sixteen seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment(u16);
+
+impl Moment {
+    const BITS: u32 = 13;
+    const UNIT_S: u64 = 16;
+
+    pub fn of(time: Time) -> Self {
+        Self((time.as_secs() / Self::UNIT_S % (1 << Self::BITS)) as u16)
+    }
+
+    pub fn time(self, now: Time) -> Time {
+        // The other clock may be a little ahead.
+        let latest = now.as_secs() / Self::UNIT_S + 4;
+        let age = latest.wrapping_sub(self.0.into()) % (1 << Self::BITS);
+        Time::from_secs(latest.saturating_sub(age) * Self::UNIT_S)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// From the hash of the whole parcel, so that pieces of two sendings of it fit together.
+    pub check: u32,
+    pub index: u8,
+    pub count: u8,
+}
+
+impl Part {
+    pub fn check_of(whole: &[u8]) -> u32 {
+        (short_hash(blake3::hash(whole)) % (1 << CHECK_BITS)) as u32
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub port: Port,
+    pub urgency: Urgency,
+    pub from: End,
+    pub to: End,
+    /// Tells a second sending of the same bytes from a duplicate that a lost ack caused.
+    pub serial: u8,
+    pub part: Option<Part>,
+    /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
+    pub as_of: Option<Moment>,
+    pub avoid: Vec<RelayId>,
+    /// It has been said to a crowd, of whom one may bring it by hand.
+    pub is_handed_out: bool,
+    pub bytes: Vec<u8>,
+}
+
+impl Piece {
+    pub const SERIALS: u8 = 1 << SERIAL_BITS;
+
+    pub fn new(port: Port, urgency: Urgency, from: End, to: End, bytes: Vec<u8>) -> Self {
+        Self {
+            port,
+            urgency,
+            from,
+            to,
+            serial: 0,
+            part: None,
+            as_of: None,
+            avoid: Vec::new(),
+            is_handed_out: false,
+            bytes,
+        }
+    }
+
+    /// The same for every sending of these bytes between these two, by whatever way.
+    pub fn gist(&self) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        for end in [self.from, self.to] {
+            let (kind, number) = match end {
+                End::Pocket(super::Pocket::Handset(id), _) => (0, id.0),
+                End::Pocket(super::Pocket::Guest(number), _) => (1, number.into()),
+                End::Relay(id) => (2, id.0.into()),
+                End::Ward(id) | End::Room(id) => (3, id.0.into()),
+                End::Around(place) => (4, place.spot.0.into()),
+                End::Nearby => (5, 0),
+            };
+            hasher.update(&[kind]).update(&number.to_le_bytes());
+        }
+        let part = self.part.map_or(0, |part| part.check << 8 | u32::from(part.index));
+        // The first relay shortens the manifest in a word.
+        let (word, bytes) = match (self.to, self.as_of) {
+            (End::Around(_), Some(moment)) => (moment.0, &[][..]),
+            _ => (0, &self.bytes[..]),
+        };
+        hasher.update(&[self.port as u8, self.urgency as u8]).update(&part.to_le_bytes());
+        short_hash(hasher.update(&word.to_le_bytes()).update(bytes).finalize())
+    }
+
+    /// The same only for duplicates. A piece that was turned round may pass a relay twice.
+    pub fn name(&self, gist: u64) -> u64 {
+        let as_of = self.as_of.map_or(0, |moment| u64::from(moment.0) + 1);
+        let spot = if let End::Pocket(_, place) = self.to { u64::from(place.spot.0) } else { 0 };
+        let avoided = self.avoid.iter().fold(0, |all, relay| all * 4099 + u64::from(relay.0) + 1);
+        gist ^ u64::from(self.serial) ^ as_of << SERIAL_BITS ^ spot << 48 ^ avoided << 20
+    }
+
+    /// Whether it is said in a room, and is long enough to hold a signature. What is shorter answers such pieces.
+    pub fn is_offer(&self) -> bool {
+        matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
+    }
+
+    /// Whether it is word of a move.
+    pub fn is_word(&self) -> bool {
+        matches!((self.from, self.to), (End::Pocket(..), End::Around(_)))
+    }
+
+    /// A guess from what is on the air anyway.
+    pub fn purpose(&self) -> Purpose {
+        match (self.port, self.urgency, self.from, self.to) {
+            (_, _, _, End::Around(_)) => Purpose::Upkeep,
+            (Port::Post, Urgency::Errand, ..) => Purpose::Acks,
+            (Port::Post, ..) => Purpose::Texts,
+            (Port::Ledger, Urgency::Payment, End::Relay(_), End::Relay(_)) => Purpose::Votes,
+            (Port::Ledger, Urgency::Payment, _, End::Pocket(..)) => Purpose::Certificates,
+            (Port::Ledger, Urgency::Payment, ..) => Purpose::Orders,
+            (Port::Ledger, _, End::Pocket(..), End::Pocket(..)) => Purpose::Certificates,
+            (Port::Ledger, ..) => Purpose::Upkeep,
+        }
+    }
+
+    /// All but the bytes. `speaker` is the end that the frame comes from.
+    pub(super) fn emit_label(&self, atlas: &Atlas, speaker: End, out: &mut Writer) {
+        out.flag(self.port == Port::Post);
+        out.index(self.urgency as usize, URGENCIES.len());
+        out.flag(self.from == speaker);
+        if self.from != speaker {
+            self.from.emit(atlas, None, out);
+        }
+        self.to.emit(atlas, self.from.home(atlas), out);
+        out.fixed(self.serial.into(), SERIAL_BITS);
+        out.number(self.bytes.len() as u64, LENGTH_ORDER);
+        let is_rare =
+            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_handed_out;
+        out.flag(is_rare);
+        if is_rare {
+            self.emit_rarities(atlas, out);
+        }
+    }
+
+    fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
+        out.flag(self.is_handed_out);
+        out.flag(self.part.is_some());
+        if let Some(Part { check, index, count }) = self.part {
+            out.fixed(check.into(), CHECK_BITS);
+            out.number(count.into(), 2);
+            out.index(index.into(), count.into());
+        }
+        out.flag(self.as_of.is_some());
+        if let Some(moment) = self.as_of {
+            out.fixed(moment.0.into(), Moment::BITS);
+        }
+        out.flag(!self.avoid.is_empty());
+        if self.avoid.is_empty() {
+            return;
+        }
+        out.index(self.avoid.len(), AVOID_MAX + 1);
+        for relay in &self.avoid {
+            out.index(relay.index(), atlas.charter().relays.len());
+        }
+    }
+
+    /// The piece without its bytes, and how many of those there are.
+    pub(super) fn parse_label(
+        atlas: &Atlas,
+        speaker: End,
+        input: &mut Reader,
+    ) -> Result<(Self, usize), Malformed> {
+        let port = if input.flag()? { Port::Post } else { Port::Ledger };
+        let urgency = URGENCIES[input.index(URGENCIES.len())?];
+        let from = if input.flag()? { speaker } else { End::parse(atlas, None, input)? };
+        let to = End::parse(atlas, from.home(atlas), input)?;
+        let serial = input.fixed(SERIAL_BITS)? as u8;
+        let length: usize = input.small(LENGTH_ORDER)?;
+        if length > Parcel::BYTES_MAX || !matches!(from, End::Pocket(..) | End::Relay(_)) {
+            return Err(Malformed);
+        }
+        let mut piece = Self { serial, ..Self::new(port, urgency, from, to, Vec::new()) };
+        if input.flag()? {
+            piece.parse_rarities(atlas, input)?;
+        }
+        Ok((piece, length))
+    }
+
+    fn parse_rarities(&mut self, atlas: &Atlas, input: &mut Reader) -> Result<(), Malformed> {
+        self.is_handed_out = input.flag()?;
+        if input.flag()? {
+            let check = input.fixed(CHECK_BITS)? as u32;
+            let count: u8 = input.small(2)?;
+            self.part = Some(Part { check, count, index: input.index(count.into())? as u8 });
+        }
+        if input.flag()? {
+            self.as_of = Some(Moment(input.fixed(Moment::BITS)? as u16));
+        }
+        if !input.flag()? {
+            return Ok(());
+        }
+        for _ in 0..input.index(AVOID_MAX + 1)? {
+            self.avoid.push(RelayId::at(input.index(atlas.charter().relays.len())?));
+        }
+        Ok(())
+    }
+}
+
+fn short_hash(hash: blake3::Hash) -> u64 {
+    u64::from_le_bytes(core::array::from_fn(|byte| hash.as_bytes()[byte]))
+}

@@ -1,0 +1,103 @@
+//! What spares a market's common channel, and the relays round it.
+
+use harrow_base::radio::{Answer, Command, Heard, Purpose, SpreadingFactor, Tuning};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::Urgency::{Payment, Text};
+use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency};
+use harrow_mesh::wire::{self, Body, Speaker};
+use harrow_mesh::{Mesh, Port, Role};
+use rand::SeedableRng;
+
+use crate::valley::*;
+
+/// A handset in the market has something to say, and its radio gives these answers in a round, each at once.
+/// How often it senses the channel in so long, and whether it then sends.
+fn speak(urgency: Urgency, answers: &[Answer], hours: u64) -> (usize, bool) {
+    let mut now = Time::from_secs(86_400);
+    let role = Role::Handset { id: HandsetId::at(MAX - RELAYS), secret: secret(MAX), forwards: true };
+    let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, Dice::seed_from_u64(1), now);
+    let (port, to) =
+        if urgency == Text { (Port::Post, address(MEG)) } else { (Port::Ledger, Address::Nearby) };
+    mesh.send(now, port, Parcel { to, urgency, purpose: Purpose::Texts, bytes: b"hello".into() });
+
+    let (end, mut sensings, mut at_once) = (now + Duration::from_secs(3600 * hours), 0, 0);
+    let mut beacon_at = now;
+    while now < end {
+        // Else it would hail, and the text would wait for that.
+        if now >= beacon_at {
+            let keeper = Speaker::Relay { id: RelayId(3), scarcity: Default::default() };
+            let (bytes, _) = wire::seal(&ATLAS, now, keeper, &Body::default());
+            let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
+            mesh.handle_frame(now, Heard { bytes: &bytes, tuning, snr_db: 14.0 });
+            beacon_at = now + Duration::from_secs(300);
+        }
+        match mesh.poll_radio(now) {
+            Some(Command::Sense(_)) => {
+                mesh.handle_answer(now, answers[sensings % answers.len()]);
+                (sensings, at_once) = (sensings + 1, at_once + 1);
+                assert!(at_once < 10, "it senses without a pause");
+            }
+            Some(Command::Send(frame)) if frame.purposes[0].0 == Purpose::Texts => return (sensings, true),
+            Some(Command::Send(_)) => mesh.handle_answer(now, Answer::Sent),
+            Some(Command::Listen(_)) => {}
+            None => {
+                let due = mesh.poll_timeout().unwrap_or(end).min(beacon_at);
+                (now, at_once) = (due.max(now + Duration::from_millis(1)), 0);
+                mesh.handle_timeout(now);
+            }
+        }
+    }
+    (sensings, false)
+}
+
+#[test]
+fn a_text_must_find_the_channel_clear_four_times_and_a_payment_once() {
+    assert_eq!(speak(Text, &[Answer::Clear], 1), (4, true));
+    assert_eq!(speak(Payment, &[Answer::Clear], 1), (1, true));
+}
+
+#[test]
+fn a_text_keeps_off_a_jammed_channel_on_which_no_frame_can_be_made_out() {
+    let jam = [Answer::Busy, Answer::Busy, Answer::Clear];
+    assert!(!speak(Text, &jam, 1).1 && speak(Payment, &jam, 1).1);
+}
+
+#[test]
+fn a_text_that_has_waited_for_hours_still_pauses_on_a_busy_channel() {
+    let (sensings, is_sent) = speak(Text, &[Answer::Busy], 6);
+    assert!(!is_sent && sensings < 6 * 3600 / 10, "{sensings}");
+}
+
+#[test]
+fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others() {
+    always(|valley| {
+        let spend = |valley: &mut Valley| {
+            (2..6).for_each(|relay| _ = valley.with(relay, |mesh, now| mesh.drop_answers(now, *b"seal")))
+        };
+        valley.switch_off(MAX);
+        valley.send(3, address(MAX), Payment, b"seal, held");
+        valley.run(1);
+        spend(valley);
+        valley.switch_on(MAX);
+        valley.send(0, address(MAX), Payment, b"seal, on its way");
+        valley.send(0, address(MAX), Payment, b"another");
+        valley.run(120);
+        assert!(!valley.has(MAX, b"seal, held") && !valley.has(MAX, b"seal, on its way"));
+        assert!(valley.has(MAX, b"another"));
+    });
+}
+
+#[test]
+fn a_handset_in_the_square_leaves_the_common_channel_for_a_seal_and_not_for_upkeep() {
+    let channel_after = |purpose| {
+        let now = Time::from_secs(86_400);
+        let role = Role::Handset { id: HandsetId::at(MAX - RELAYS), secret: secret(MAX), forwards: true };
+        let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, Dice::seed_from_u64(1), now);
+        let to = Address::Relay(RelayId(3));
+        mesh.send(now, Port::Ledger, Parcel { to, urgency: Payment, purpose, bytes: b"well?".into() });
+        let Some(Command::Listen(tuning)) = mesh.poll_radio(now) else { panic!("it tunes in first") };
+        tuning.channel
+    };
+    assert_ne!(channel_after(Purpose::Orders), 0);
+    assert_eq!(channel_after(Purpose::Upkeep), 0);
+}

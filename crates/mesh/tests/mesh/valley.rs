@@ -1,0 +1,262 @@
+//! A small valley on the real medium, with nothing above the mesh.
+//!
+//! Eight relays stand in a row. Each hears the next well and the next but one faintly. There is a
+//! village at each end and a market in the middle.
+
+use std::sync::{Arc, LazyLock};
+
+use harrow_air::{Kind, Medium, RadioId};
+use harrow_base::radio::{Band, Frame, Heard, Purpose};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{
+    Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, Parcel, RelayId, Site, SiteId,
+    Survey, Urgency,
+};
+use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
+use rand::SeedableRng;
+
+pub const RELAYS: usize = 8;
+pub const WEST: SiteId = SiteId(8);
+pub const MARKET: SiteId = SiteId(9);
+pub const EAST: SiteId = SiteId(10);
+/// Its one relay reaches it only at SF9.
+pub const HOLLOW: SiteId = SiteId(11);
+const HOMES: [SiteId; 7] = [WEST, WEST, EAST, EAST, MARKET, MARKET, HOLLOW];
+
+/// Nodes are numbered with the relays first.
+pub const ANN: usize = RELAYS;
+pub const ALF: usize = RELAYS + 1;
+pub const EVE: usize = RELAYS + 2;
+pub const ELI: usize = RELAYS + 3;
+pub const MAX: usize = RELAYS + 4;
+pub const MEG: usize = RELAYS + 5;
+pub const HAL: usize = RELAYS + 6;
+
+pub const BAND: Band = Band::EU868;
+
+pub static ATLAS: LazyLock<Arc<Atlas>> = LazyLock::new(|| atlas(BAND));
+
+pub fn secret(node: usize) -> Secret {
+    Secret::from_seed(&[node as u8; 32])
+}
+
+pub fn address(node: usize) -> Address {
+    node.checked_sub(RELAYS)
+        .map_or(Address::Relay(RelayId(node as u16)), |id| Address::Handset(HandsetId::at(id)))
+}
+
+pub fn survey() -> Survey {
+    let snr_db = |low: u16, high: u16| match (low, high) {
+        (_, ..=7) if high - low == 1 => Some(6.0),
+        (_, ..=7) if high - low == 2 => Some(-8.0),
+        (0, 8) | (3, 9) | (7, 10) => Some(14.0),
+        (4, 9) => Some(4.0),
+        (1, 8) | (6, 10) | (2, 9) | (5, 9) => Some(-9.0),
+        (5, 11) => Some(-10.5),
+        (8.., _) if low == high => Some(16.0),
+        _ => None,
+    };
+    let site = |from: u16| Site {
+        name: format!("s{from}"),
+        village: format!("v{from}"),
+        x_km: f64::from(from % 8) / 2.0,
+        y_km: 0.0,
+        is_market: SiteId(from) == MARKET,
+        links: (0..12)
+            .filter_map(|to| {
+                Some(Link { to: SiteId(to), snr_db: snr_db(from.min(to), from.max(to))?, loss: 0.06 })
+            })
+            .collect(),
+        market: None,
+    };
+    Survey { sites: (0..12).map(site).collect() }
+}
+
+pub fn atlas(band: Band) -> Arc<Atlas> {
+    atlas_of(band, survey(), &HOMES)
+}
+
+pub fn atlas_of(band: Band, survey: Survey, homes: &[SiteId]) -> Arc<Atlas> {
+    let member = |id| NewMember {
+        name: format!("m{id}"),
+        handset: HandsetId::at(id),
+        credit_limit: Amount::default(),
+        enrolment: secret(RELAYS + id).enrol(),
+    };
+    let founding = Founding {
+        name: "Test".into(),
+        network_key: [7; 32],
+        band,
+        survey,
+        nearby_km: 6.0,
+        relays: (0..RELAYS).map(|id| secret(id).enrol()).collect(),
+        handsets: homes.iter().map(|&home| ("h".into(), home)).collect(),
+        members: (0..homes.len()).map(member).collect(),
+    };
+    Arc::new(Atlas::new(Arc::new(Charter::found(founding).unwrap())))
+}
+
+pub struct Valley {
+    pub now: Time,
+    pub medium: Medium,
+    pub events: Vec<(Time, usize, Event)>,
+    pub frames: Vec<(Time, usize, Frame)>,
+    pub atlas: Arc<Atlas>,
+    nodes: Vec<Option<Mesh>>,
+    dice: Dice,
+}
+
+impl Valley {
+    pub fn new(seed: u64) -> Self {
+        Self::of(ATLAS.clone(), seed)
+    }
+
+    pub fn of(atlas: Arc<Atlas>, seed: u64) -> Self {
+        let medium = Medium::new(&atlas.charter().survey, atlas.charter().band, seed);
+        let (now, dice) = (Time::from_secs(86_400), Dice::seed_from_u64(seed));
+        let mut valley =
+            Self { now, medium, events: Vec::new(), frames: Vec::new(), atlas, nodes: Vec::new(), dice };
+        let relays = (0..RELAYS).map(|id| (Kind::Relay, SiteId::at(id)));
+        let handsets: Vec<_> =
+            valley.atlas.charter().handsets.iter().map(|it| (Kind::Handset, it.home)).collect();
+        for (node, (kind, site)) in relays.chain(handsets).enumerate() {
+            valley.medium.add_radio(kind, site);
+            valley.nodes.push(None);
+            valley.start(node, role(node), Start::Founding);
+        }
+        valley
+    }
+
+    pub fn add_guest(&mut self, member: usize, spot: SiteId) -> usize {
+        self.medium.add_radio(Kind::Handset, spot);
+        self.nodes.push(None);
+        let role = Role::Guest { member: MemberId::at(member - RELAYS), secret: secret(member) };
+        self.start(self.nodes.len() - 1, role, Start::Restart);
+        self.nodes.len() - 1
+    }
+
+    pub fn start(&mut self, node: usize, role: Role, start: Start) {
+        self.medium.switch_on(self.now, radio(node));
+        let dice = Dice::from_rng(&mut self.dice);
+        self.nodes[node] = Some(Mesh::new(self.atlas.clone(), role, start, dice, self.now));
+        self.serve(node);
+    }
+
+    pub fn switch_on(&mut self, node: usize) {
+        self.start(node, role(node), Start::Restart);
+    }
+
+    pub fn switch_off(&mut self, node: usize) {
+        self.medium.switch_off(radio(node));
+        self.nodes[node] = None;
+    }
+
+    pub fn carry(&mut self, node: usize, spot: SiteId) {
+        self.medium.carry(self.now, radio(node), spot);
+    }
+
+    /// Lets `act` at a node's mesh, and carries out what follows.
+    pub fn with<T>(&mut self, node: usize, act: impl FnOnce(&mut Mesh, Time) -> T) -> Option<T> {
+        let outcome = act(self.nodes[node].as_mut()?, self.now);
+        self.serve(node);
+        Some(outcome)
+    }
+
+    pub fn send(&mut self, from: usize, to: Address, urgency: Urgency, bytes: &[u8]) {
+        let port = if urgency == Urgency::Payment { Port::Ledger } else { Port::Post };
+        let parcel = Parcel { to, urgency, purpose: Purpose::Texts, bytes: bytes.into() };
+        self.with(from, |mesh, now| mesh.send(now, port, parcel));
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        loop {
+            let wakes = self
+                .nodes
+                .iter()
+                .enumerate()
+                .filter_map(|(node, mesh)| Some((mesh.as_ref()?.poll_timeout()?, node)));
+            let (wake, node) = wakes.min().unwrap_or((end, 0));
+            if let Some((at, event)) = self.medium.poll(wake.min(end).max(self.now)) {
+                self.now = self.now.max(at);
+                self.deliver(event);
+            } else if wake < end {
+                self.now = self.now.max(wake);
+                self.with(node, |mesh, now| mesh.handle_timeout(now));
+            } else {
+                self.now = end;
+                return;
+            }
+        }
+    }
+
+    /// When each copy of these bytes arrived at a node, and from whom.
+    pub fn arrivals(&self, node: usize, wanted: &[u8]) -> Vec<(Time, Address)> {
+        let arrival = |(at, to, event): &(Time, usize, Event)| match event {
+            Event::Arrived { from, bytes, .. } if *to == node && bytes == wanted => Some((*at, *from)),
+            _ => None,
+        };
+        self.events.iter().filter_map(arrival).collect()
+    }
+
+    pub fn has(&self, node: usize, wanted: &[u8]) -> bool {
+        !self.arrivals(node, wanted).is_empty()
+    }
+
+    /// What the nodes in `senders` have spent on frames with anything but upkeep in them.
+    pub fn airtime(&self, senders: std::ops::Range<usize>) -> Duration {
+        let is_work = |frame: &Frame| frame.purposes.iter().any(|&(purpose, _)| purpose != Purpose::Upkeep);
+        let frames = self.frames.iter().filter(|(_, node, frame)| senders.contains(node) && is_work(frame));
+        frames.map(|(_, _, frame)| frame.tuning.sf.time_on_air(frame.bytes.len())).sum()
+    }
+
+    fn deliver(&mut self, event: harrow_air::Event) {
+        match event {
+            harrow_air::Event::Began { sender, frame } => {
+                self.frames.push((self.now, sender.0 as usize, frame))
+            }
+            harrow_air::Event::Ended { frame, receptions, .. } => {
+                for reception in receptions {
+                    let heard = Heard { bytes: &frame.bytes, tuning: frame.tuning, snr_db: reception.snr_db };
+                    self.with(reception.radio.0 as usize, |mesh, now| mesh.handle_frame(now, heard));
+                }
+            }
+            harrow_air::Event::Answered { radio, answer } => {
+                self.with(radio.0 as usize, |mesh, now| mesh.handle_answer(now, answer));
+            }
+        }
+    }
+
+    /// Every story also checks that the medium never has to refuse a command.
+    fn serve(&mut self, node: usize) {
+        let Some(mesh) = &mut self.nodes[node] else { return };
+        while let Some(event) = mesh.poll_event() {
+            self.events.push((self.now, node, event));
+        }
+        while let Some(command) = mesh.poll_radio(self.now) {
+            self.medium
+                .handle_command(self.now, radio(node), command)
+                .expect("the medium takes every command");
+        }
+    }
+}
+
+fn radio(node: usize) -> RadioId {
+    RadioId(node as u32)
+}
+
+fn role(node: usize) -> Role {
+    match address(node) {
+        Address::Handset(id) => Role::Handset { id, secret: secret(node), forwards: true },
+        _ => Role::Relay { id: RelayId::at(node), secret: secret(node) },
+    }
+}
+
+/// Plays a story on many draws of the radio's luck.
+pub fn always(story: impl Fn(&mut Valley)) {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        story(&mut Valley::new(seed));
+    }
+}

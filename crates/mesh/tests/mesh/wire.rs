@@ -1,0 +1,67 @@
+//! The frame format.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{HandsetId, RelayId, Urgency};
+use harrow_mesh::Port;
+use harrow_mesh::airtime::Scarcity;
+use harrow_mesh::wire::{self, Body, End, Hop, Piece, Place, Pocket, Receipt, Speaker};
+use proptest::prelude::*;
+
+use crate::valley::{ATLAS, EAST, MARKET};
+
+const NOON: Time = Time::from_secs(129_600);
+
+fn sample() -> (Speaker, Body) {
+    let end = |id, spot| {
+        End::Pocket(
+            Pocket::Handset(HandsetId(id)),
+            Place { spot, sf: harrow_base::radio::SpreadingFactor::Sf7 },
+        )
+    };
+    let piece = Piece::new(Port::Post, Urgency::Text, end(0, MARKET), end(2, EAST), b"see you at six".into());
+    let hop = Hop::Relay { near: RelayId(4), far: Some(RelayId(5)) };
+    let body = Body { acks: vec![Receipt(0x123)], pieces: vec![(hop, piece)], ..Body::default() };
+    (Speaker::Relay { id: RelayId(3), scarcity: Scarcity::from_level(5) }, body)
+}
+
+#[test]
+fn a_frame_opens_as_it_was_sealed_and_hides_what_it_carries() {
+    let (speaker, body) = sample();
+    let (bytes, receipt) = wire::seal(&ATLAS, NOON, speaker, &body);
+    let opened = wire::open(&ATLAS, NOON - Duration::from_secs(40), &bytes).unwrap();
+    assert_eq!((opened.speaker, opened.body, opened.receipt), (speaker, body, receipt));
+    assert!(!bytes.windows(3).any(|window| window == b"six"));
+}
+
+#[test]
+fn the_format_does_not_change_by_accident() {
+    let (speaker, body) = sample();
+    let hex: String =
+        wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
+    assert_eq!(hex, "3800508d972b283419965c2981133129f5a7b6a37b23c2af9497b78f");
+}
+
+#[test]
+fn a_frame_with_any_bit_changed_or_from_long_ago_does_not_open() {
+    let (speaker, body) = sample();
+    let (bytes, _) = wire::seal(&ATLAS, NOON, speaker, &body);
+    for bit in 0..8 * bytes.len() {
+        let mut changed = bytes.clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert!(wire::open(&ATLAS, NOON, &changed).is_err());
+    }
+    assert!((65..1000).all(|late| wire::open(&ATLAS, NOON + Duration::from_secs(late), &bytes).is_err()));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 100_000, failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn junk_is_refused_or_reads_the_same_when_written_again(bytes in prop::collection::vec(any::<u8>(), 0..24)) {
+        prop_assert!(wire::open(&ATLAS, NOON, &bytes).is_err());
+        if let Ok((header, body)) = wire::parse_unsealed(&ATLAS, &bytes) {
+            let again = [header.emit(&ATLAS), body.emit(&ATLAS, header.speaker)].concat();
+            prop_assert_eq!(wire::parse_unsealed(&ATLAS, &again), Ok((header, body)));
+        }
+    }
+}
