@@ -3,7 +3,7 @@
 ## Where it stands
 
 The second design runs whole, in the simulator and as real processes, at commit `80ce62d`. It is slower than the first on market day,
-so the commit after it puts the first design back in service and keeps only `crates/network`. To go on with it, revert that commit.
+so `863bec8` puts the first design back in service and keeps only `crates/network`. To go on with it, revert that commit.
 `6de9422` removed the counters, traces and knobs that gave the figures below, and can be reverted too.
 
 These are from real starts, at `733ac9c`, one run each. The first design's are at `1a76547`.
