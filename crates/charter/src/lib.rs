@@ -12,6 +12,7 @@ mod directory;
 mod file;
 pub mod keys;
 mod numbers;
+pub mod parcel;
 mod path_loss;
 pub mod signature;
 pub mod stewardship;
