@@ -188,6 +188,9 @@ The ordeal now has sales and refunds (`--sales`), with four more checks and thei
 | 229851b | A | 252,383 | 256 | 9; 5 | 22 of 22 | 5.2 h |
 | 229851b | B | 268,365 | 220 | | **17 of 18** | **not in 6 h** |
 | 229851b | C, from a real start | 198,484 | 126 | 26; 7 | 22 of 22 | 3.7 h |
+| 48c4889 | A | 255,481 | 247 | 12; 3 | 22 of 22 | 5.3 h |
+| 48c4889 | B | 268,237 | | | **27 texts unacknowledged, one balance unchecked** | **not in 6 h** |
+| 48c4889 | C | 179,402 | | | 22 of 22 | 3.2 h |
 
 **B failed, and that is not mended.** Its ward was jammed for nearly five hours. One text was stored 5.7 hours after the last fault, and its ack had not come back at six.
 

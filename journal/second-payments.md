@@ -14,7 +14,7 @@ These are from real starts, at `733ac9c`, one run each. The first design's are a
 | `hamlet-rush`, seeds 1 to 4 | 1,300 to 3,200 / 6,700 to 10,700 s, all paid | 840 / 5,000 s, the medians of 20 seeds |
 | `market-day` | From 08:25 on, a batch takes 3 to 12 minutes from being ready to being answered (`839ea5a`). The whole day was stopped after 28 minutes of computing, so it has no figure | See the README |
 
-At `@M@` the workspace's tests pass, and so do 200 seeds of the swarm. Of the next 500, two fail, and four with `--deaths`, all because
+At `9985c9e` the workspace's tests pass, and so do 200 seeds of the swarm. Of the next 500, two fail, and four with `--deaths`, all because
 something is late. The browser tests, `tests/ordeal` and the fuzzers have not been run on it. Tests of the first design's modes were deleted there, and some
 limits were loosened (a missed receipt from 20 to 60 s, a forged delay from 1.5 to 2 hours). Those need an independent check before it is switched on.
 
