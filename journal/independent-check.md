@@ -191,6 +191,9 @@ The ordeal now has sales and refunds (`--sales`), with four more checks and thei
 | 48c4889 | A | 255,481 | 247 | 12; 3 | 22 of 22 | 5.3 h |
 | 48c4889 | B | 268,237 | | | **27 texts unacknowledged, one balance unchecked** | **not in 6 h** |
 | 48c4889 | C | 179,402 | | | 22 of 22 | 3.2 h |
+| 39e4dd1, the round's last change | A | 243,845 | 260 | 9; 3 | 22 of 22 | 4.9 h |
+| 39e4dd1 | B | 269,260 | 223 | | **16 of 18: three texts not delivered, one balance unchecked** | **not in 6 h** |
+| 39e4dd1 | C, from a real start | 167,326 | 134 | 29; 11 | 22 of 22 | 2.9 h |
 
 **B failed, and that is not mended.** Its ward was jammed for nearly five hours. One text was stored 5.7 hours after the last fault, and its ack had not come back at six.
 
