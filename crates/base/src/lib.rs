@@ -7,6 +7,7 @@ extern crate alloc;
 
 pub mod bits;
 pub mod disk;
+pub mod duty;
 pub mod radio;
 mod time;
 

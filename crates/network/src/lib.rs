@@ -35,7 +35,6 @@ use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::parcel::{Address, Channel, Class, Congestion, Key, Parcel, Path};
 use harrow_charter::{HandsetId, MemberId, RelayId, SiteId};
-pub use link::duty::Duty;
 use rand::Rng;
 
 use crate::clock::Clock;

@@ -1,9 +1,7 @@
 //! When a radio may send: the law's limit, and how what it allows is shared out.
 
-mod duty;
 mod scarcity;
 mod shares;
 
-pub use duty::Duty;
 pub use scarcity::Scarcity;
 pub(crate) use shares::{Allowance, Shares};

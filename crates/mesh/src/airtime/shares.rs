@@ -1,10 +1,11 @@
 //! Payments come first and have a reserve. Texts have the rest, and a floor. Errands have what is spare.
 
+use harrow_base::duty::Duty;
 use harrow_base::radio::Band;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::Urgency;
 
-use super::{Duty, Scarcity};
+use super::Scarcity;
 use crate::hop::Held;
 
 /// The share of the burst that texts leave for payments, where there is no trade and where it is brisk.

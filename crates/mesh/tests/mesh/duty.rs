@@ -1,7 +1,7 @@
 //! The duty rule against a plain count of what was sent.
 
+use harrow_base::duty::Duty;
 use harrow_base::{Duration, Start, Time};
-use harrow_mesh::airtime::Duty;
 use proptest::prelude::*;
 
 use crate::valley::BAND;

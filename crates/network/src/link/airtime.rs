@@ -3,11 +3,11 @@
 //! Expedited packets may spend all that the law allows. The others stop at a reserve, which grows with the
 //! expedited traffic, so that a rush finds airtime in hand.
 
+use harrow_base::duty::Duty;
 use harrow_base::radio::Band;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::parcel::Class;
 
-use super::duty::Duty;
 use crate::params::{ACK_RESERVE, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
 use crate::wire::Load;
 

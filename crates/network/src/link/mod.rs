@@ -4,7 +4,6 @@ pub mod access;
 pub mod acks;
 pub mod airtime;
 pub mod channels;
-pub mod duty;
 pub mod election;
 pub mod estimator;
 pub mod hop;

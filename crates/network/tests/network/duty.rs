@@ -1,7 +1,7 @@
 //! The duty cycle, against a plain count of what was sent.
 
+use harrow_base::duty::Duty;
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_network::Duty;
 use proptest::prelude::{Strategy, prop, prop_assert, prop_oneof, proptest};
 use proptest::test_runner::Config;
 use rand::{Rng, SeedableRng};

@@ -6,8 +6,8 @@
 
 use alloc::collections::VecDeque;
 
-use harrow_base::radio::{Band, SpreadingFactor};
-use harrow_base::{Duration, Start, Time};
+use crate::radio::{Band, SpreadingFactor};
+use crate::{Duration, Start, Time};
 
 /// The share of the budget that can be spent at once. The hour after a restart is short by as much.
 const BURST_SHARE: f64 = 0.4;
