@@ -27,7 +27,8 @@ fn explain(verb: &str, path: &Path, error: &anyhow::Error, otherwise: &str) -> a
     let cure = match from_system.map(io::Error::kind) {
         None | Some(ErrorKind::NotFound | ErrorKind::NotADirectory) => otherwise,
         Some(ErrorKind::IsADirectory) => "name a file, and not a folder",
-        Some(ErrorKind::PermissionDenied) => "run this as the user who owns it",
+        Some(ErrorKind::AlreadyExists) => "a file has that name, so choose another",
+        Some(ErrorKind::PermissionDenied) => "run this with sudo, or as the user who owns it",
         Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge) => {
             "free some space on the disk"
         }

@@ -120,7 +120,7 @@ impl Folder {
     }
 
     pub fn keys(&self) -> Result<Keys> {
-        self.read_toml(KEYS, "make the node's keys first, as `harrow help keys` says")
+        self.read_toml(KEYS, "put back the one that the founding made, or give a new relay its key with `harrow keys relay FOLDER NAME`")
     }
 
     /// Whether it has no keys yet.
@@ -157,7 +157,10 @@ impl Folder {
     /// Takes from a charter's file the amendments that follow on from this folder's charter, and nothing else.
     pub(crate) fn amend_charter(&self, file: &[u8]) -> Result<Charter> {
         let (charter, offered) = (self.charter()?, Charter::from_file(file)?);
-        ensure!(offered.id == charter.id, "it is the charter of another exchange");
+        ensure!(
+            offered.id == charter.id,
+            "it is the charter of another exchange: get this one's from its steward"
+        );
         self.take_amendments(offered.amendments())
     }
 
@@ -215,7 +218,11 @@ impl Folder {
             write_durably(&path, hex::encode(entropy()).as_bytes())?;
         }
         let token = fs::read_to_string(&path).reading(&path, "remove it, and restart the node")?;
-        ensure!(token.trim().len() >= 32, "{} is too short to keep anyone out: remove it", path.display());
+        ensure!(
+            token.trim().len() >= 32,
+            "{} is too short to keep anyone out: remove it, and restart the node",
+            path.display()
+        );
         Ok(token.trim().into())
     }
 

@@ -17,6 +17,7 @@ mod journal;
 pub mod money;
 pub mod phones;
 pub mod pins;
+mod radio_watch;
 mod run;
 mod server;
 pub mod settings;

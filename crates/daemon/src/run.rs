@@ -12,7 +12,8 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
-use harrow_radio::kiss::Modem;
+use harrow_radio::Region;
+use harrow_radio::kiss::{Modem, Port};
 use harrow_radio::semtech::Concentrator;
 use tokio::sync::Notify;
 
@@ -22,7 +23,7 @@ use crate::pins::Pins;
 use crate::server::Server;
 use crate::settings::{HandsetSettings, Settings};
 use crate::timekeeper::{Reading, Timekeeper};
-use crate::{Folder, api};
+use crate::{Clock, Folder, api};
 
 /// How long a radio may take to answer, in the machine's time.
 const RADIO_PATIENCE: Duration = Duration::from_secs(1);
@@ -41,7 +42,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
     let _claim = folder.claim()?;
     let (id, secret) = relay_of(folder, &charter)?;
     let socket = UdpSocket::bind(own.listen)
-        .with_context(|| format!("{place}: cannot listen on {}: change relay.listen", own.listen))?;
+        .with_context(|| format!("{place}: cannot listen on {}: stop whatever has that port, or change both relay.listen and the packet forwarder's ports", own.listen))?;
 
     let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
     let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
@@ -53,6 +54,8 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
     crate::battery::watch(folder.path().into(), handle.clone())?;
+    let cure = format!("check that the packet forwarder is running, and that it sends to {}", own.listen);
+    crate::radio_watch::start(handle.clone(), cure)?;
     Server::listen(folder, &settings)?.spawn(api::relay::routes(handle, own));
     driver.run().with_context(|| place.to_string())
 }
@@ -92,6 +95,12 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         },
         |signal| Ok(Modem::open(own.modem.clone(), settings.plan.clone(), band, patience(&settings), signal)),
     )?;
+    let (Port::Serial(port) | Port::Tcp(port)) = &own.modem;
+    let cure = format!(
+        "check that the modem is plugged in at {port}, as settings.toml says, that it has the KISS firmware, \
+         and that this user may open it"
+    );
+    crate::radio_watch::start(handle.clone(), cure)?;
     let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
     let household = api::Household {
         handle,
@@ -143,6 +152,12 @@ fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, serv
 fn read(folder: &Folder) -> Result<(Settings, Arc<Charter>)> {
     let (settings, charter) = (folder.settings()?, folder.charter()?);
     settings.check(&charter.band).with_context(|| format!("{}: settings.toml", folder.path().display()))?;
+    // A rehearsal starts its nodes a little before its clock.
+    if settings.plan.region != Region::Simulated && Clock::unix_now().as_secs() < settings.clock.start_unix_s
+    {
+        say("this machine's date is before the exchange's founding, so the node will stand still: \
+             set the date, or correct clock.start_unix_s in settings.toml");
+    }
     Ok((settings, Arc::new(charter)))
 }
 
@@ -157,11 +172,14 @@ fn boot<'a>(atlas: &Arc<Atlas>, disk: &'a Disk, start: Start, now: Time) -> Boot
 /// Which relay a folder belongs to.
 pub fn relay_of(folder: &Folder, charter: &Charter) -> Result<(RelayId, Secret)> {
     let (keys, place) = (folder.keys()?, folder.path().display());
-    let (name, secret) = keys.secrets().next().with_context(|| format!("{place}: keys.toml is empty"))?;
+    let (name, secret) = keys.secrets().next().with_context(|| format!("{place}: keys.toml is empty: put back the one that the founding made, or make a new key with `harrow keys relay FOLDER NAME`"))?;
     let key = secret.enrol().key;
     let found = charter.relays.iter().position(|relay| relay.key == key);
-    let cure =
-        || format!("{place}: no relay in the charter has the key of {name}: check both with the steward");
+    let cure = || {
+        format!(
+            "{place}: no relay in the charter has the key of {name}: have the steward add or replace the relay with its slip, and then copy today's charter over charter.bin"
+        )
+    };
     Ok((RelayId::at(found.with_context(cure)?), secret))
 }
 
@@ -170,7 +188,11 @@ fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secre
     for (name, secret) in folder.keys()?.secrets() {
         let key = secret.enrol().key;
         let found = charter.members.iter().position(|member| member.key == key);
-        let cure = || format!("{place}: no member in the charter has the key of {name}: ask the steward");
+        let cure = || {
+            format!(
+                "{place}: no member in the charter has the key of {name}: if they have just joined, copy today's charter over charter.bin. If their account was moved to a new key, recover it on a blank handset"
+            )
+        };
         members.push((MemberId::at(found.with_context(cure)?), secret));
     }
     let household = |member| &charter.handset(charter.member(member).handset).members;
@@ -197,7 +219,10 @@ fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &C
     {
         let names: Vec<_> =
             charter.residents(handset).map(|member| charter.member(member).name.as_str()).collect();
-        bail!("this handset needs the keys of {} and no others", names.join(", "));
+        bail!(
+            "this handset needs the keys of {} and no others: move this file away, and have each of them enter their recovery words",
+            names.join(", ")
+        );
     }
     Ok(Owner::Household { members, forwards: own.forwards })
 }

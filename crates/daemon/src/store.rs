@@ -40,6 +40,8 @@ pub enum StoreError {
         "the disk is full, so nothing can be sent or received: free some space, and it will carry on with nothing lost"
     )]
     Full,
+    #[error("the database belongs to another user: give the node's whole folder to the user who runs it")]
+    Forbidden,
     #[error("the disk has failed ({0}), so this node promises nothing: mend it, and it will carry on")]
     Failed(String),
 }
@@ -53,6 +55,7 @@ impl<E: Into<redb::Error>> From<E> for StoreError {
             Error::Io(error) => match error.kind() {
                 ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Self::Damaged(error.to_string()),
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => Self::Full,
+                ErrorKind::PermissionDenied => Self::Forbidden,
                 _ => Self::Failed(error.to_string()),
             },
             other => Self::Failed(other.to_string()),

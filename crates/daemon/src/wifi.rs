@@ -42,7 +42,7 @@ impl Network {
             write_durably(&path, toml::to_string(&made)?.as_bytes())?;
         }
         let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(&path)?)?);
-        read().reading(&path, "remove it, and restart the handset")
+        read().reading(&path, "remove it, restart the service harrow-wifi, and print a new card")
     }
 
     /// The form that phones' cameras take as an invitation to join.
@@ -89,7 +89,7 @@ pub(crate) fn listen(settings: &WifiSettings) -> Result<TcpListener> {
     let WifiSettings { interface, address } = settings;
     let socket = Socket::new(Domain::for_address(*address), Type::STREAM, None)?;
     confine(&socket, interface)
-        .with_context(|| format!("cannot use the interface {interface}: check handset.wifi.interface"))?;
+        .with_context(|| format!("cannot use the interface {interface}: set handset.wifi.interface to one that `ip link` lists, or leave [handset.wifi] out on a computer with no Wi-Fi to spare"))?;
     socket.set_reuse_address(true)?;
     socket.bind(&(*address).into()).with_context(|| {
         format!("cannot listen on {address}: stop any other web server, and run this as its service")

@@ -114,7 +114,7 @@ impl Blank {
     fn holder(&self, words: &Words) -> Result<(MemberId, [u8; 32]), Problem> {
         words::holder(words, &self.charter).ok_or_else(|| {
             Problem::invalid(
-                "words: this handset knows no member with those: get today's charter from the steward",
+                "words: this handset knows no member with those words: if you have been admitted, get today's charter from the steward, and give it under “The steward gave me a file” or with `harrow recover --charter FILE`",
             )
         })
     }
@@ -148,7 +148,7 @@ async fn prove_move(blank: Shared, form: Result<Json<Proof>, JsonRejection>) -> 
 /// A member who has just been admitted, or moved to a new key, is only in the steward's latest charter.
 async fn take_charter(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
     let (file, mut blank) = (file?, hold(&blank));
-    let cure = |error| Problem::invalid(format!("charter: {error}: get a copy from the steward"));
+    let cure = |error| Problem::invalid(format!("charter: {error}"));
     let amended = blank.folder.amend_charter(&file).map_err(cure)?;
     blank.adopt(amended);
     Ok(Json(blank.door()))
