@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use harrow_base::radio::Band;
 use harrow_daemon::expected::{self, Expected};
 use harrow_daemon::settings::Settings;
-use harrow_daemon::{Folder, sync_parent, write_charter, write_durably};
+use harrow_daemon::{FileError, Folder, sync_parent, write_charter, write_durably};
 
 use crate::Proposal;
 use crate::found::Made;
@@ -43,12 +43,11 @@ impl Founded {
 
     /// All of it appears at once, or none.
     pub(crate) fn write(&self, made: &Made, proposal: &Proposal, start_unix_s: u64) -> Result<()> {
-        let cure = || format!("cannot write {}", self.0.display());
-        let beside = std::path::absolute(&self.0)?.parent().with_context(cure)?.to_owned();
-        let scratch = tempfile::tempdir_in(beside).with_context(cure)?;
+        let beside = std::path::absolute(&self.0)?.parent().unwrap_or(&self.0).to_owned();
+        let scratch = tempfile::tempdir_in(beside).writing(&self.0)?;
         let draft = Self(scratch.path().join("draft"));
         let furnish = |folder: &Folder, settings: &str| {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder.path()).with_context(cure)?;
+            DirBuilder::new().recursive(true).mode(0o700).create(folder.path()).writing(&self.0)?;
             write_durably(
                 &folder.path().join("settings.toml"),
                 with_start(settings, start_unix_s).as_bytes(),
@@ -74,7 +73,7 @@ impl Founded {
         let to_come =
             to_come.map(|it| Expected { name: it.name.clone(), home: it.village.clone(), limit: it.limit });
         expected::write(&desk, &to_come.collect::<Vec<_>>())?;
-        fs::rename(&draft.0, &self.0).and_then(|()| sync_parent(&self.0)).with_context(cure)
+        fs::rename(&draft.0, &self.0).and_then(|()| sync_parent(&self.0)).writing(&self.0)
     }
 }
 

@@ -43,22 +43,21 @@ impl Proposal {
     pub fn check_ready(&self) -> Result<&Member> {
         self.check_workable()?;
         let Terms { name, currency, steward, .. } = &self.terms;
-        ensure!(!name.trim().is_empty(), "name: give the exchange a name");
+        ensure!(!name.trim().is_empty(), "name: give the exchange a name, under Terms or in exchange.toml");
         let is_plain = currency.trim() == currency && currency.chars().all(|c| c.is_alphabetic() || c == ' ');
         ensure!(
             is_plain && (1..=CURRENCY_LETTERS_MAX).contains(&currency.chars().count()),
-            "currency: name the currency, in up to {CURRENCY_LETTERS_MAX} letters and spaces"
+            "currency: name the currency, in up to {CURRENCY_LETTERS_MAX} letters and spaces, under Terms or in exchange.toml"
         );
         let found = self.members.iter().find(|member| member.name == *steward);
         found.context(
-            "steward: the steward is one of the members: list them there, and choose them as the steward",
+            "steward: none of the listed members is the steward: add yourself under Members, or set `steward` in exchange.toml to a name in members.csv",
         )
     }
 }
 
 fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let (steward, layout, terms) = (proposal.check_ready()?, proposal.layout(), &proposal.terms);
-    // This checks the radio's settings and `nearby_km` too.
     harrow_scenario::Scenario::found(&proposal.scenario()?)?;
     crate::folders::check_band(&terms.radio)?;
     let mut keys = BTreeSet::new();

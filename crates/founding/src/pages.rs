@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, JsonRejection};
 use axum::extract::{DefaultBodyLimit, State};
@@ -15,7 +15,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_charter::keys::Words;
 use harrow_daemon::api::{self, Problem};
-use harrow_daemon::{entropy, words};
+use harrow_daemon::{FileError, entropy, words};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
@@ -37,7 +37,7 @@ pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Res
         "{} holds a scenario: name another folder",
         folder.display()
     );
-    std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    std::fs::create_dir_all(&folder).writing(&folder)?;
     let folder = Arc::new(std::path::absolute(folder)?);
     let routes = Router::new()
         .route("/v1/proposal", get(show).post(save))

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use harrow_base::radio::Band;
 use harrow_charter::Amount;
 use harrow_charter::stewardship::{AmendmentError, is_fit_name};
-use harrow_daemon::write_durably;
+use harrow_daemon::{FileError, write_durably};
 use serde::{Deserialize, Serialize};
 
 use crate::tables;
 
-const TERMS: &str = "exchange.toml";
+pub(crate) const TERMS: &str = "exchange.toml";
 const PLACES: &str = "places.csv";
 const MEMBERS: &str = "members.csv";
 
@@ -98,7 +98,7 @@ impl Proposal {
     pub fn read(folder: &Path) -> Result<Self> {
         let text = |file| match fs::read_to_string(folder.join(file)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
-            read => read.with_context(|| format!("cannot read {}", folder.join(file).display())),
+            read => read.reading(&folder.join(file), "save it as plain text in UTF-8"),
         };
         let proposal = Self {
             terms: toml::from_str(&text(TERMS)?).context(TERMS)?,

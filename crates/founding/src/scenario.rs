@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use harrow_base::Dice;
 use harrow_charter::{Site, SiteId};
 use harrow_scenario::Draft;
@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Proposal;
 use crate::layout::Layout;
+use crate::proposal::TERMS;
 
 const SEED: u64 = 1;
 const HOUR_S: f64 = 3600.0;
@@ -37,7 +38,7 @@ pub fn read_draft(folder: &Path) -> Result<Draft> {
     }
     ensure!(
         folder.join("scenario.toml").exists(),
-        "{} holds no plan and no scenario: check its name. `harrow found` makes a plan, and `harrow draw` a scenario",
+        "{} holds no plan and no scenario: check its name, or make a plan there with `harrow found`",
         folder.display()
     );
     Ok(Draft::read(folder)?)
@@ -49,6 +50,7 @@ impl Proposal {
         self.check_workable()?;
         let layout = self.layout();
         let mut draft = self.empty_valley(&layout);
+        harrow_scenario::check_settings(&draft.settings).map_err(|cure| anyhow!("{TERMS}: {cure}"))?;
         let handset_name = |handset: usize| format!("handset #{}", handset + 1);
         for (handset, &home) in layout.homes.iter().enumerate() {
             draft.handsets.push(HandsetRow {

@@ -1,5 +1,5 @@
 //! Places and members as CSV. The same readers take the folder's own files and a spreadsheet's export: columns may
-//! come in any order and either case, unknown ones are passed over, and semicolons may part them.
+//! come in any order and either case, unknown ones are passed over, and semicolons or tabs may part them.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
@@ -22,7 +22,10 @@ impl Row<'_> {
     }
 
     fn text(&self, column: &str) -> Result<String> {
-        ensure!(self.header.iter().any(|name| name == column), "add a column headed “{column}”");
+        ensure!(
+            self.header.iter().any(|name| name == column),
+            "add a column headed “{column}”, with the headings in the first line"
+        );
         Some(self.optional(column))
             .filter(|text| !text.is_empty())
             .with_context(|| format!("fill in “{column}”"))
@@ -36,9 +39,10 @@ impl Row<'_> {
 }
 
 fn read<T>(text: &str, convert: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
-    let has_semicolons = text.lines().next().is_some_and(|header| header.contains(';'));
+    let first_line = text.lines().next().unwrap_or_default().as_bytes();
+    let delimiter = b";\t".iter().copied().find(|it| first_line.contains(it)).unwrap_or(b',');
     let mut reader = ReaderBuilder::new();
-    reader.delimiter(if has_semicolons { b';' } else { b',' }).trim(Trim::All).flexible(true);
+    reader.delimiter(delimiter).trim(Trim::All).flexible(true);
     let mut table = reader.from_reader(text.as_bytes());
     let header: Vec<_> = table.headers()?.iter().map(|name| name.to_lowercase().replace(' ', "_")).collect();
     let mut rows = Vec::new();

@@ -25,4 +25,4 @@ pub use error::ScenarioError;
 pub use events::{Action, Event};
 pub use figures::Figures;
 pub use record::{Record, Seen, Sent};
-pub use scenario::{Node, NodeId, Part, Scenario};
+pub use scenario::{Node, NodeId, Part, Scenario, check_settings};

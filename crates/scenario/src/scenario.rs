@@ -191,7 +191,8 @@ pub(crate) fn derive(seed: u64, purpose: &str, name: &str) -> [u8; 32] {
     blake3::derive_key("harrow 2027 scenario", format!("{seed} {purpose} {name}").as_bytes())
 }
 
-pub(crate) fn check_settings(
+/// The error says which setting to mend, and leaves naming the file to the caller.
+pub fn check_settings(
     Settings { start_hour, end_s, nearby_km, clock_drift_ppm, radio, .. }: &Settings,
 ) -> Result<(), String> {
     demand((0.0..=24.0).contains(start_hour), "set `start_hour` from 0 to 24")?;

@@ -102,6 +102,13 @@ fn members_whose_names_differ_only_in_capitals_are_refused() {
 }
 
 #[test]
+fn a_wrong_setting_is_blamed_on_the_file_that_holds_it() {
+    let exchange = Exchange::with(SEVENTH, "");
+    fs::write(exchange.at("exchange.toml"), format!("{TERMS}\nnearby_km = -1")).unwrap();
+    assert!(fails(&mut exchange.run("wards", &[])).contains("exchange.toml: set `nearby_km`"));
+}
+
+#[test]
 fn a_mistyped_folder_is_said_to_hold_no_plan() {
     let nowhere = tempfile::tempdir().unwrap();
     for command in [&["plan"][..], &["wards"], &["found", "--now"]] {
