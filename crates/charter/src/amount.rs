@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 pub struct Amount(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("an amount must be below 2^53 hundredths")]
+#[error("an amount must be below 2^53 hundredths: give a smaller one")]
 pub struct TooLarge;
 
 impl Amount {

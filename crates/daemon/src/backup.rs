@@ -15,9 +15,11 @@ const NONCE_BYTES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackupError {
-    #[error("that file is not a Harrow backup: pick the one whose name ends in .harrow")]
+    #[error("that file is not a Harrow backup: pick one that “Save a backup” or `harrow backup` made")]
     NotABackup,
-    #[error("that backup is another household's, or damaged: pick another, or go on without one")]
+    #[error(
+        "that backup is another household's, or damaged, or from before a move to a new key: pick another, or go on without one"
+    )]
     NotOurs,
     #[error("that backup cannot be used: {0}")]
     Format(FormatError),

@@ -123,7 +123,9 @@ impl Visit {
                 format!("{place} is not a handset's folder: name one that is")
             }
             Ok(_) => {
-                format!("the handset is not running: start its service, or run `harrow handset {place}`")
+                format!(
+                    "the handset is not running: start the service harrow-handset, or run `harrow handset {place}`"
+                )
             }
         })
     }

@@ -3,10 +3,10 @@
 
 use std::io::ErrorKind;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{Folder, write_durably};
+use crate::{FileError, Folder, write_durably};
 
 const FILE: &str = "expected.json";
 
@@ -19,10 +19,10 @@ pub struct Expected {
 
 pub fn read(folder: &Folder) -> Result<Vec<Expected>> {
     let path = folder.path().join(FILE);
-    let cure = || format!("cannot read {}: remove it", path.display());
+    let cure = "remove it, and type each newcomer's village and limit yourself";
     match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        bytes => serde_json::from_slice(&bytes.with_context(cure)?).with_context(cure),
+        bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure),
     }
 }
 

@@ -10,7 +10,7 @@ pub fn parse(text: &str) -> Result<u64, String> {
     }
     let hundredths =
         format!("{units}{cents:0<2}").parse().ok().filter(|&sum: &u64| Amount::try_from(sum).is_ok());
-    hundredths.ok_or_else(|| "that is more than one payment can hold: pay less".into())
+    hundredths.ok_or_else(|| "that is more than an account can hold: give a smaller amount".into())
 }
 
 pub fn show(hundredths: impl Into<i128>) -> String {

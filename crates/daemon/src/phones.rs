@@ -20,9 +20,13 @@ const CODE_BYTES: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PairError {
-    #[error("code: it has been used, has run out or is another handset's: get a new one")]
+    #[error(
+        "code: that code has been used, has run out or is another handset's: get a new one under More on a phone that is paired, or follow “The code does not work”"
+    )]
     BadCode,
-    #[error("this handset has {PHONES_MAX} phones already: unpair one first")]
+    #[error(
+        "this handset has {PHONES_MAX} phones already: unpair one first, under More or with `harrow unpair`"
+    )]
     Full,
     #[error("{0:#}")]
     Disk(#[from] anyhow::Error),

@@ -36,7 +36,7 @@ pub enum PinError {
     Malformed,
     #[error("that is not the PIN: try again")]
     Wrong,
-    #[error("too many wrong PINs: try again in {} min, or use the recovery words", .0.div_ceil(60))]
+    #[error("too many wrong PINs: try again in {} min, or set a new one with your recovery words, under “I forgot my PIN” or with `harrow pin --forgotten`", .0.div_ceil(60))]
     Wait(u64),
     #[error("{0:#}")]
     Disk(#[from] anyhow::Error),

@@ -114,19 +114,27 @@ fn message(number: u32, change: &Change, charter: &Charter) -> Vec<u8> {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AmendmentError {
-    #[error("it is not the next amendment under the steward's signature: check the steward's key")]
+    #[error(
+        "it has an amendment that the steward did not sign, or lacks one: get today's charter from the steward"
+    )]
     NotNext,
     #[error("there is no such member or relay: pick one from the list")]
     Unknown,
     #[error("that place in the directory is taken: admit them to a vacancy")]
     NotVacant,
-    #[error("a name has 1 to {NAME_BYTES_MAX} bytes, on one line and with no space at either end: mend it")]
+    #[error(
+        "a name is one line of 1 to {NAME_BYTES_MAX} letters, or fewer if they are not all plain Latin ones, with no space at either end: mend it"
+    )]
     BadName,
-    #[error("a member has that name already: add something to tell them apart")]
+    #[error(
+        "a member has that name already, or had it and has left: if this is someone else, add something to tell them apart"
+    )]
     NameTaken,
     #[error("the key comes without proof that they hold it: have them make it again")]
     UnprovenKey,
-    #[error("that key is or was someone's already: have them make a new one")]
+    #[error(
+        "that key is or was someone's already: check that the slip is the right one, or have them make a new one"
+    )]
     KeyTaken,
     #[error("the proof is not from this member's recovery words: have them make it again")]
     UnprovenMove,
@@ -134,7 +142,9 @@ pub enum AmendmentError {
     StaleMove,
     #[error("that is how it stands already: there is nothing to do")]
     NoChange,
-    #[error("the exchange has numbers left for {0} more members: ask for no more than that")]
+    #[error(
+        "the exchange has numbers left for {0} more members: to grow beyond that, it must be founded again"
+    )]
     NoRoom(usize),
     #[error("a handset holds up to {HOUSEHOLD_MAX} members: admit them with one of their own")]
     HouseholdFull,

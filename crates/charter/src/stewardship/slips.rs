@@ -11,7 +11,7 @@ use super::cards::{Application, Card};
 use super::{Move, Successor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("it should begin with `{kind}:` and be whole: paste all that `harrow keys {kind}` printed")]
+#[error("it should begin with `{kind}:` and be whole: copy it again, from there to the end of its line")]
 pub struct BadSlip {
     kind: &'static str,
 }

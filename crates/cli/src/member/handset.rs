@@ -61,23 +61,26 @@ impl Handset {
         work: impl AsyncFnOnce(&Visit) -> Result<T, E>,
     ) -> Result<T> {
         let mut visit = self.door();
-        let knock = self.knock().await?;
-        let is_nameless = knock.is_none();
-        if let Some(knock) = knock {
+        if let Some(knock) = self.knock().await? {
             visit.session = Some(visit.post::<Session>("/v1/unlock", &knock).await?.session);
         }
         let done = work(&visit).await;
         // If it fails, the handset has stopped and taken its sessions with it.
         let _ = visit.post::<()>("/v1/lock", &()).await;
-        done.map_err(Into::into).map_err(|error| match error.downcast_ref() {
+        done.map_err(|error| self.explain(error.into()))
+    }
+
+    /// Adds the option that cures a refusal, which the API cannot know of.
+    pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        match error.downcast_ref() {
             Some(ClientError::Refused { status, sentence })
-                if is_nameless
-                    && (*status == LOCKED || sentence.contains("name a member of this handset")) =>
+                if *status == LOCKED
+                    || (self.member.is_none() && sentence.contains("name a member of this handset")) =>
             {
                 anyhow!("{sentence} (say who with --member)")
             }
             _ => error,
-        })
+        }
     }
 
     pub async fn get<T: Serialize + DeserializeOwned>(

@@ -62,7 +62,8 @@ pub async fn run(command: Command) -> Result<()> {
             let knock = if forgotten { None } else { handset.knock().await? };
             let (member, Knock { pin, .. }) = (handset.member.clone(), knock.unwrap_or_default());
             let form = NewPin { member, pin, words: forgotten.then(words).transpose()?, new_pin: new_pin()? };
-            let session: Session = handset.door().post("/v1/pin", &form).await?;
+            let session = handset.door().post::<Session>("/v1/pin", &form).await;
+            let session = session.map_err(|error| handset.explain(error.into()))?;
             handset.print(&session, |session| format!("{} has a new PIN", session.member))
         }
         Command::Backup { file, handset } => {
@@ -73,7 +74,10 @@ pub async fn run(command: Command) -> Result<()> {
             let read = |file: PathBuf| std::fs::read(&file).reading(&file, "check its name");
             let (backup, visit) = (backup.map(read).transpose()?, handset.door());
             let mut door: Door = visit.get("/v1/household").await?;
-            anyhow::ensure!(door.blank, "this handset is in use: recover onto one that has no keys.toml");
+            anyhow::ensure!(
+                door.blank,
+                "this handset is in use: recover onto a blank one, or use `harrow keys enter` if you have joined its household"
+            );
             if let Some(charter) = charter {
                 visit.upload::<Door>("/v1/recovery/charter", read(charter)?).await?;
             }

@@ -100,7 +100,7 @@ async fn outcome(visit: &Visit, id: u64) -> Result<Payment> {
     loop {
         let payment =
             visit.get::<Vec<Payment>>("/v1/payments").await?.into_iter().find(|payment| payment.id == id);
-        match payment.with_context(|| format!("the handset has lost payment {id}: see `harrow balance`"))? {
+        match payment.with_context(|| format!("the handset has lost its record of payment {id}: ask the payee whether it came, before you pay again"))? {
             Payment { state: State::Pending, .. } => {
                 last = visit.get::<Feed>(&format!("/v1/feed?after={last}&wait_s=60")).await?.last;
             }
@@ -113,7 +113,9 @@ fn state(state: State) -> &'static str {
     match state {
         State::Pending => "pending, not yet paid",
         State::Completed => "completed",
-        State::Refused => "refused, since there was not that much left to spend or the key was frozen",
+        State::Refused => {
+            "refused, since there was not that much left to spend, the key was frozen, or one of the two is leaving the exchange or has left"
+        }
         State::Released => "released",
         State::Lapsed => {
             "lapsed: it is from an old backup and will not be paid now, so ask the payee whether it was"

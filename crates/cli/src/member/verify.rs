@@ -4,9 +4,13 @@ use anyhow::{Context, Result, ensure};
 use harrow_charter::Charter;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::api::forms::{Receipt, Taking};
-use harrow_daemon::{FileError, Folder, money, read_charter};
+use harrow_daemon::{FileError, Folder, Snapshot, money, read_charter};
 use harrow_ledger::papers::{Certificate, Wire};
 use serde_json::json;
+
+/// An old charter lacks the keys of newer members and relays, so it cannot tell their signatures from forgeries.
+const IF_OLD: &str = "If the charter is older than the payment, check again with today's, \
+                      which `harrow steward charter FILE` saves from any member's handset";
 
 /// Check a saved receipt, with no radio and no running node
 #[derive(clap::Args)]
@@ -27,13 +31,14 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let charter = match args.charter {
         Some(path) => read_charter(&path)?,
-        None => Folder::at(args.handset.unwrap_or_default()).charter()?,
+        None => todays_charter(&Folder::at(args.handset.unwrap_or_default()))?,
     };
     let place = args.receipt.display();
     let file = std::fs::read(&args.receipt)
         .reading(&args.receipt, "name a file that `harrow receipt` or the till saved")?;
-    let Receipt { taking, .. } = serde_json::from_slice(&file)
-        .with_context(|| format!("{place} is not a receipt: save it from the till again"))?;
+    let Receipt { taking, .. } = serde_json::from_slice(&file).with_context(|| {
+        format!("{place} is not a receipt: save it again, with “Save the receipt” or `harrow receipt`")
+    })?;
     check(&taking, &charter).with_context(|| format!("{place} is NOT genuine"))?;
 
     let Taking { payer, seq, payee, amount, signers, .. } = taking;
@@ -51,14 +56,23 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// The folder's file has the charter that the node began with, and its database the amendments since.
+fn todays_charter(folder: &Folder) -> Result<Charter> {
+    let (charter, path) = (folder.charter()?, folder.database());
+    let disk = Snapshot::take(&path).and_then(|snapshot| snapshot.open()?.disk());
+    let disk = disk.with_context(|| path.display().to_string())?;
+    Ok(harrow_node::latest_charter(&charter, &Pairings, [&disk]).unwrap_or(charter))
+}
+
 /// A reader believes the receipt's plain words, so each of them must be what the certificate says.
 fn check(taking: &Taking, charter: &Charter) -> Result<()> {
     let certificate =
         hex::decode(&taking.certificate).ok().and_then(|bytes| Certificate::from_bytes(&bytes, charter).ok());
-    let certificate = certificate.context("its certificate is damaged, or from another exchange")?;
+    let certificate = certificate
+        .with_context(|| format!("its certificate is damaged, or from another exchange. {IF_OLD}"))?;
     ensure!(
         certificate.is_genuine(charter, &Pairings),
-        "this exchange's witnesses did not sign its certificate"
+        "this exchange's witnesses did not sign its certificate. {IF_OLD}"
     );
 
     let name = |member| &charter.member(member).name;

@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<()> {
         if read < QUORUM {
             audit
                 .findings
-                .push(format!("only {read} witnesses of ward {number} were read: it takes {QUORUM}"));
+                .push(format!("only {read} witnesses of ward {number} were read: it takes {QUORUM}, so name more of their folders"));
         }
     }
 

@@ -12,6 +12,11 @@ pub struct Args {
 }
 
 pub fn run(Args { source }: Args) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !source.is_dir() || source.join("scenario.toml").exists(),
+        "{} holds no scenario: name a charter's file, such as the charter.bin in a node's folder",
+        source.display()
+    );
     let directory = if source.is_dir() {
         Directory::of(&Scenario::load(&source, None)?.charter)
     } else {

@@ -90,20 +90,30 @@ pub fn run(args: Args) -> Result<()> {
         Command::Move { charter } => {
             let charter = read_charter(&charter)?;
             let typed = words::read(&secret("HARROW_WORDS", "Recovery words")?)?;
-            let (member, _) =
-                words::holder(&typed, &charter).context("those words are no member's: check them")?;
+            let (member, _) = words::holder(&typed, &charter)
+                .context("no member in that charter has those words: get today's charter from the steward")?;
             (Move::sign(member, charter.generation(member) + 1, &typed, &charter).to_slip(), None)
         }
         Command::Steward { place, member } => (wait(offer(place.handset, member))?, None),
         Command::Enter(place) => return wait(enter(Handset::at(place.handset, args.json))),
         Command::Relay { folder, name } => {
             let (folder, seed) = (Folder::at(folder), entropy());
+            // If the folder is someone else's, reading its settings says so.
+            let is_missing = matches!(folder.path().join("settings.toml").try_exists(), Ok(false));
             ensure!(
-                folder.exists(),
+                !is_missing,
                 "{} has no settings.toml: copy one from /usr/share/doc/harrow/examples, or from deploy/relay in the source",
                 folder.path().display()
             );
-            ensure!(folder.is_blank()?, "{} has a key already: use a new folder", folder.path().display());
+            let place = folder.path().display();
+            ensure!(
+                folder.settings()?.relay.is_some(),
+                "{place} has no [relay] in its settings.toml: name a relay's folder, or for a member use `harrow keys apply`"
+            );
+            ensure!(
+                folder.is_blank()?,
+                "{place} has a key already: use a new folder, or remove its keys.toml if that key was never used"
+            );
             folder.recover(&[(name, seed)].into_iter().collect())?;
             (Card::of(&Secret::from_seed(&seed)).to_slip(), None)
         }

@@ -170,6 +170,9 @@ async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {
     };
     let audit = desk.visit(gather).await?;
     desk.print(&audit, wording::audit)?;
-    ensure!(audit.in_order, "the books are not shown to be in order: see what was found");
+    ensure!(
+        audit.in_order,
+        "the books are not shown to be in order: see what was found. A relay that has been off differs innocently, so audit again in a few hours"
+    );
     Ok(())
 }

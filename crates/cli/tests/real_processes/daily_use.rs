@@ -36,7 +36,7 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
         command.current_dir(&nodes).env("HARROW_HANDSET", node);
         command
     };
-    let (ada, farm) = ("handset-1", "handset-4");
+    let (ada, sam, farm) = ("handset-1", "handset-3", "handset-4");
     for (node, arguments, cure) in [
         ("nowhere", &["balance"][..], "name the folder of a relay or a handset\n"),
         ("mill", &["balance"], "this is a relay, which has no members: ask a handset\n"),
@@ -49,6 +49,10 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
         (ada, &["backup", "nowhere/file"], "check that its folder exists\n"),
         (ada, &["verify", "mill"], "name a file, and not a folder\n"),
         (farm, &["pay", "Bruno", "1"], "Cleo or Dan (say who with --member)\n"),
+        (ada, &["keys", "relay", "spare", "Mine"], "use `harrow keys apply`\n"),
+        (ada, &["public-keys", "mill"], "the charter.bin in a node's folder\n"),
+        ("spare", &["recover", "--charter", "mill/token"], "is damaged: get a copy from the steward\n"),
+        (sam, &["steward", "admit", "Jo", "apply:", "--home", "markt"], "one of cottages, farm, market\n"),
     ] {
         let said = fails(&mut on(node, arguments));
         assert!(said.ends_with(cure), "{arguments:?}: {said}");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 
@@ -29,7 +29,10 @@ pub fn guarded(routes: Router, address: SocketAddr, token: &str) -> Router {
 
 /// Adds the answers to an unknown path and to a body that is too long.
 pub(super) fn complete(routes: Router) -> Router {
-    routes.fallback(unknown).layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+    routes
+        .fallback(unknown)
+        .method_not_allowed_fallback(wrong_method)
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
 
 /// Turns down a request that is for some other host than these, or comes from some other site's page.
@@ -53,6 +56,11 @@ async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) ->
 
 async fn unknown(uri: Uri) -> Problem {
     Problem(StatusCode::NOT_FOUND, format!("this node has no {}: docs/api.md lists what it has", uri.path()))
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> Problem {
+    let sentence = format!("{} takes no {method}: docs/api.md shows what to send", uri.path());
+    Problem(StatusCode::METHOD_NOT_ALLOWED, sentence)
 }
 
 impl Guard {

@@ -54,7 +54,7 @@ impl Household {
                 .directory()
                 .find(|(_, member)| member.name.to_lowercase() == name.trim().to_lowercase());
             let cure = alike.map_or(
-                "check the spelling, or refresh the directory if they have just joined".into(),
+                "check the spelling. If they have just joined, press “Ask the network for new members” or run `harrow refresh`".into(),
                 |(_, member)| format!("write it as {:?}", member.name),
             );
             Problem::invalid(format!("{field}: no member is called {name:?}: {cure}"))

@@ -88,7 +88,10 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
         Some(words) => {
             let member = home.resident("member", member.as_deref())?;
             if home.charter().seed_from(member, &read_words(&words)?).is_none() {
-                let sentence = format!("words: those are not the recovery words of {}", home.name(member));
+                let sentence = format!(
+                    "words: those are not the recovery words of {}: check whose paper it is",
+                    home.name(member)
+                );
                 return Err(Problem(StatusCode::FORBIDDEN, sentence));
             }
             member

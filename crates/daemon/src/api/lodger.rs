@@ -60,7 +60,7 @@ async fn enter(
     let Some((member, seed)) = words::holder(&words, &charter) else {
         home.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?;
         return Err(Problem::invalid(
-            "words: this handset knows no member with those: once the steward has admitted you, try again in a minute",
+            "words: this handset knows no member with those words: once the steward has admitted you, try again in a few minutes",
         ));
     };
     let (name, members) = (charter.member(member).name.clone(), home.members());

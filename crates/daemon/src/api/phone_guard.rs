@@ -121,9 +121,13 @@ async fn pair(
 
 /// The words must make one of the keys that this very handset holds.
 fn check_words(folder: &Folder, typed: &str) -> Result<(), Problem> {
+    if folder.is_blank()? {
+        let sentence = "words: this handset is blank, so it knows nobody's words yet: scan the pairing code on its card, \
+                        or ask whoever set it up for a new card";
+        return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
+    }
     let holder = words::holder(&read_words(typed)?, &folder.charter()?);
     if let Some((_, seed)) = holder
-        && !folder.is_blank()?
         && folder.keys()?.seeds().any(|own| own == seed)
     {
         return Ok(());

@@ -76,12 +76,12 @@ async fn invite(
 ) -> Reply<Invitation> {
     let valid_s = if form?.printed { PRINTED_S } else { SHOWN_S };
     let address = pairing.address.ok_or_else(|| {
-        Problem::invalid("this handset has no Wi-Fi of its own: add [handset.wifi] to its settings.toml")
+        Problem::invalid("this handset has no Wi-Fi of its own: open its pages with `harrow open`, or add [handset.wifi] to its settings.toml and restart it")
     })?;
     let network = Network::of(&pairing.folder)?;
     let code = hold(&pairing.phones).new_code(Clock::unix_now().as_secs() + valid_s)?;
     let draw = |link| {
-        super::code::draw(link).ok_or_else(|| anyhow::anyhow!("wifi.toml does not fit a code: remove it"))
+        super::code::draw(link).ok_or_else(|| anyhow::anyhow!("wifi.toml does not fit a code: shorten its name and passphrase, and restart the service harrow-wifi"))
     };
     let pair = draw(format!("http://{}/#pair={code}", wifi::host(address)))?;
     Ok(Json(Invitation { join: draw(network.link())?, network, pair, valid_s }))

@@ -82,6 +82,12 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     let Json(form) = form?;
     let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
     let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
+    if caller.charter().has_left(text.recipient) {
+        let name = form.recipient;
+        return Err(Problem::invalid(format!(
+            "recipient: {name} has left the exchange: reach them some other way"
+        )));
+    }
     let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
 }

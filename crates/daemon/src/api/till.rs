@@ -161,7 +161,10 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
         let unknown = || {
             Problem(
                 StatusCode::NOT_FOUND,
-                format!("the till has no sale with the id {}: look it up in the day's sales", id.0),
+                format!(
+                    "the till has no sale with the id {}: use the id that `harrow till` shows in brackets, which is not the sale's number",
+                    id.0
+                ),
             )
         };
         let till = load_till(&turn, sale.ok_or_else(unknown)?.seller)?;
@@ -266,7 +269,7 @@ async fn find_taking(caller: &Caller, payer: &str, seq: u32) -> Result<Taking, P
     takings.find(|taking| (taking.payer, taking.seq) == (from, seq) && sees(taking.payee)).ok_or_else(|| {
         Problem(
             StatusCode::NOT_FOUND,
-            format!("no payment number {seq} of {payer} came here: see the takings"),
+            format!("no payment number {seq} of {payer} came here: look its number up with `harrow takings`"),
         )
     })
 }

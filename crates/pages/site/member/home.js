@@ -26,9 +26,9 @@ function standing({ balance, currency, checked, credit_limit, frozen, pending, r
       h("p.figure", {}, money(balance), " ", h("small", {}, theirs(currency))),
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
       h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", pending > 0 && ` ${money(pending)} is set aside for pending payments.`)),
-    !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in."),
+    !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check."),
     !checked && h("p.note", {}, "Each time the handset starts, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
-    frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to move your account to a new one."),
+    frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
     checked && near_limit && !frozen && h("p.note.waiting", {}, warning),
   ];
 }

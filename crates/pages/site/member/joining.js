@@ -13,7 +13,7 @@ export function joiningSteps({ turnTo, ways, finish }) {
   function apply() {
     async function submit(typed) {
       const name = typed.name.trim();
-      if (!name || new Blob([name]).size > NAME_BYTES_MAX) throw new Error(`name: give a name of up to ${NAME_BYTES_MAX} letters`);
+      if (!name || new Blob([name]).size > NAME_BYTES_MAX) throw new Error(`name: give a name of 1 to ${NAME_BYTES_MAX} letters, or fewer if they are not all plain Latin ones`);
       const { words } = await post("/v1/recovery/application");
       teachWords(words, turnTo, async () => resume(await post("/v1/joining", { name, words })));
     }

@@ -65,7 +65,7 @@ export async function confirm(values) {
       twin && h("p.note.waiting", {}, twin.state === "pending"
         ? "The same payment is already pending. If you go on, you pay twice."
         : `You paid them the same amount ${duration(now_s - twin.keyed_s)} ago. If you go on, you pay again.`),
-      frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will be refused. Ask them to move your account to a new one."),
+      frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will be refused. Ask them to thaw it, or to move your account to a new one."),
       checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
       form(submit, h("button.large", {}, `Pay ${money(amount)}`)),
       h("a.button.plain", { href: back }, "Change"),

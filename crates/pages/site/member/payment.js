@@ -18,12 +18,12 @@ const WHY = {
 const VERDICTS = {
   pending: ["waiting", "Pending, not paid yet"],
   completed: ["good", "Paid", "They have confirmed it."],
-  refused: ["bad", "Refused, not paid", "You did not have that much left to spend, or your key was frozen. No money has moved."],
+  refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved."],
   released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
   lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
 };
 
-const FROZEN = "The steward has frozen your key. No money has moved. Ask them to move your account to a new one.";
+const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";
 const REFUND_RELEASED = "It was cancelled, by you or because the handset found that it may have made this refund before. No money has moved.";
 
 /** Past this, and past a few times the usual wait, something is probably in the way. */
@@ -34,7 +34,7 @@ function outlook(keyed_s) {
   const { now_s, usual_wait_s, radio_answering } = me.account;
   const waited = now_s - keyed_s;
   const usual = usual_wait_s == null ? "It usually takes under two minutes." : `Lately it has taken about ${duration(usual_wait_s)}.`;
-  if (!radio_answering) return "The radio is not answering. Check that it is plugged in.";
+  if (!radio_answering) return "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.";
   if (waited < Math.max(OVERDUE_S, OVERDUE_TIMES * usual_wait_s)) return `${duration(waited)} so far. ${usual}`;
   return `${duration(waited)} so far. ${usual} Part of the network may be out of reach. The handset keeps trying, so do not pay again.`;
 }

@@ -24,7 +24,8 @@ export function unpaired() {
   if (code) {
     return {
       title: "Pair this phone",
-      body: [h("p", {}, "It will be the handset’s screen, until someone unpairs it."), form(submit, name, h("button.large", {}, "Pair"))],
+      body: [h("p", {}, "It will be the handset’s screen, until someone unpairs it."), form(submit, name, h("button.large", {}, "Pair")),
+        h("a", { href: "/" }, "The code does not work")],
     };
   }
   const lost = h("div.stack", {}, h("button.plain", { onclick: askWords }, "I have no code"));

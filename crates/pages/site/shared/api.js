@@ -8,6 +8,11 @@ if (token) {
   history.replaceState(null, "", `${location.pathname}#${view}`);
 }
 
+const IS_LOCAL = ["127.0.0.1", "localhost"].includes(location.hostname);
+const IF_SILENT = IS_LOCAL ? "check that its program is still running at this address" : "check that the handset is on and that this phone is on its Wi-Fi";
+const FRONT = document.querySelector("script[type=module]").src.split("/").at(-2);
+const LINKED_BY = { founding: "“harrow found”", demo: "“harrow demo”" }[FRONT] ?? "“harrow open”";
+
 /** The status of a refusal for want of a PIN. */
 export const LOCKED = 423;
 
@@ -26,10 +31,10 @@ async function call(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${localStorage.token}`, "Content-Type": "application/json" };
   if (sessionStorage.session) headers["Harrow-Session"] = sessionStorage.session;
   const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(() => {
-    throw new Refusal(0, "this device is not answering: it is safe to try again");
+    throw new Refusal(0, `this device is not answering: ${IF_SILENT}, and then it is safe to try again`);
   });
   if (answer.headers.get("WWW-Authenticate") === "Bearer") {
-    throw new Refusal(403, "this browser is not linked to the device: follow the link that “harrow open” prints");
+    throw new Refusal(403, `this browser is not linked to the device: follow the whole link that ${LINKED_BY} prints`);
   }
   if (!answer.ok) throw new Refusal(answer.status, (await answer.json()).error);
   return answer;

@@ -17,7 +17,8 @@ function headline({ finished, in_order, payments, sum, as_of_s }) {
   const figures = `As of ${when(as_of_s, desk.clock)}, ${plural(payments, "payment")} were verified, and the balances sum to ${money(sum)}.`;
   return in_order ? h("p.note.good", {}, h("strong", {}, "The books are in order. "), figures,
     " No payment number has two certificates or none, no limit is passed, and the witnesses agree.")
-    : h("p.note.bad", {}, h("strong", {}, "Something needs a look. "), figures);
+    : h("p.note.bad", {}, h("strong", {}, "Something needs a look. "), figures,
+      " A relay that has been off differs innocently, so audit again in a few hours. docs/steward.md says what each check means.");
 }
 
 const witnessRow = ({ ward, relay, verdict, claims, proven }) =>

@@ -88,7 +88,7 @@ function facts({ village, x_km, y_km, witness, report, vitals, ago }) {
     report && [
       fact("Airtime", `${report.airtime_left_percent}% left for this hour`),
       fact("Queue", `${report.queued} waiting to be sent`),
-      fact("Charter", report.differs ? "It holds other amendments, and must be wiped" : report.behind ? `Lacked ${plural(report.behind, "amendment")} when it was heard` : "Up to date")]));
+      fact("Charter", report.differs ? "It holds other amendments, and must be wiped, as docs/relay-setup.md says" : report.behind ? `Lacked ${plural(report.behind, "amendment")} when it was heard` : "Up to date")]));
 }
 
 export function relay({ name }) {

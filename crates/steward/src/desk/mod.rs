@@ -54,11 +54,17 @@ pub enum Task {
 pub enum TaskError {
     #[error(transparent)]
     Amendment(#[from] AmendmentError),
-    #[error("this handset does not hold the steward's key: use the one that does")]
+    #[error(
+        "this handset is not the steward's: use the one that is, or wait a few minutes if the stewardship has just been handed to this one"
+    )]
     NotTheSteward,
-    #[error("the relays have yet to confirm that this desk knows every amendment: try again in a minute")]
+    #[error(
+        "the relays have yet to confirm that this desk knows every amendment, which can take a quarter of an hour after a start: try again then, and check that the radio is plugged in and the relays are on"
+    )]
     CatchingUp,
-    #[error("the new {0} has not reported that it has caught up: replace one relay of a ward at a time")]
+    #[error(
+        "the new {0} has not reported that it has caught up, and only one relay of a ward at a time can be replaced: start it with today's charter, and wait until the log shows it in force"
+    )]
     SeatChanging(String),
     #[error("a notice holds 1 to {NOTICE_BYTES_MAX} bytes: reword it")]
     BadNotice,

@@ -67,7 +67,7 @@ pub(super) fn routes() -> Router<Arc<Mutex<Blank>>> {
 
 fn applicant(folder: &Folder) -> anyhow::Result<Option<Applicant>> {
     let path = folder.path().join(FILE);
-    let cure = "remove it, and apply again";
+    let cure = "remove it, and press “I want to join” again, or “I already have recovery words” if you have been admitted";
     match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure),

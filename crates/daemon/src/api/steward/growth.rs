@@ -92,16 +92,26 @@ pub(super) fn homes(charter: &Charter) -> impl Iterator<Item = (SiteId, &str)> {
     spots.map(|spot| (spot, charter.survey.site(spot).name.as_str()))
 }
 
+pub(super) fn home_named(charter: &Charter, name: &str) -> Result<SiteId, Problem> {
+    let found = homes(charter).find(|&(_, spot)| spot == name).map(|(site, _)| site);
+    found.ok_or_else(|| super::none_called("home", name, homes(charter).map(|(_, spot)| spot)))
+}
+
 async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
     let (Json(Room { home: name, count }), charter) = (form?, steward.0.charter());
-    let unknown = || Problem::invalid(format!("home: no village is called {name:?}: check the spelling"));
-    let (home, _) = homes(&charter).find(|&(_, spot)| spot == name).ok_or_else(unknown)?;
-    steward.amend(Change::MakeRoom { home, ward: charter.ward_near(home).ok_or_else(unknown)?, count }).await
+    let home = home_named(&charter, &name)?;
+    let ward = charter.ward_near(home).ok_or_else(|| problem(AmendmentError::Unknown.into()))?;
+    steward.amend(Change::MakeRoom { home, ward, count }).await
 }
 
 async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
     let (Json(Lodger { name, household, limit, application }), charter) = (form?, steward.0.charter());
     let household = charter.member(steward.0.anyone("household", &household)?).handset;
+    if charter.residents(household).next().is_none() {
+        return Err(Problem::invalid(
+            "household: everyone on that handset has left: admit the newcomer with a handset of their own",
+        ));
+    }
     let home = charter.handset(household).home;
     let (member, _) = charter.vacancies().find(|&(_, spot)| spot == home).ok_or_else(|| {
         let spot = &charter.survey.site(home).name;
@@ -115,7 +125,9 @@ async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
 async fn add_relay(steward: Steward, form: Form<Roof>) -> Reply<forms::Entry> {
     let Json(Roof { name, x_km, y_km, card }) = form?;
     if x_km.abs().max(y_km.abs()) > MAP_KM_MAX {
-        return Err(Problem::invalid("x_km: that is off the map: give kilometres, as in the survey"));
+        return Err(Problem::invalid(
+            "x_km: that is off the map: give kilometres east and north, as on the founding's map",
+        ));
     }
     let relay = NewRelay::estimate(name, (x_km, y_km), slip("card", &card)?, &steward.0.charter());
     steward.amend(Change::AddRelay(relay.ok_or_else(|| problem(AmendmentError::NoSpareRelay.into()))?)).await
@@ -134,6 +146,11 @@ async fn name_successor(steward: Steward, form: Form<Offer>) -> Reply<Heir> {
     let first = is_listed.then(|| charter.residents(successor.handset).next()).flatten();
     let first = first
         .ok_or_else(|| Problem::invalid("slip: it is from no member's handset: have them make it again"))?;
+    if charter.residents(successor.handset).all(|member| charter.membership(member) != Membership::Staying) {
+        return Err(Problem::invalid(
+            "slip: everyone on that handset is leaving: let one of them stay, or choose another successor",
+        ));
+    }
     Ok(Json(Heir { member: charter.member(first).name.clone() }))
 }
 

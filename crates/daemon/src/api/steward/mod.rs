@@ -4,6 +4,7 @@ pub mod forms;
 pub mod growth;
 mod welcoming;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -66,7 +67,11 @@ impl FromRequestParts<Arc<Household>> for Steward {
         let caller = Caller::from_request_parts(request, home).await?;
         let (members, charter) = (home.members(), home.charter());
         let first = members.iter().find(|&&member| !charter.has_left(member)).unwrap_or(&members[0]);
-        caller.own("member", Some(&home.name(*first)))?;
+        if !caller.sees()(*first) {
+            let name = home.name(*first);
+            let sentence = format!("only {name} can do a steward's work on this handset: unlock it as them");
+            return Err(Problem(StatusCode::LOCKED, sentence));
+        }
         Ok(Self(caller))
     }
 }
@@ -134,6 +139,12 @@ fn slip<T: Slip>(field: &str, text: &str) -> Result<T, Problem> {
     T::from_slip(text).map_err(|error| Problem::invalid(format!("{field}: {error}")))
 }
 
+/// The steward's handset has no map to look a name up on, so this lists the names that there are.
+fn none_called<'a>(field: &str, name: &str, names: impl Iterator<Item = &'a str>) -> Problem {
+    let names = Vec::from_iter(BTreeSet::from_iter(names.filter(|name| !name.is_empty()))).join(", ");
+    Problem::invalid(format!("{field}: no village is called {name:?}: pick one of {names}"))
+}
+
 /// A payer could not tell “ann lee” from “Ann Lee”, though the charter can.
 fn distinct_name(name: String, charter: &Charter) -> Result<String, Problem> {
     let folded = name.to_lowercase();
@@ -158,7 +169,8 @@ async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
 
 async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::Entry> {
     let (Json(forms::Admission { name, home, limit, application }), charter) = (form?, steward.0.charter());
-    let vacancy = charter.vacancies().find(|&(_, spot)| charter.survey.site(spot).name == home);
+    let spot = growth::home_named(&charter, &home)?;
+    let vacancy = charter.vacancies().find(|&(_, at)| at == spot);
     let (member, _) = vacancy.ok_or_else(|| {
         Problem::invalid(format!(
             "home: there is no vacancy at {home:?}: make room there, or pick a village that has one"
@@ -186,8 +198,11 @@ async fn move_account(steward: Steward, form: Form<forms::NewKey>) -> Reply<form
 async fn replace(steward: Steward, form: Form<forms::Replacement>) -> Reply<forms::Entry> {
     let (Json(forms::Replacement { relay: name, card }), charter) = (form?, steward.0.charter());
     let relay = charter.relays_in_service().find(|&relay| charter.relay_name(relay) == name);
-    let relay = relay
-        .ok_or_else(|| Problem::invalid(format!("relay: none is called {name:?}: pick one from the map")))?;
+    let relay = relay.ok_or_else(|| {
+        Problem::invalid(format!(
+            "relay: none is called {name:?}: pick one under Relays, or from `harrow steward relays`"
+        ))
+    })?;
     steward.amend(Change::Replace { relay, card: slip::<Card>("card", &card)? }).await
 }
 
@@ -195,7 +210,8 @@ async fn announce(steward: Steward, form: Form<forms::NewNotice>) -> Reply<forms
     let (Json(forms::NewNotice { village, body }), charter) = (form?, steward.0.charter());
     let find = |name: String| {
         let site = charter.survey.sites.iter().position(|site| site.village == name).map(SiteId::at);
-        site.ok_or_else(|| Problem::invalid(format!("village: none is called {name:?}: check the spelling")))
+        let villages = charter.survey.sites.iter().map(|site| site.village.as_str());
+        site.ok_or_else(|| none_called("village", &name, villages))
     };
     steward.overview(Some(Task::Announce { village: village.map(find).transpose()?, body })).await
 }
