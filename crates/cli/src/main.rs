@@ -4,6 +4,8 @@ mod help;
 mod member;
 mod node;
 mod steward;
+#[cfg(all(test, feature = "trials"))]
+mod suggestions;
 #[cfg(feature = "trials")]
 mod trial;
 
