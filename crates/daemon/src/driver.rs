@@ -111,6 +111,7 @@ type Boot<N> = Box<dyn Fn(&Disk, Start, Time) -> Result<N, Damaged>>;
 
 pub struct Driver<N, R: Radio> {
     folder: Folder,
+    exchange: [u8; 16],
     clock: Clock,
     timekeeper: Timekeeper,
     boot: Boot<N>,
@@ -127,6 +128,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     /// `boot` builds the machine, at the start and again whenever the disk comes back.
     pub fn new(
         folder: Folder,
+        exchange: [u8; 16],
         clock: Clock,
         timekeeper: Timekeeper,
         boot: impl Fn(&Disk, Start, Time) -> Result<N, Damaged> + 'static,
@@ -141,16 +143,31 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             Arc::new(move |question| drop(questions.send((Instant::now(), Input::Question(question)))));
         let (last_notice, watcher) = watch::channel(0);
         let (boot, now, set_back, lag) = (Box::new(boot), Time::ZERO, Duration::ZERO, Lag::default());
-        let driver = Self { folder, clock, timekeeper, boot, radio, inputs, last_notice, now, set_back, lag };
+        let driver = Self {
+            folder,
+            exchange,
+            clock,
+            timekeeper,
+            boot,
+            radio,
+            inputs,
+            last_notice,
+            now,
+            set_back,
+            lag,
+        };
         Ok((driver, Handle { send, last_notice: watcher }))
     }
 
-    /// Returns only if another process has the folder, if its database is of a format that cannot be used, or if nothing can reach the node any more.
+    /// Returns only if another process has the folder, if its database is another exchange's or of a format that
+    /// cannot be used, or if nothing can reach the node any more.
     pub fn run(mut self) -> Result<(), StoreError> {
         let mut last_said = None;
         loop {
             let error = match self.start().and_then(|(node, store)| self.turn_over(node, store)) {
-                Err(error @ (StoreError::InUse | StoreError::Format(_))) => return Err(error),
+                Err(error @ (StoreError::InUse | StoreError::Format(_) | StoreError::Foreign)) => {
+                    return Err(error);
+                }
                 Err(error) => error,
                 Ok(Ending::Restart(asker)) => {
                     self.sit_out(
@@ -180,6 +197,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         let mut boot = |driver: &mut Self| {
             let start = std::mem::replace(&mut start, Start::Restart);
             let store = Store::open(&path)?;
+            store.dedicate(driver.exchange)?;
             let now = driver.tick();
             let node = (driver.boot)(&store.disk()?, start, now);
             Ok((node.map_err(|damaged| StoreError::Damaged(damaged.to_string()))?, store))
@@ -208,7 +226,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             let now = self.tick();
             let mut asker = None;
             match input {
-                Some(Input::Signal(signal)) => self.radio.handle_signal(now + self.set_back, signal),
+                Some(Input::Signal(signal)) => self.pass_to_radio(now, signal),
                 Some(Input::Question(Question { ask, is_restart, saved })) => {
                     let (is_radio_answering, lag) = (self.radio.is_answering(), self.lag);
                     ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag });
@@ -231,6 +249,14 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             self.lag.note(due, done);
         }
         Ok(Ending::ClockAhead)
+    }
+
+    fn pass_to_radio(&mut self, now: Time, signal: R::Signal) {
+        let known = self.radio.mismatch();
+        self.radio.handle_signal(now + self.set_back, signal);
+        if let (None, Some(mismatch)) = (known, self.radio.mismatch()) {
+            say(&mismatch.to_string());
+        }
     }
 
     /// Hands the node what the radio has for it, and its timeout. Returns whether it may have outputs.

@@ -1,10 +1,11 @@
 //! From a folder to a running node.
 
+use std::io::ErrorKind;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_base::disk::Disk;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
@@ -41,13 +42,24 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
     let own = settings.relay.as_ref().with_context(|| format!("{place}: {cure}"))?;
     let _claim = folder.claim()?;
     let (id, secret) = relay_of(folder, &charter)?;
-    let socket = UdpSocket::bind(own.listen)
-        .with_context(|| format!("{place}: cannot listen on {}: stop whatever has that port, or change both relay.listen and the packet forwarder's ports", own.listen))?;
+    let socket = UdpSocket::bind(own.listen).map_err(|error| {
+        let cure = match error.kind() {
+            ErrorKind::AddrNotAvailable => {
+                "set relay.listen to an address of this machine, such as 127.0.0.1:1700"
+            }
+            ErrorKind::AddrInUse => {
+                "stop whatever has that port, or change both relay.listen and the packet forwarder's ports"
+            }
+            _ => "change both relay.listen and the packet forwarder's ports",
+        };
+        anyhow!("{place}: cannot listen on {} ({error}): {cure}", own.listen)
+    })?;
 
     let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
     let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
     let (driver, handle) = Driver::new(
         folder.clone(),
+        charter.id,
         settings.clock,
         Timekeeper::new(Reading::now),
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
@@ -81,6 +93,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let (source, settings_then) = (folder.clone(), own.clone());
     let (driver, handle) = Driver::new(
         folder.clone(),
+        charter.id,
         settings.clock,
         Timekeeper::new(Reading::now),
         move |disk, start, now| {

@@ -20,6 +20,8 @@ const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 const FEED: TableDefinition<u64, &[u8]> = TableDefinition::new("feed");
 /// Every version must keep this table as it is, so that any other can tell a newer database from a damaged one.
 const FORMAT: TableDefinition<(), u32> = TableDefinition::new("format");
+/// The id of the exchange whose rows these are.
+const EXCHANGE: TableDefinition<(), [u8; 16]> = TableDefinition::new("exchange");
 
 /// Several market days at the busiest stall. The inbox and the takings do not rest on the feed.
 const FEED_NOTICES_MAX: u64 = 20_000;
@@ -34,6 +36,10 @@ pub enum StoreError {
     Damaged(String),
     #[error("the database is left as it is, and the node will not start: {0}")]
     Format(FormatError),
+    #[error(
+        "node.redb is from another exchange than the charter: put the right charter back or, if the exchange has been founded again, move node.redb away"
+    )]
+    Foreign,
     #[error("another process has the database open: stop that one first")]
     InUse,
     #[error(
@@ -107,6 +113,18 @@ impl Store {
         let last_notice = transaction.open_table(FEED)?.last()?.map_or(0, |(number, _)| number.value());
         transaction.commit()?;
         Ok(Self { database, last_notice })
+    }
+
+    /// Ties the database to the first exchange that it is used in. A node trusts its own rows, so after a second
+    /// founding it would take the old exchange's balances for the new one's.
+    pub fn dedicate(&self, exchange: [u8; 16]) -> Result<(), StoreError> {
+        let transaction = self.database.begin_write()?;
+        let earlier = transaction.open_table(EXCHANGE)?.insert((), exchange)?.map(|id| id.value());
+        match earlier {
+            None => Ok(transaction.commit()?),
+            Some(id) if id == exchange => Ok(()),
+            Some(_) => Err(StoreError::Foreign),
+        }
     }
 
     /// Moves a damaged database out of the way, and keeps it for whoever wants to know what happened.

@@ -97,7 +97,7 @@ impl Running {
                 Ok(Toy { start, promises: PROMISES.load(disk)?, outputs: Vec::new() })
             };
             let (driver, handle) =
-                Driver::new(folder.clone(), CLOCK, Timekeeper::new(read_clocks), boot, |_| {
+                Driver::new(folder.clone(), [0; 16], CLOCK, Timekeeper::new(read_clocks), boot, |_| {
                     Ok(Spy(folder, spy))
                 })
                 .unwrap();

@@ -28,6 +28,19 @@ pub enum Event {
     Answer(Answer),
 }
 
+/// Why the hardware turns frames down, where only a change of settings can cure it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    #[error(
+        "the packet forwarder refuses to send on one of plan.channels_hz: set tx_freq_min and tx_freq_max in its global_conf.json to cover them all"
+    )]
+    Frequency,
+    #[error(
+        "the packet forwarder refuses to send at plan.power_dbm: lower that to a power in the tx_gain_lut of its global_conf.json"
+    )]
+    Power,
+}
+
 /// Every command that is owed an answer gets exactly one, whatever the hardware does or fails to do.
 pub trait Radio {
     /// Word from the thread that waits on the hardware.
@@ -42,4 +55,8 @@ pub trait Radio {
     fn owes_answer(&self) -> bool;
     /// Whether the hardware has spoken, and has not since failed to.
     fn is_answering(&self) -> bool;
+    /// The latest since the start, if the hardware reports such things.
+    fn mismatch(&self) -> Option<Mismatch> {
+        None
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 use harrow_base::radio::{Answer, Band, Command, Frame, Preamble, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_radio::semtech::{Concentrator, Datagram, Message, Signal};
-use harrow_radio::{Event, Plan, Radio};
+use harrow_radio::{Event, Mismatch, Plan, Radio};
 use serde_json::{Value, json};
 
 const EUI: &[u8] = b"\xaa\x55\x5a\x00\x00\x00\x01\x01";
@@ -116,6 +116,21 @@ fn a_frame_that_is_turned_down_is_given_up_at_once() {
     roof.forwarder_says(&[2, response[1], response[2], 5], r#"{"txpk_ack":{"error":"COLLISION_PACKET"}}"#);
     roof.driver.handle_timeout(Time::ZERO);
     assert_eq!(roof.driver.poll_event(), Some(Event::Answer(Answer::Sent)));
+}
+
+#[test]
+fn only_a_refusal_that_the_settings_must_cure_is_reported() {
+    for (error, mismatch) in
+        [("TOO_LATE", None), ("TX_FREQ", Some(Mismatch::Frequency)), ("TX_POWER", Some(Mismatch::Power))]
+    {
+        let mut roof = Roof::new();
+        let response = roof.send();
+        roof.forwarder_says(
+            &[2, response[1], response[2], 5],
+            &json!({"txpk_ack": {"error": error}}).to_string(),
+        );
+        assert_eq!(roof.driver.mismatch(), mismatch);
+    }
 }
 
 #[test]

@@ -102,7 +102,7 @@ pub fn run(args: Args) -> Result<()> {
             let is_missing = matches!(folder.path().join("settings.toml").try_exists(), Ok(false));
             ensure!(
                 !is_missing,
-                "{} has no settings.toml: copy one from /usr/share/doc/harrow/examples, or from deploy/relay in the source",
+                "{} has no settings.toml: copy one from /usr/share/doc/harrow/examples, or from deploy/relay in the source, and give it the start_unix_s that the other nodes have",
                 folder.path().display()
             );
             let place = folder.path().display();

@@ -9,7 +9,7 @@ use harrow_base::radio::{Answer, Band, Command};
 use harrow_base::{Duration, Time};
 
 use super::{Datagram, Message, Txpk};
-use crate::{Event, Plan, Radio};
+use crate::{Event, Mismatch, Plan, Radio};
 
 /// The largest datagram there is. A forwarder may put many packets in one.
 const DATAGRAM_BYTES_MAX: usize = 65_535;
@@ -25,6 +25,7 @@ pub struct Concentrator {
     /// Where the last `PULL_DATA` came from, which is where packets to send must go.
     forwarder: Option<SocketAddr>,
     is_answering: bool,
+    mismatch: Option<Mismatch>,
     token: u16,
     sending: Option<Sending>,
     events: VecDeque<Event>,
@@ -60,6 +61,7 @@ impl Concentrator {
             patience,
             forwarder,
             is_answering: false,
+            mismatch: None,
             token: 0,
             sending,
             events,
@@ -112,6 +114,11 @@ impl Radio for Concentrator {
                 Some(Event::Heard { bytes, tuning, snr_db: packet.lsnr })
             })),
             Message::TxAck(_, error) if token == self.token => {
+                self.mismatch = match error.as_deref() {
+                    Some("TX_FREQ") => Some(Mismatch::Frequency),
+                    Some("TX_POWER") => Some(Mismatch::Power),
+                    _ => self.mismatch,
+                };
                 if let Some(sending) = self.sending.as_mut().filter(|sending| !sending.is_taken) {
                     sending.is_taken = true;
                     sending.done_at = error.map_or(now + self.tx_delay + sending.time_on_air, |_| now);
@@ -154,5 +161,9 @@ impl Radio for Concentrator {
 
     fn is_answering(&self) -> bool {
         self.is_answering
+    }
+
+    fn mismatch(&self) -> Option<Mismatch> {
+        self.mismatch
     }
 }
