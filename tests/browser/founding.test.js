@@ -210,6 +210,10 @@ test("an imported plan is rehearsed on this machine, with tabs for phones and co
   await tab(page, "Found");
   await follow(page, "Next: list yourself");
   await page.getByLabel("Name").fill("Sam Steward");
+  await page.getByLabel("Credit limit").fill("-50");
+  await press(page, "Add");
+  await expect(problem(page)).toContainText("leave out the minus sign");
+  await page.getByLabel("Credit limit").fill("50");
   await press(page, "Add");
   await follow(page, "Sam Steward");
   await inspect(page, "founding-member");

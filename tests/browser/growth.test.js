@@ -78,7 +78,7 @@ test("a steward makes room, adds a relay and hands over, and the heir signs the 
   await follow(desk, "Add a relay");
   await desk.getByRole("img", { name: "Map" }).click({ position: { x: 20, y: 20 } });
   await expect(desk.getByLabel("east")).toHaveValue(/\d/);
-  for (const [label, value] of [["Name", "tower"], ["east", "90"], ["north", "-0.5"], ["card", slip]]) await desk.getByLabel(label).fill(value);
+  for (const [label, value] of [["Name", "tower"], ["east", "90"], ["north", "-0.5"], ["slip", slip]]) await desk.getByLabel(label).fill(value);
   await press(desk, "Add the relay");
   await expect(problem(desk)).toContainText("No other relay would hear");
   await inspect(desk, "steward-add-relay");

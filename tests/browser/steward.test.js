@@ -74,7 +74,7 @@ test("a steward broadcasts a notice, and sees the relays on a map", async ({ val
   await expect(desk.getByText("Battery low")).toBeVisible();
   await inspect(desk, "steward-relay");
   await follow(desk, "replace it");
-  await desk.getByLabel("The new relay's card").fill("relay:00");
+  await desk.getByLabel("The new relay's slip").fill("relay:00");
   await press(desk, "Replace this relay");
   await expect(problem(desk)).toContainText("without proof");
   await inspect(desk, "steward-replace");

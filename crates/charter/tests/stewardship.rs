@@ -5,7 +5,7 @@ use harrow_charter::keys::{Application, Card, Secret, Words};
 use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::stewardship::AmendmentError::*;
 use harrow_charter::stewardship::{
-    Amendment, AmendmentError, Change, Membership, Move, NewRelay, Slip, Steward, Successor,
+    Amendment, AmendmentError, BadSlip, Change, Membership, Move, NewRelay, Slip, Steward, Successor,
 };
 use harrow_charter::{
     Amount, Charter, FORMAT, FileError, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site,
@@ -223,4 +223,13 @@ fn after_a_handover_only_the_new_key_signs_and_the_old_one_never_comes_back() {
     let freeze = Change::Freeze { member: ANN, is_frozen: true };
     assert_eq!((amend(&handed, freeze.clone()).err(), by_heir(freeze)), (Some(NotNext), None));
     assert_eq!(by_heir(Change::HandOver(offer(0, key(100)))), Some(KeyTaken));
+}
+
+#[test]
+fn a_slip_is_found_in_a_link_and_one_that_is_cut_is_told_from_one_of_another_kind() {
+    let slip = BENS.apply().to_slip();
+    let link = format!("http://192.168.72.1/#/admit?name=Ben&edition=0&application={slip}");
+    assert_eq!(Application::from_slip(&link).map(|it| it.to_slip()), Ok(slip.clone()));
+    assert_eq!(Application::from_slip(&link[..link.len() - 20]).err(), Some(BadSlip::Damaged));
+    assert_eq!(Card::from_slip(&slip).err(), Some(BadSlip::OtherKind("relay")));
 }

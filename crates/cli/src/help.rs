@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use clap::Command;
 use clap::builder::StyledStr;
+use clap::error::{ContextKind, ContextValue, ErrorKind};
 
 /// A command that is not named here comes last, under "Other". One that this build lacks is left out.
 const GROUPS: [(&str, &str); 8] = [
@@ -43,4 +44,20 @@ pub fn grouped(program: Command) -> Command {
         "`harrow help COMMAND` says more of each, and `harrow --version` which version this is."
     );
     program.help_template("{about}\n\n{usage-heading} {usage}{after-help}").after_help(list)
+}
+
+/// Adds the likely cure to the two mistakes that the parser can describe and not explain.
+pub fn with_tip(mut error: clap::Error) -> clap::Error {
+    let culprit = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
+    let tip = match error.kind() {
+        ErrorKind::UnknownArgument if !culprit.starts_with('-') => {
+            "if a name or a text has spaces, put it in quotation marks, as in \"Ann Lee\""
+        }
+        ErrorKind::MissingRequiredArgument if culprit.contains("--handset") => {
+            "an installed handset's folder is /var/lib/harrow. Set HARROW_HANDSET to name it once for all commands"
+        }
+        _ => return error,
+    };
+    error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![tip.into()]));
+    error
 }

@@ -44,7 +44,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let arguments = help::grouped(Command::command()).get_matches();
+    let arguments = help::grouped(Command::command())
+        .try_get_matches()
+        .unwrap_or_else(|error| help::with_tip(error).exit());
     let done = match Command::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit()) {
         Command::Member(command) => member::run(command),
         Command::Found(args) => found::run(args),

@@ -3,6 +3,9 @@
 use harrow_charter::Amount;
 
 pub fn parse(text: &str) -> Result<u64, String> {
+    if text.starts_with('-') {
+        return Err("amounts and limits are never negative: leave out the minus sign".into());
+    }
     let (units, cents) = text.split_once('.').unwrap_or((text, "0"));
     let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     if !is_digits(units) || !is_digits(cents) || cents.len() > 2 {

@@ -130,7 +130,7 @@ pub enum AmendmentError {
         "a member has that name already, or had it and has left: if this is someone else, add something to tell them apart"
     )]
     NameTaken,
-    #[error("the key comes without proof that they hold it: have them make it again")]
+    #[error("the key comes without proof that they hold it: copy it again, or have them make a new one")]
     UnprovenKey,
     #[error(
         "that key is or was someone's already: check that the slip is the right one, or have them make a new one"
@@ -143,7 +143,7 @@ pub enum AmendmentError {
     #[error("that is how it stands already: there is nothing to do")]
     NoChange,
     #[error(
-        "the exchange has numbers left for {0} more members: to grow beyond that, it must be founded again"
+        "the exchange has numbers left for {0} more members: ask for no more than that, or found the exchange again"
     )]
     NoRoom(usize),
     #[error("a handset holds up to {HOUSEHOLD_MAX} members: admit them with one of their own")]

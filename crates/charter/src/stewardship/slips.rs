@@ -11,9 +11,11 @@ use super::cards::{Application, Card};
 use super::{Move, Successor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("it should begin with `{kind}:` and be whole: copy it again, from there to the end of its line")]
-pub struct BadSlip {
-    kind: &'static str,
+pub enum BadSlip {
+    #[error("it is not what is needed here: use the code or slip that has “{0}:” in it")]
+    OtherKind(&'static str),
+    #[error("it has been cut short or mistyped: copy all of it again")]
+    Damaged,
 }
 
 pub trait Slip: Serialize + DeserializeOwned {
@@ -23,12 +25,13 @@ pub trait Slip: Serialize + DeserializeOwned {
         format!("{}:{}", Self::KIND, hex::encode(postcard::to_allocvec(self).expect("a slip is plain data")))
     }
 
-    /// Spaces and line breaks do no harm.
+    /// Spaces and line breaks do no harm, and nor does the link that a code puts before it.
     fn from_slip(slip: &str) -> Result<Self, BadSlip> {
         let slip: String = slip.split_whitespace().collect();
-        let digits = slip.strip_prefix(Self::KIND).and_then(|rest| rest.strip_prefix(':'));
-        let bytes = digits.and_then(|digits| hex::decode(digits).ok());
-        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(BadSlip { kind: Self::KIND })
+        let (_, digits) =
+            slip.rsplit_once(&format!("{}:", Self::KIND)).ok_or(BadSlip::OtherKind(Self::KIND))?;
+        let bytes = hex::decode(digits).map_err(|_| BadSlip::Damaged)?;
+        postcard::from_bytes(&bytes).map_err(|_| BadSlip::Damaged)
     }
 }
 

@@ -32,7 +32,7 @@ pub enum Command {
     },
     /// Show a QR code that asks for a payment
     Code {
-        #[arg(value_parser = money::parse)]
+        #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         amount: Option<u64>,
         /// The number of the sale that it is for, as `harrow sell` prints it
         #[arg(long, value_name = "NUMBER", requires = "amount")]
@@ -47,7 +47,7 @@ pub enum Command {
         #[command(flatten)]
         taking: Taking,
         /// If not all of it
-        #[arg(long, value_parser = money::parse)]
+        #[arg(long, value_parser = money::parse, allow_negative_numbers = true)]
         amount: Option<u64>,
     },
     /// Print a taking's receipt, to save in a file for `harrow verify`

@@ -17,7 +17,7 @@ pub enum Command {
         /// Any member of the household
         #[arg(long, value_name = "MEMBER")]
         household: String,
-        #[arg(long, value_parser = money::parse, default_value = "0")]
+        #[arg(long, value_parser = money::parse, allow_negative_numbers = true, default_value = "0")]
         limit: u64,
         #[command(flatten)]
         desk: Handset,

@@ -40,7 +40,7 @@ enum Command {
         /// A spot with a vacancy
         #[arg(long, value_name = "SPOT")]
         home: String,
-        #[arg(long, value_parser = money::parse, default_value = "0")]
+        #[arg(long, value_parser = money::parse, allow_negative_numbers = true, default_value = "0")]
         limit: u64,
         #[command(flatten)]
         desk: Handset,
@@ -48,7 +48,7 @@ enum Command {
     /// Raise or lower a member's credit limit
     Limit {
         name: String,
-        #[arg(value_parser = money::parse)]
+        #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         limit: u64,
         #[command(flatten)]
         desk: Handset,

@@ -69,7 +69,7 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
         (&["pay", "m2", "4", "--id", "77"][..], "use a new one"),
         (&["pay", "n2", "4"], "no member is called \"n2\""),
         (&["pay", "m2", "4.125"], "like 12.50"),
-        (&["pay", "m2", "-4"], "like 12.50"),
+        (&["pay", "m2", "-4"], "leave out the minus sign"),
         (&["pay", "m2", "4", "--from", "m3"], "name a member of this handset: m1"),
         (&["text", "m2", &"a".repeat(1001)], "shorten it"),
         (&["release", "78"], "no payment 78"),

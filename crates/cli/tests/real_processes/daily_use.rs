@@ -22,6 +22,19 @@ fn the_help_has_every_command_once_under_a_heading() {
 }
 
 #[test]
+fn a_command_that_cannot_be_parsed_is_told_the_likely_cure() {
+    for (line, cure) in [
+        ("pay Ann Lee 3 --handset h", "put it in quotation marks"),
+        ("text Ann see you --handset h", "put it in quotation marks"),
+        ("steward limit Ann -50 --handset h", "leave out the minus sign"),
+        ("balance", "/var/lib/harrow"),
+    ] {
+        let said = fails(&mut harrow(&line.split(' ').collect::<Vec<_>>()));
+        assert!(said.contains(cure), "{line}: {said}");
+    }
+}
+
+#[test]
 fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure() {
     let scratch = tempfile::Builder::new().prefix("Ada's files").tempdir().unwrap();
     let mut demo =
@@ -46,6 +59,14 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
         (ada, &["handset", "mill"], "run `harrow relay`\n"),
         (ada, &["relay", ada], "run `harrow handset`\n"),
         (ada, &["pay", "bruno", "1"], "write it as \"Bruno\"\n"),
+        (
+            ada,
+            &["pay", "Brun", "1"],
+            "such as \"Bruno\". If they have just joined, press “Ask the network for new members” or run `harrow refresh`\n",
+        ),
+        (farm, &["account", "--member", "Cle"], "name a member of this handset: Cleo or Dan\n"),
+        (sam, &["steward", "room", "farm", "0"], "one member at least\n"),
+        (sam, &["steward", "admit", "Jo", "relay:00", "--home", "farm"], "that has “apply:” in it\n"),
         (ada, &["backup", "nowhere/file"], "check that its folder exists\n"),
         (ada, &["verify", "mill"], "name a file, and not a folder\n"),
         (farm, &["pay", "Bruno", "1"], "Cleo or Dan (say who with --member)\n"),

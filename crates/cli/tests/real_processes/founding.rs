@@ -1,12 +1,14 @@
 //! One folder is planned, played and founded from the command line. The pages are tested in a browser.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use harrow_daemon::{Folder, relay_of, words};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{fails, harrow, succeeds};
+use crate::{Running, fails, harrow, succeeds};
 
 const TERMS: &str =
     "name = 'Fell Exchange'\ncurrency = 'Fell Pounds'\nsteward = 'Ann Lee'\nroom_per_village = 2";
@@ -142,7 +144,7 @@ fn founding_members_and_relays_can_bring_keys_that_the_steward_never_sees() {
         )
     };
     let refusal = |dis: &Value| fails(&mut with(dis).run("found", &["--now"]));
-    assert!(refusal(&"apply:00".into()).contains("the application of Di: it should begin with `apply:`"));
+    assert!(refusal(&"apply:00".into()).contains("the application of Di: it has been cut short"));
     assert!(refusal(&ben["slip"]).contains("the application of Di: that key is"));
 
     let exchange = with(&di["slip"]);
@@ -155,4 +157,31 @@ fn founding_members_and_relays_can_bring_keys_that_the_steward_never_sees() {
         |made: &Value| words::holder(&words::read(made["words"].as_str().unwrap()).unwrap(), &charter);
     let [ben, di] = [&ben, &di].map(|made| charter.member(holder(made).unwrap().0));
     assert_eq!((ben.name.as_str(), ben.handset), ("Ben", di.handset));
+}
+
+#[test]
+fn a_relay_tells_its_keeper_of_a_silent_forwarder_a_wrong_address_and_an_earlier_foundings_database() {
+    let exchanges = [(); 2].map(|()| Exchange::with(SEVENTH, ""));
+    let [earlier, later] = exchanges.each_ref().map(|exchange| {
+        succeeds(&mut exchange.run("found", &["--now"]));
+        exchange.at("founded/relays/Church")
+    });
+    let relay = |folder: &str, listen: &str| {
+        let mut settings = Folder::at(folder).settings().unwrap();
+        settings.relay.as_mut().unwrap().listen = listen.parse().unwrap();
+        Folder::at(folder).set_settings(&settings).unwrap();
+        harrow(&["relay", folder])
+    };
+    assert!(fails(&mut relay(&earlier, "192.0.2.1:1700")).contains("an address of this machine"));
+
+    let mut running = Running::start(relay(&earlier, "127.0.0.1:0").stderr(Stdio::piped()));
+    let said = BufReader::new(running.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.contains("check that the packet forwarder is running"), "{said}");
+    drop(running);
+
+    fs::copy(Folder::at(&earlier).database(), Folder::at(&later).database()).unwrap();
+    let mut running = Running::start(relay(&later, "127.0.0.1:0").stderr(Stdio::piped()));
+    let said = BufReader::new(running.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.ends_with("move node.redb away"), "{said}");
+    assert!(!running.0.wait().unwrap().success());
 }

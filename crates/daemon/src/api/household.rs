@@ -50,22 +50,26 @@ impl Household {
     pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
         let charter = self.charter();
         charter.named(name).ok_or_else(|| {
-            let alike = charter
-                .directory()
-                .find(|(_, member)| member.name.to_lowercase() == name.trim().to_lowercase());
-            let cure = alike.map_or(
-                "check the spelling. If they have just joined, press “Ask the network for new members” or run `harrow refresh`".into(),
-                |(_, member)| format!("write it as {:?}", member.name),
-            );
+            let typed = name.trim().to_lowercase();
+            let names = charter.directory().map(|(_, member)| &member.name);
+            let mut alike: Vec<_> = names.filter(|it| it.to_lowercase().contains(&typed)).collect();
+            alike.sort_by_key(|it| it.len());
+            let if_new =
+                "If they have just joined, press “Ask the network for new members” or run `harrow refresh`";
+            let cure = match alike.as_slice() {
+                [same, ..] if same.to_lowercase() == typed => format!("write it as {same:?}"),
+                [] => format!("check the spelling. {if_new}"),
+                [nearest, ..] => format!("give the whole name, such as {nearest:?}. {if_new}"),
+            };
             Problem::invalid(format!("{field}: no member is called {name:?}: {cure}"))
         })
     }
 
     /// The member of this handset whom `field` names. A handset with one member needs no name.
     pub(super) fn resident(&self, field: &str, name: Option<&str>) -> Result<MemberId, Problem> {
-        let named = name.map(|name| self.anyone(field, name)).transpose()?;
+        let named = name.map(|name| self.charter().named(name));
         match (named, self.members().as_slice()) {
-            (Some(member), members) if members.contains(&member) => Ok(member),
+            (Some(Some(member)), members) if members.contains(&member) => Ok(member),
             (None, &[only]) => Ok(only),
             (_, members) => {
                 let names: Vec<_> = members.iter().map(|&own| self.name(own)).collect();

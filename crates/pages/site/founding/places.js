@@ -33,7 +33,7 @@ const extras = ({ kind, market, card }) => [
   kind === "village" && ofKind("market").length > 1
     && choice("Its market", "market", [["", "The nearest"], ...ofKind("market").map(({ name }) => [name, name])], market),
   kind === "relay" && h("details", {}, h("summary", {}, "Give it a key that was made elsewhere"),
-    field("Its card", { name: "card", value: card, class: "slip" }, "What “harrow keys relay” printed on it. If left empty, the founding makes a key here.")),
+    field("Its slip", { name: "card", value: card, class: "slip" }, "What “harrow keys relay” printed on it. If left empty, the founding makes a key here.")),
 ];
 
 export function places() {

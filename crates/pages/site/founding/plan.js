@@ -30,7 +30,7 @@ export function importer(what, hint, take) {
   const done = h("p.note.good", { role: "status" });
   async function submit({ file }) {
     done.textContent = "";
-    if (!file.size) throw new Error("file: choose the file first");
+    if (!file.size) throw new Error(file.name ? "file: that file is empty: choose another" : "file: choose the file first");
     done.textContent = await take(await post(`/v1/import/${what}`, file));
   }
   return h("details", {}, h("summary", {}, `Import ${what} from a file`),

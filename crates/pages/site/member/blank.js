@@ -21,7 +21,7 @@ const choice = (label, onclick) => h("button.plain", { onclick }, label);
 const back = () => choice("Start again", welcome);
 
 function chosen(name, file) {
-  if (!file.size) throw new Error(`${name}: choose the file first`);
+  if (!file.size) throw new Error(`${name}: ${file.name ? "that file is empty: choose another" : "choose the file first"}`);
   return file;
 }
 

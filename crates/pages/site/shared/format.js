@@ -9,6 +9,7 @@ export function money(hundredths) {
 
 /** Hundredths from what was typed, with a point or a comma. `name` is the input's. */
 export function readMoney(typed, name = "amount") {
+  if (/^\s*[-−]/.test(typed)) throw new Error(`${name}: amounts and limits are never negative: leave out the minus sign`);
   const [, units, cents = ""] = typed.replace(/\u202f/g, "").trim().match(/^(\d{0,13})(?:[.,](\d{0,2}))?$/) ?? [];
   if (!units && !cents) throw new Error(`${name}: write the amount in digits, with at most two after the point, like 12.50`);
   return Number(units + cents.padEnd(2, "0"));

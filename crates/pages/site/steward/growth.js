@@ -75,9 +75,9 @@ async function newRelayForm() {
   const km = (typed, name) => readNumber(typed[name], name, /^-?\d+(\.\d+)?$/, "3.2");
   const submit = (typed) => amend("add-relay", { name: typed.name.trim(), x_km: km(typed, "x_km"), y_km: km(typed, "y_km"), card: typed.card });
   const element = form(submit,
-    h("div.pair", {}, field("Kilometres east", { name: "x_km" }), field("Kilometres north", { name: "y_km" })),
+    h("div.pair", {}, field("East, km", { name: "x_km" }), field("North, km", { name: "y_km" })),
     field("Name", { name: "name" }),
-    field("The relay's card", { name: "card", ...SLIP }, "What “harrow keys relay” printed on it, beginning with “relay:”. Afterwards, give the relay the charter from the Log."),
+    field("The relay's slip", { name: "card", ...SLIP }, "What “harrow keys relay” printed on it, beginning with “relay:”. Afterwards, give the relay the charter from the Log."),
     h("button", {}, "Add the relay"));
   const map = steadyMap();
   function onGround(pin) {

@@ -111,7 +111,7 @@ export const replace = ({ relay }) => ({
   body: [
     h("p", {}, "For a relay that is dead or stolen. Its key stops counting, and a new one on the same roof takes its place. This cannot be undone."),
     form(({ card }) => amend("replace", { relay, card }),
-      field("The new relay's card", { name: "card", ...SLIP }, "It begins with “relay:”. Afterwards, give the new relay the charter from the Log."),
+      field("The new relay's slip", { name: "card", ...SLIP }, "It begins with “relay:”. Afterwards, give the new relay the charter from the Log."),
       h("button.danger", {}, "Replace this relay")),
   ],
 });

@@ -99,6 +99,9 @@ pub(super) fn home_named(charter: &Charter, name: &str) -> Result<SiteId, Proble
 
 async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
     let (Json(Room { home: name, count }), charter) = (form?, steward.0.charter());
+    if count == 0 {
+        return Err(Problem::invalid("count: make room for one member at least"));
+    }
     let home = home_named(&charter, &name)?;
     let ward = charter.ward_near(home).ok_or_else(|| problem(AmendmentError::Unknown.into()))?;
     steward.amend(Change::MakeRoom { home, ward, count }).await
