@@ -49,6 +49,7 @@ test("the limit warns and then refuses, and the statement is safe to open in a s
   await expect(ada.getByText("will probably be refused")).toBeVisible();
   await press(ada, "Pay 31.00");
   await expect(heading(ada, "Refused, not paid")).toBeVisible();
+  await expect(ada.getByText("Pay less, or ask the steward for a higher limit")).toBeVisible();
   await inspect(ada, "refused");
 
   await tab(ada, "Home");

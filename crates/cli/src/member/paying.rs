@@ -114,7 +114,7 @@ fn state(state: State) -> &'static str {
         State::Pending => "pending, not yet paid",
         State::Completed => "completed",
         State::Refused => {
-            "refused, since there was not that much left to spend, the key was frozen, or one of the two is leaving the exchange or has left"
+            "refused, since there was not that much left to spend, the key was frozen, or one of the two is leaving the exchange or has left: `harrow account` shows the first two, and the steward knows the last"
         }
         State::Released => "released",
         State::Lapsed => {

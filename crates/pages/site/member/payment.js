@@ -18,7 +18,7 @@ const WHY = {
 const VERDICTS = {
   pending: ["waiting", "Pending, not paid yet"],
   completed: ["good", "Paid", "They have confirmed it."],
-  refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved."],
+  refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
   released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
   lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
 };
@@ -39,6 +39,13 @@ function outlook(keyed_s) {
   return `${duration(waited)} so far. ${usual} Part of the network may be out of reach. The handset keeps trying, so do not pay again.`;
 }
 
+/** A refusal does not record its reason, so this names what would refuse the same payment now, if the account shows it. */
+function obstacle(amount) {
+  const { frozen, room } = me.account;
+  if (frozen) return FROZEN;
+  if (amount > room) return `That is more than the ${money(room)} that you have left to spend. No money has moved. Pay less, or ask the steward for a higher limit.`;
+}
+
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
   let isReleasing = false;
@@ -49,7 +56,7 @@ export function payment({ id }) {
   };
   const drawSign = ({ payee, amount, note, state, waiting, refund_of }) => {
     const [tone, heading, usual = WHY[waiting]] = VERDICTS[state];
-    const why = state === "refused" && me.account.frozen ? FROZEN : state === "released" && refund_of != null ? REFUND_RELEASED : usual;
+    const why = state === "refused" ? obstacle(amount) ?? usual : state === "released" && refund_of != null ? REFUND_RELEASED : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
   const drawChoices = ([mayRelease]) => [

@@ -104,6 +104,7 @@ export function form(submit, ...children) {
     } catch (error) {
       problem.textContent = sentence(error);
       element.elements[error.message.split(":")[0]]?.focus?.();
+      problem.scrollIntoView({ block: "nearest" });
     } finally {
       element.ariaBusy = null;
     }
