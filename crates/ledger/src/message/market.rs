@@ -51,7 +51,7 @@ pub struct Ticket {
 
 impl Ticket {
     pub fn of(batch: &Batch) -> Self {
-        Self { ward: batch.ward, stamp: batch.stamp, orders: batch.orders.len() as u8 }
+        Self { ward: batch.ward, stamp: batch.stamp, orders: batch.payments() as u8 }
     }
 }
 

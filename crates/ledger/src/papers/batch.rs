@@ -93,7 +93,12 @@ impl Batch {
     /// Whether it has so many payers that it must have been gathered at a market.
     pub fn is_from_market(&self) -> bool {
         const MARKET_PAYERS: usize = 6;
-        self.chains().count() >= MARKET_PAYERS
+        self.chains().filter(|chain| chain[0].payment().is_some()).count() >= MARKET_PAYERS
+    }
+
+    /// How many of its orders move money. Fences are no sign of trade.
+    pub fn payments(&self) -> usize {
+        self.orders.iter().filter_map(Order::payment).count()
     }
 
     /// This payer's order at this number, and its place.

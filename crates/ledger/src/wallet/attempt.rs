@@ -196,7 +196,9 @@ impl Purse {
         let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
         let waited =
             self.payments.first_in_line().map_or(Duration::ZERO, |(_, keyed)| turn.now.since(keyed.keyed_at));
-        self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited });
+        let shared_until = self.appointment.filter(|it| it.offer_at <= turn.now).map(|it| it.leaves_at);
+        let shared_until = shared_until.filter(|&at| turn.now < at && order.order.payment().is_none());
+        self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until });
     }
 
     /// The order is not tried again for as long as its clerk is seeing to it.

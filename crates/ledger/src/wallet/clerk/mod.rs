@@ -24,8 +24,14 @@ const RETRY_GATHERING: Duration = Duration::from_secs(10);
 const LAST_OFFER: Duration = Duration::from_secs(3);
 /// What a purse wants sent to its ward.
 pub enum Handover {
-    /// It goes with whoever is gathering, or else at once and alone.
-    Order { order: SignedOrder, is_alone: bool, is_first_try: bool, waited: Duration },
+    /// It goes with whoever is gathering, or with those who are to come until `shared_until`, or else at once and alone.
+    Order {
+        order: SignedOrder,
+        is_alone: bool,
+        is_first_try: bool,
+        waited: Duration,
+        shared_until: Option<Time>,
+    },
     /// A round after the first goes alone.
     Ballot(Submission),
 }
@@ -83,15 +89,15 @@ impl Clerk {
     }
 
     pub fn take(&mut self, turn: &mut Turn, handover: Handover, is_reluctant: bool, bustle: &mut Bustle) {
-        let (order, is_alone, is_first_try, waited) = match handover {
+        let (order, is_alone, is_first_try, waited, shared_until) = match handover {
             Handover::Ballot(submission) => return self.dispatch(turn, submission, Vec::new()),
-            Handover::Order { order, is_alone, is_first_try, waited } => {
-                (order, is_alone, is_first_try, waited)
+            Handover::Order { order, is_alone, is_first_try, waited, shared_until } => {
+                (order, is_alone, is_first_try, waited, shared_until)
             }
         };
         self.is_first_try = is_first_try;
         self.entrusted.retain(|entrusted| entrusted.payer != order.order.payer);
-        let with_others = (!is_first_try).then_some(turn.now + RETRY_GATHERING);
+        let with_others = (!is_first_try).then_some(turn.now + RETRY_GATHERING).max(shared_until);
         match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| !is_alone) {
             Some(leaves_at) => {
                 bustle.stop_listening(turn.now);

@@ -37,7 +37,7 @@ pub(super) struct Check {
     statements_at: Option<Time>,
 }
 
-fn is_idle(turn: &Turn) -> bool {
+pub(super) fn is_idle(turn: &Turn) -> bool {
     !turn.carrier.is_in_crowd() && turn.carrier.scarcity() < IDLE_SCARCITY_MAX
 }
 

@@ -16,6 +16,7 @@ mod checking;
 mod refunds;
 pub(super) mod restoring;
 mod settling;
+mod shared_fence;
 mod signing;
 mod telling;
 
@@ -29,6 +30,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::checking::Check;
+use self::shared_fence::Appointment;
 use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
@@ -103,6 +105,8 @@ pub struct Purse {
     check: Option<Check>,
     /// When to put up a fence, if there is cause for one.
     fence_at: Option<Time>,
+    /// The next chance to share one with the neighbours, until a marked order is settled.
+    pub(super) appointment: Option<Appointment>,
     fence_mark: u32,
     /// The place of the first payment keyed in since the start.
     first_fresh: usize,
@@ -156,6 +160,8 @@ impl Purse {
             is_unfenced: is_restart,
             check: (is_restart && !is_guest && !is_known_stale).then(|| Check::new(turn, ward, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
+            appointment: Appointment::first(turn, member)
+                .filter(|_| is_restart && !is_guest && !is_known_stale),
             fence_mark: turn.dice.random(),
             nudged_at: None,
             forgotten_before: refunds::load_forgotten_before(member, disk)?,
@@ -234,6 +240,7 @@ impl Purse {
         let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
         earliest([
             self.fence_at.filter(|_| is_free),
+            self.appointment.map(|it| it.offer_at).filter(|_| is_free),
             self.check.as_ref().map(Check::due),
             attempt,
             self.telling.due(),

@@ -25,7 +25,7 @@ impl Purse {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
             (deed, (!is_payment || keyed.must_mark || self.account.last_was_foreign).then_some(keyed.mark))
-        } else if self.fence_at.is_some_and(|at| at <= turn.now) {
+        } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn) {
             self.fence_mark = turn.dice.random();
             (Deed::Void(Reason::Fence), Some(self.fence_mark))
         } else if let Some(deed) = self.deed_to_heed(turn) {

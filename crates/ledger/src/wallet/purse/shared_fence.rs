@@ -1,0 +1,60 @@
+//! A fence that neighbours share one batch for, while the relays are idle. `journal/shared-fences.md` has the trials.
+//!
+//! Until a marked order has been settled since the start, every order is marked, which more than doubles its length.
+//! Most handsets are switched off now and then, so that would halve what a market's first batches can hold.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::MemberId;
+use rand::Rng;
+
+use super::Purse;
+use super::checking::is_idle;
+use crate::turn::Turn;
+
+/// Each spot has one appointment in this long. The spots' appointments are spread over it.
+const PERIOD: Duration = Duration::from_secs(1200);
+/// The batch leaves this long after the appointment. Fences are offered in the first part of that, and the rest allows
+/// for clocks that differ.
+const GATHERING: Duration = Duration::from_secs(60);
+const OFFERING: Duration = Duration::from_secs(45);
+/// A handset that has just started has by then earned the airtime to be a clerk.
+const FIRST_WAIT: Duration = Duration::from_secs(360);
+/// A ward with fewer members seldom fills a batch, so its marks cost nothing.
+const WARD_MEMBERS_MIN: usize = 100;
+
+#[derive(Clone, Copy)]
+pub(in crate::wallet) struct Appointment {
+    pub offer_at: Time,
+    pub leaves_at: Time,
+}
+
+impl Appointment {
+    /// `None` for a member whose marks would not slow any market.
+    pub(super) fn first(turn: &mut Turn, member: MemberId) -> Option<Self> {
+        let ward = turn.charter.ward(turn.charter.member(member).ward);
+        let is_worth_it = ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN;
+        is_worth_it.then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
+    }
+
+    /// Everyone who lives at one spot works out the same.
+    fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
+        let home = turn.charter.handset(turn.charter.member(member).handset).home;
+        // Multiples of the golden ratio put spots that are next to each other in the list far apart in time.
+        let phase = PERIOD.mul_f32(f32::from(home.0.wrapping_mul(40_503)) / 65_536.0);
+        let at =
+            Time::from_secs(((earliest - phase).as_secs() + 1).next_multiple_of(PERIOD.as_secs())) + phase;
+        Self { offer_at: at + OFFERING.mul_f32(turn.dice.random()), leaves_at: at + GATHERING }
+    }
+}
+
+impl Purse {
+    /// Says whether to sign a fence now. It is asked only when there is nothing else to sign.
+    pub(super) fn keeps_appointment(&mut self, turn: &mut Turn) -> bool {
+        let Some(appointment) = self.appointment.filter(|it| it.offer_at <= turn.now) else { return false };
+        let is_kept = turn.now < appointment.leaves_at && is_idle(turn);
+        if !is_kept {
+            self.appointment = Some(Appointment::after(turn, self.member, turn.now));
+        }
+        is_kept
+    }
+}
