@@ -56,11 +56,11 @@ pub fn purchase(payer: MemberId, payee: MemberId, hundredths: u64, paid_for: Pai
 
 /// Two villages too far apart to share witnesses.
 pub fn charter() -> Charter {
-    charter_with(0)
+    charter_with(0, false)
 }
 
 /// The `neighbours` are more members of Ann's ward. They are numbered after the vendor, and stay switched off.
-fn charter_with(neighbours: u32) -> Charter {
+fn charter_with(neighbours: u32, has_market: bool) -> Charter {
     let site = |index: usize| {
         let is_far = if index < RELAYS { index >= RELAYS / 2 } else { index > RELAYS };
         let links = (0..RELAYS + 2).map(|to| Link { to: SiteId::at(to), snr_db: 5.0, loss: 0.0 }).collect();
@@ -70,7 +70,7 @@ fn charter_with(neighbours: u32) -> Charter {
             village: format!("{x_km}"),
             x_km,
             y_km: 0.0,
-            is_market: false,
+            is_market: has_market && index == RELAYS + 1,
             links,
             market: None,
         }
@@ -179,8 +179,17 @@ impl Exchange {
     }
 
     pub fn with_neighbours(neighbours: u32) -> Self {
+        Self::under(charter_with(neighbours, false))
+    }
+
+    /// The same, with a market in the vendor's village.
+    pub fn with_market(neighbours: u32) -> Self {
+        Self::under(charter_with(neighbours, true))
+    }
+
+    fn under(charter: Charter) -> Self {
         let mut exchange = Self {
-            charter: charter_with(neighbours),
+            charter,
             now: Time::from_secs(1000),
             reserve: Duration::from_secs(10),
             market: None,

@@ -3,6 +3,7 @@
 use harrow_base::disk::{Disk, Writes};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::{Checksum, Message, Summary};
+use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::open_account;
 
@@ -159,4 +160,55 @@ fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
     exchange.heal();
     exchange.wait_s(2 * SUMMARIES_S);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Every batch that has been put to a ward.
+fn batches(exchange: &Exchange) -> Vec<&[Order]> {
+    let said = exchange.said.iter().filter(|(from, ..)| from.handset().is_some());
+    said.filter_map(|(.., message)| match message {
+        Message::Submit { submission } => Some(&submission.batch.orders[..]),
+        _ => None,
+    })
+    .collect()
+}
+
+#[test]
+fn neighbours_who_have_restarted_share_one_fence_and_then_pay_with_no_mark() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    [ANN, BEN, CAT, DAN]
+        .into_iter()
+        .for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(1800);
+    assert!(matches!(batches(&exchange)[..], [fences] if fences.len() == 4));
+
+    let request = exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(matches!(batches(&exchange)[1..], [[Order { seq: 1, mark: None, .. }]]));
+}
+
+#[test]
+fn a_fence_is_not_shared_at_a_market_and_the_order_is_marked_instead() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.market = Some(0.0);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(3600);
+    exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(300);
+    assert!(matches!(batches(&exchange)[..], [[Order { seq: 0, mark: Some(_), .. }]]));
+}
+
+#[test]
+fn an_old_backup_that_shares_a_fence_does_not_take_its_old_payment_for_a_new_one() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. }));
+    exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    [ANN, BEN].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(ANN), -20);
+
+    let request = exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    assert_eq!((exchange.outcome(request), exchange.balance(DAN)), (Some(Completed), 40));
 }
