@@ -71,9 +71,13 @@ pub enum Event {
 /// One node's share of the mesh.
 pub struct Mesh(Kind);
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a handset hears thousands of frames for each that concerns it"
+)]
 enum Kind {
     Relay(Box<Relay>),
-    Handset(Box<Handset>),
+    Handset(Handset),
 }
 
 impl Mesh {
@@ -82,11 +86,9 @@ impl Mesh {
         Self(match role {
             Role::Relay { id, secret } => Kind::Relay(Box::new(Relay::new(core, id, secret, start, now))),
             Role::Handset { id, secret, forwards } => {
-                Kind::Handset(Box::new(Handset::of_household(core, id, secret, forwards, start, now)))
+                Kind::Handset(Handset::of_household(core, id, secret, forwards, start, now))
             }
-            Role::Guest { member, secret } => {
-                Kind::Handset(Box::new(Handset::of_guest(core, member, secret, now)))
-            }
+            Role::Guest { member, secret } => Kind::Handset(Handset::of_guest(core, member, secret, now)),
         })
     }
 

@@ -13,7 +13,7 @@ use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
-use harrow_mesh::{Event, Port, Role};
+use harrow_mesh::{Event, Mesh, Port, Role};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
@@ -95,6 +95,11 @@ impl Handset {
     #[cfg(feature = "lying")]
     pub fn start_splitting(&mut self) {
         self.wallet.start_splitting();
+    }
+
+    /// The part that every frame goes to first. A driver of many handsets can fetch it from memory in advance.
+    pub fn mesh(&self) -> &Mesh {
+        &self.chassis.mesh
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

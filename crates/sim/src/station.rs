@@ -95,7 +95,7 @@ pub struct Station {
     pub waiting: VecDeque<Request>,
     /// When the machine wants waking.
     pub due: Option<Time>,
-    /// Its earliest entry among the simulation's alarms. Any others are stale.
+    /// Its entry among the simulation's alarms, which may be earlier.
     pub alarm: Option<Time>,
     /// How many times in a row it has asked to be woken at once.
     spins: u32,
