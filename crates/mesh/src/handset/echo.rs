@@ -5,7 +5,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Answer, Command, Frame, Purpose, SpreadingFactor, TURNAROUND, Tuning};
+use harrow_base::radio::{Answer, Command, Frame, Portion, Purpose, SpreadingFactor, TURNAROUND, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, Urgency};
 use rand::Rng;
@@ -123,7 +123,7 @@ impl Echoes {
             .pieces
             .first()
             .filter(|_| frame.body.echo == Some(echo))
-            .map_or(Purpose::Acks, |(_, piece)| piece.purpose());
+            .map_or(Purpose::HopAcks, |(_, piece)| piece.purpose());
         self.task = Some(Task {
             bytes: bytes.into(),
             purpose,
@@ -204,7 +204,8 @@ impl Echoes {
         }
         core.shares.spend(now, airtime, Duration::ZERO);
         core.await_answer();
-        let frame = Frame { tuning, bytes, purposes: [(task.purpose, 1)].into() };
+        let copy = Portion { purpose: task.purpose, bytes: 1, is_repeat: true, packet: None };
+        let frame = Frame { tuning, bytes, purposes: [copy].into() };
         // Two who shared a slot must not go on colliding.
         let lane = if task.is_own { task.lane } else { core.dice.random_range(0..task.channels.len()) };
         self.task = (copies_left > task.copies_spared).then_some(Task {

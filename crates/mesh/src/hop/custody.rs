@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::Purpose;
+use harrow_base::radio::{PacketName, Portion, Purpose};
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency, WardId};
 
@@ -59,6 +59,16 @@ pub struct Held {
 }
 
 impl Held {
+    /// For reports.
+    pub fn portion(&self, bytes: u16) -> Portion {
+        Portion {
+            purpose: if self.piece.is_word() { Purpose::Routing } else { self.purpose },
+            bytes,
+            is_repeat: self.sendings > 0,
+            packet: Some(PacketName { content: self.gist, serial: self.piece.serial }),
+        }
+    }
+
     pub fn new(now: Time, piece: Piece) -> Self {
         Self {
             gist: piece.gist(),

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Command, Frame, Purpose, TURNAROUND, Tuning};
+use harrow_base::radio::{Command, Frame, Portion, Purpose, TURNAROUND, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
@@ -97,13 +97,12 @@ impl Draft {
             if is_for_payment { airtime.mul_f32(slow_share.min(1.0)) } else { airtime },
         );
 
-        let purpose = |held: &Held| if held.sendings > 0 { Purpose::Retries } else { held.purpose };
         let mut purposes: Vec<_> =
-            self.taken.iter().map(|(_, held)| (purpose(held), weight(held) as u16)).collect();
+            self.taken.iter().map(|(_, held)| held.portion(weight(held) as u16)).collect();
         if !self.body.acks.is_empty() {
-            purposes.push((Purpose::Acks, 2 * self.body.acks.len() as u16));
+            purposes.push(Portion::overhead(Purpose::HopAcks, 2 * self.body.acks.len() as u16));
         } else if purposes.is_empty() {
-            purposes.push((Purpose::Upkeep, 1));
+            purposes.push(Portion::overhead(Purpose::Routing, 1));
         }
         let tuning = self.tuning;
         let scarcity = |who| {
