@@ -52,7 +52,9 @@ fn walk(valley: &mut Valley, node: usize, spot: SiteId) {
 fn crossings(valley: &Valley) -> usize {
     let frames = valley.frames.iter().filter(|(_, node, _)| (4..7).contains(node));
     let purposes = frames.flat_map(|(_, _, frame)| &frame.purposes);
-    purposes.filter(|&&(purpose, bytes)| purpose == Purpose::Texts && (40..60).contains(&bytes)).count()
+    purposes
+        .filter(|it| it.purpose == Purpose::Texts && !it.is_repeat && (40..60).contains(&it.bytes))
+        .count()
 }
 
 /// On how many of so many days the letter arrived without crossing. It must arrive on all.
@@ -111,7 +113,8 @@ fn a_second_traveller_leaves_out_what_the_first_has_brought_though_no_word_came_
         (5..7).for_each(|relay| valley.switch_off(relay));
         walk(&mut valley, WALKER, MARKET);
         walk(&mut valley, WALKER + 1, MARKET);
-        let is_text = |frame: &Frame| frame.purposes.iter().any(|&(purpose, _)| purpose == Purpose::Texts);
+        let is_text =
+            |frame: &Frame| frame.purposes.iter().any(|it| it.purpose == Purpose::Texts && !it.is_repeat);
         let sent = |node| valley.frames.iter().any(|(_, sender, frame)| *sender == node && is_text(frame));
         sent(WALKER) && !sent(WALKER + 1)
     };

@@ -37,7 +37,9 @@ fn speak(urgency: Urgency, answers: &[Answer], hours: u64) -> (usize, bool) {
                 (sensings, at_once) = (sensings + 1, at_once + 1);
                 assert!(at_once < 10, "it senses without a pause");
             }
-            Some(Command::Send(frame)) if frame.purposes[0].0 == Purpose::Texts => return (sensings, true),
+            Some(Command::Send(frame)) if frame.purposes[0].purpose == Purpose::Texts => {
+                return (sensings, true);
+            }
             Some(Command::Send(_)) => mesh.handle_answer(now, Answer::Sent),
             Some(Command::Listen(_)) => {}
             None => {

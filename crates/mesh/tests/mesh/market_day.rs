@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use harrow_base::radio::{Frame, Purpose};
+use harrow_base::radio::{Frame, Portion, Purpose};
 use harrow_charter::Urgency::{Payment, Text};
 use harrow_charter::{Address, Parcel};
 use harrow_mesh::{Atlas, Port};
@@ -61,7 +61,7 @@ fn trade(valley: &mut Valley, seconds: u64) {
 
 /// The frames of these senders that had something as long as the letter in them.
 fn letters(valley: &Valley, senders: Range<usize>) -> Vec<&Frame> {
-    let is_letter = |&(purpose, bytes): &(Purpose, u16)| purpose != Purpose::Orders && bytes == 46;
+    let is_letter = |it: &Portion| (it.is_repeat || it.purpose != Purpose::Orders) && it.bytes == 46;
     let frames = valley.frames.iter().filter(|(_, node, _)| senders.contains(node));
     frames.map(|(_, _, frame)| frame).filter(|frame| frame.purposes.iter().any(is_letter)).collect()
 }

@@ -206,7 +206,12 @@ impl Valley {
 
     /// What the nodes in `senders` have spent on frames with anything but upkeep in them.
     pub fn airtime(&self, senders: std::ops::Range<usize>) -> Duration {
-        let is_work = |frame: &Frame| frame.purposes.iter().any(|&(purpose, _)| purpose != Purpose::Upkeep);
+        let is_work = |frame: &Frame| {
+            frame
+                .purposes
+                .iter()
+                .any(|it| it.is_repeat || !matches!(it.purpose, Purpose::Upkeep | Purpose::Routing))
+        };
         let frames = self.frames.iter().filter(|(_, node, frame)| senders.contains(node) && is_work(frame));
         frames.map(|(_, _, frame)| frame.tuning.sf.time_on_air(frame.bytes.len())).sum()
     }

@@ -60,12 +60,12 @@ impl Bench {
             {
                 let seconds = frame.tuning.sf.time_on_air(frame.bytes.len()).as_secs_f64();
                 self.airtime[sender.index()] += seconds;
-                let name = match frame.purposes.first() {
+                let name = match frame.purposes.first().map(|it| (it.purpose, it.is_repeat)) {
                     _ if sender.index() >= self.scenario.charter.relays.len() => return,
+                    Some((Purpose::Retries, _) | (_, true)) => "retries",
                     Some((Purpose::Orders, _)) => "batches",
                     Some((Purpose::Certificates, _)) => "seals",
-                    Some((Purpose::Retries, _)) => "retries",
-                    Some((Purpose::Acks, _)) => "acks",
+                    Some((Purpose::Acks | Purpose::HopAcks, _)) => "acks",
                     _ => return,
                 };
                 let (frames, total) = self.uses.entry(name).or_default();
