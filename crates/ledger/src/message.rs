@@ -118,12 +118,12 @@ messages! {
 
     // Summaries, after a handset has started.
 
-    /// A handset to one of its witnesses.
-    50 AskSummary Upkeep { member: MemberId, nonce: Nonce }
+    /// A handset to one of its witnesses. It has neither started nor been paid for so many minutes. It is urgent if a payment waits.
+    50 AskSummary Upkeep { member: MemberId, nonce: Nonce, unchanged_min: u32, is_urgent: bool }
     /// That witness to the seat with the same number in another ward: what have you paid these members?
-    51 AskPaid Upkeep { ward: WardId, asker: WardId, nonce: Nonce, members: Vec<MemberId> }
-    /// The answer to `AskPaid`.
-    52 Paid Upkeep { ward: WardId, payer: WardId, nonce: Nonce, paid: Vec<Checksum> }
+    51 AskPaid Upkeep { ward: WardId, asker: WardId, nonce: Nonce, is_urgent: bool, members: Vec<MemberId> }
+    /// The answer to `AskPaid`: the totals that are not zero, of those members or of their whole ward.
+    52 Paid Upkeep { ward: WardId, payer: WardId, nonce: Nonce, is_whole: bool, paid: Vec<(MemberId, Checksum)> }
     /// The answer to `AskSummary`.
     53 Summary Upkeep { member: MemberId, nonce: Nonce, summary: Summary }
 

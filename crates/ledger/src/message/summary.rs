@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::Charter;
+use harrow_charter::{Charter, Urgency};
 
 use crate::papers::Wire;
 use crate::rules::Seq;
@@ -14,6 +14,13 @@ pub struct Summary {
     pub used: Seq,
     /// For each ward, all that it has paid the member or has voted to. `None` if that ward did not answer.
     pub paid: Vec<Option<Checksum>>,
+}
+
+impl Summary {
+    /// How the questions and answers that make a summary travel. It is urgent if a payment waits for it.
+    pub fn urgency(is_urgent: bool) -> Urgency {
+        if is_urgent { Urgency::Payment } else { Urgency::Errand }
+    }
 }
 
 /// Stands for a total, in one bit if that is zero and otherwise in three bytes.

@@ -158,7 +158,8 @@ impl Purse {
             secret,
             is_blank,
             is_unfenced: is_restart,
-            check: (is_restart && !is_guest && !is_known_stale).then(|| Check::new(turn, ward, credit_left)),
+            check: (is_restart && !is_guest && !is_known_stale)
+                .then(|| Check::new(turn, member, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
@@ -217,7 +218,6 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.review_hold(turn, bustle);
-        self.tend_check(turn);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
@@ -225,6 +225,7 @@ impl Purse {
         } else if self.account.signed.is_none() && self.hold.is_none() {
             self.sign_next(turn);
         }
+        self.tend_check(turn);
         self.release_if_curbed(turn);
         if self.hold.is_none() {
             self.tend_attempt(turn, bustle);
