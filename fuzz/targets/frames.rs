@@ -79,11 +79,13 @@ fn carry_out(node: &mut dyn Node, stage: &mut Stage) {
             None => return,
             Some(Output::Radio(Command::Send(frame))) => {
                 assert!(frame.bytes.len() <= stage.charter.band.max_frame_bytes, "a frame is too long");
-                let said = wire::open(&ATLAS, now, &frame.bytes)
-                    .or_else(|_| wire::open_copy(&ATLAS, now, &frame.bytes))
-                    .expect("a node's own frame is well formed");
-                let header = Header::new(said.speaker, now).emit(&ATLAS);
-                stage.note_said([header, said.body.emit(&ATLAS, said.speaker)].concat());
+                if !wire::is_about_time(&ATLAS, &frame.bytes) {
+                    let said = wire::open(&ATLAS, now, &frame.bytes)
+                        .or_else(|_| wire::open_copy(&ATLAS, now, &frame.bytes))
+                        .expect("a node's own frame is well formed");
+                    let header = Header::new(said.speaker, now).emit(&ATLAS);
+                    stage.note_said([header, said.body.emit(&ATLAS, said.speaker)].concat());
+                }
                 node.handle_answer(now, Answer::Sent);
             }
             Some(Output::Radio(Command::Sense(_))) => {

@@ -53,6 +53,14 @@ pub trait Carrier {
     fn spoke_in_room_at(&self) -> Time {
         Time::ZERO
     }
+    /// The time that the relays agree on, when this node's own clock has this reading.
+    fn date(&self, reading: Time) -> Time {
+        reading
+    }
+    /// Whether another relay has borne that out.
+    fn has_time(&self) -> bool {
+        true
+    }
     /// The airtime that this node could spend on payments at once.
     fn reserve(&self) -> Duration;
     /// An address by which any relay can answer a device that this one has just heard from.
@@ -62,6 +70,7 @@ pub trait Carrier {
 }
 
 pub struct Turn<'a> {
+    /// By this node's own clock, which timers run on. What is dated for others takes [`Self::date`].
     pub now: Time,
     pub charter: &'a Charter,
     pub verifier: &'a dyn Verifier,
@@ -74,6 +83,16 @@ impl Turn<'_> {
     pub(crate) fn send(&mut self, to: Address, urgency: Urgency, message: &Message) {
         let bytes = message.to_bytes(self.charter);
         self.effects.parcels.push(Parcel { to, urgency, purpose: message.purpose(), bytes });
+    }
+
+    /// The time by radio. It can jump either way, and a cheat can set it, so no rule of safety may rest on it.
+    pub fn date(&self) -> Time {
+        self.carrier.date(self.now)
+    }
+
+    /// What this node's own clock reads at a date. If the clock has begun again from zero since, that is zero.
+    pub(crate) fn reading_at(&self, date: Time) -> Time {
+        self.now + date.since(self.date()) - self.date().since(date)
     }
 
     pub fn writes(&mut self) -> &mut Writes {

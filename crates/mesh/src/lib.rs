@@ -10,6 +10,7 @@ extern crate alloc;
 pub mod airtime;
 mod atlas;
 mod channels;
+mod clock;
 mod crowds;
 mod handset;
 mod hop;
@@ -82,7 +83,7 @@ enum Kind {
 
 impl Mesh {
     pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, dice: Dice, now: Time) -> Self {
-        let core = Core::new(atlas, start, dice, now);
+        let core = Core::new(atlas, matches!(role, Role::Relay { .. }), start, dice, now);
         Self(match role {
             Role::Relay { id, secret } => Kind::Relay(Box::new(Relay::new(core, id, secret, start, now))),
             Role::Handset { id, secret, forwards } => {
@@ -233,6 +234,22 @@ impl Mesh {
             Kind::Relay(relay) => relay.locate(now, address).unwrap_or(address),
             Kind::Handset(_) => address,
         }
+    }
+
+    /// The time that the relays agree on, when this node's own clock has this reading.
+    pub fn date(&self, reading: Time) -> Time {
+        self.core().clock.date(reading)
+    }
+
+    /// Whether a relay, other than this node, has borne that out.
+    pub fn has_time(&self) -> bool {
+        self.core().clock.is_confirmed()
+    }
+
+    /// For fault tests: from now on, tell whoever asks a time that is so far ahead.
+    #[cfg(feature = "lying")]
+    pub fn lie_about_time(&mut self, seconds: i32) {
+        self.core_mut().time_lie_s = seconds;
     }
 
     /// The largest parcel that crosses the mesh in one frame.

@@ -65,6 +65,14 @@ impl Carrier for MeshAt<'_> {
         self.0.locate(self.1, device)
     }
 
+    fn date(&self, reading: Time) -> Time {
+        self.0.date(reading)
+    }
+
+    fn has_time(&self) -> bool {
+        self.0.has_time()
+    }
+
     fn piece_bytes(&self) -> usize {
         self.0.one_frame_bytes()
     }

@@ -58,6 +58,12 @@ impl Relay {
         self.witnesses.iter_mut().for_each(Witness::start_lying);
     }
 
+    /// For fault tests: from now on, tell whoever asks a time that is so far ahead.
+    #[cfg(feature = "lying")]
+    pub fn lie_about_time(&mut self, seconds: i32) {
+        self.chassis.mesh.lie_about_time(seconds);
+    }
+
     fn tell_witnesses(&mut self, now: Time, bytes: &[u8], tell: impl Fn(&mut Witness, &mut Turn, &Message)) {
         if self.witnesses.is_empty() {
             return;

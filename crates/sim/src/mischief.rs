@@ -41,6 +41,8 @@ pub enum Prank {
     Damage,
     /// From the node's next start, its clock is ahead by this many seconds more than usual.
     Skew(i32),
+    /// From now on the relay tells whoever asks a time that is ahead by this many seconds.
+    LieAboutTime(i32),
     /// The steward gives their desk the one of [`Mischief::tasks`] at this place.
     Task(usize),
     /// From its next start the node has the steward's present charter, and the keys that it lists.

@@ -86,6 +86,7 @@ pub struct Station {
     clock: NodeClock,
     /// More skew, from its next start.
     pub extra_skew_s: i32,
+    time_lie_s: i32,
     pub is_paused: bool,
     pub lies: bool,
     /// Only what has been synced. Whatever else the node meant to write goes with its machine.
@@ -119,6 +120,7 @@ impl Station {
             crystal,
             clock: crystal,
             extra_skew_s: 0,
+            time_lie_s: 0,
             is_paused: false,
             lies: false,
             disk: Disk::new(),
@@ -211,6 +213,7 @@ impl Station {
             start_from(&self.disk)
         });
         self.machine = Some(machine.expect("an empty disk has no damage"));
+        self.lie_about_time(self.time_lie_s);
         if mem::take(&mut self.lies) {
             self.start_lying();
         }
@@ -221,6 +224,13 @@ impl Station {
         self.lies = true;
         if let Some(Machine::Relay(relay)) = &mut self.machine {
             relay.start_lying();
+        }
+    }
+
+    pub fn lie_about_time(&mut self, seconds: i32) {
+        self.time_lie_s = seconds;
+        if let Some(Machine::Relay(relay)) = &mut self.machine {
+            relay.lie_about_time(seconds);
         }
     }
 

@@ -220,12 +220,9 @@ impl Purse {
         } else {
             rest_after(began.since(attempt.answered_at))
         };
-        let on_grid = (assurance.at + bustle.assurance_gap(turn, began).mul_f32(missed))
-            .max(began + rest)
-            .as_secs()
-            .next_multiple_of(grid_s)
-            + 1;
-        attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
+        let earliest = (assurance.at + bustle.assurance_gap(turn, began).mul_f32(missed)).max(began + rest);
+        let on_grid = turn.carrier.date(earliest).as_secs().next_multiple_of(grid_s) + 1;
+        attempt.due = turn.reading_at(Time::from_secs(on_grid)) + RETRY_SPREAD.mul_f32(turn.dice.random());
         attempt.questions = 0;
         attempt.is_entrusted |= assurance.is_hearsay && bustle.is_thronged(turn);
     }
@@ -233,8 +230,9 @@ impl Purse {
     /// A batch came back in which the member's order did not get five votes.
     pub(super) fn hear_refusal(&mut self, turn: &mut Turn, heard: &Heard, place: usize) {
         let Some(attempt) = &mut self.attempt else { return };
-        let is_current =
-            attempt.began.is_some_and(|began| began - STAMP_SLACK <= heard.certificate.batch.stamp.time());
+        let is_current = attempt.began.is_some_and(|began| {
+            turn.carrier.date(began) - STAMP_SLACK <= heard.certificate.batch.stamp.time()
+        });
         let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
         if !is_current || objections.is_empty() || !heard.is_genuine(turn) {
             return;
@@ -306,7 +304,7 @@ impl Purse {
     fn propose(&mut self, turn: &mut Turn) {
         let (Some(wish), Some(attempt)) = (self.wish(), &mut self.attempt) else { return };
         let Some(proposer) = &mut attempt.proposer else { return };
-        match proposer.step(&wish, Stamp::at(turn.now), &self.secret, turn.charter) {
+        match proposer.step(&wish, Stamp::at(turn.date()), &self.secret, turn.charter) {
             Step::Wait => {}
             Step::Reopen => attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries)),
             Step::Fetch(votes) => {

@@ -74,9 +74,10 @@ impl Bustle {
     }
 
     /// Says whether the batch is one that was not heard to leave or come back.
-    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
-        let is_news = now.since(ticket.stamp.time()) < NEWS_AGE_MAX
-            && self.lanes[ticket.ward.index()].hear_return(now, ticket);
+    pub fn hear_return(&mut self, turn: &Turn, ticket: Ticket) -> bool {
+        let (now, stamped_at) = (turn.now, turn.reading_at(ticket.stamp.time()));
+        let is_news = turn.date().since(ticket.stamp.time()) < NEWS_AGE_MAX
+            && self.lanes[ticket.ward.index()].hear_return(now, ticket, stamped_at);
         if is_news {
             self.count(now, ticket);
         }

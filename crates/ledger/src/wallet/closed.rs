@@ -15,7 +15,7 @@ impl Purse {
     /// The ward calls the open number settled, or is silent about it, and shows no certificate.
     pub(super) fn ask_if_closed(&mut self, turn: &mut Turn) {
         let known_until = self.account.last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
-        if known_until < Closing::latest_at(turn.now) {
+        if known_until < Closing::latest_at(turn.date()) {
             self.till.hurry(turn, self.ward);
         }
     }
@@ -23,7 +23,7 @@ impl Purse {
     /// Spares only what is too young to be in closed books, and will be known by its mark on the rest of the walk.
     pub(super) fn lapse_untraceable(&mut self, turn: &mut Turn) {
         let lapsed: Vec<_> = (self.payments.line())
-            .filter(|(_, keyed)| !keyed.must_mark || Closing::may_reach(keyed.keyed_at, turn.now))
+            .filter(|(_, keyed)| !keyed.must_mark || self.payments.may_be_closed(turn, keyed))
             .map(|(request, _)| request)
             .collect();
         lapsed.into_iter().for_each(|request| self.payments.move_to(turn, request, Stage::Lapsed));

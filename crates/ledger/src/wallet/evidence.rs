@@ -85,7 +85,7 @@ impl Evidence {
         if needed <= 0 {
             return true;
         }
-        self.forget_closed(Closing::latest_at(turn.now));
+        self.forget_closed(Closing::latest_at(turn.date()));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
         let (mut shown, mut records) = (self.shown.clone(), Vec::new());

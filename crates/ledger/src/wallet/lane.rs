@@ -30,8 +30,8 @@ pub struct Lane {
     pub last_left: Option<(Time, Stamp)>,
 
     answered_at: Option<Time>,
-    /// The latest stamp that has come back.
-    latest_back: Stamp,
+    /// When the latest batch that has come back was stamped.
+    latest_back: Time,
     /// When the first batch left that has had no answer after it, and how many have since.
     unanswered: Option<(Time, u32)>,
 }
@@ -60,8 +60,8 @@ impl Lane {
     }
 
     /// Says whether the batch is news.
-    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
-        self.latest_back = self.latest_back.max(ticket.stamp.min(Stamp::at(now)));
+    pub fn hear_return(&mut self, now: Time, ticket: Ticket, stamped_at: Time) -> bool {
+        self.latest_back = self.latest_back.max(stamped_at.min(now));
         let Some(away) = self.batches.iter_mut().find(|away| away.ticket == ticket) else {
             self.remember(Away { ticket, since: None, sent_at: now });
             (self.answered_at, self.unanswered) = (Some(now), None);
@@ -88,7 +88,7 @@ impl Lane {
 
     /// Whether a batch has come back that left well after this time.
     pub fn has_overtaken(&self, sent_at: Time) -> bool {
-        self.latest_back.time() > sent_at + SAID_AGAIN
+        self.latest_back > sent_at + SAID_AGAIN
     }
 
     pub fn left_at(&self) -> Option<Time> {

@@ -186,7 +186,7 @@ impl Wallet {
     }
 
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
-        let is_news = self.bustle.hear_return(turn.now, Ticket::of(&certificate.batch));
+        let is_news = self.bustle.hear_return(turn, Ticket::of(&certificate.batch));
         let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
         let hear =
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;

@@ -348,7 +348,7 @@ impl Room {
     }
 
     fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
-        let submission = Submission::unsigned(tray, Stamp::at(turn.now), turn.charter);
+        let submission = Submission::unsigned(tray, Stamp::at(turn.date()), turn.charter);
         let bytes =
             submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
         bytes + SPARE_BYTES > turn.carrier.piece_bytes()

@@ -52,7 +52,7 @@ impl Witness {
         if turn.now < self.closer.due {
             return;
         }
-        self.closer.due = next_try(turn.now, self.seat);
+        self.closer.due = turn.reading_at(next_try(turn.date(), self.seat));
         if let Some(closed) = self.draft_closing(turn)
             && self.books.count_dropped_by(&closed) >= DROPPED_MIN
             && turn.carrier.scarcity() < SCARCITY_MAX
@@ -64,8 +64,12 @@ impl Witness {
 
     /// What this witness would sign today, if anything.
     fn draft_closing(&self, turn: &Turn) -> Option<ClosedBooks> {
-        let until = Closing::latest_at(turn.now);
-        if !self.is_awake() || until <= self.books.closed_until().unwrap_or_default() {
+        let until = Closing::latest_at(turn.date());
+        // One that signed under a false date could sign no other until that day came.
+        if !self.is_awake()
+            || !turn.carrier.has_time()
+            || until <= self.books.closed_until().unwrap_or_default()
+        {
             return None;
         }
         let totals = self.books.totals_until(until, turn.charter);

@@ -81,7 +81,7 @@ impl Witness {
         let (trip, signatures) =
             (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.by_seat.len()));
         let Reference([a, b, c]) = Paper::Opening(opening).reference();
-        let window = (turn.now.as_secs() / DUPLICATE_WINDOW.as_secs()).to_le_bytes();
+        let window = (turn.date().as_secs() / DUPLICATE_WINDOW.as_secs()).to_le_bytes();
         if self.trips.is_ahead(
             turn.now,
             Reference([a ^ window[0], b ^ window[1], c ^ window[2]]),

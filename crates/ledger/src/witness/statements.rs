@@ -100,7 +100,7 @@ impl Witness {
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
         // Errands that were asked an hour apart can leave their queue together. They count as one lap.
         let spell = if turn.is_backlogged() { BACKLOG_SPELL } else { ERRAND_SPELL };
-        let spell = (turn.now.as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
+        let spell = (turn.date().as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
         let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
         if self.trips.is_ahead(turn.now, Reference([a, b, c]), trip, signatures) {
             self.pass_statement(turn, statement, errand);

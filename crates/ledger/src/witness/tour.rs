@@ -86,7 +86,7 @@ impl Witness {
         let is_wanted = |key: &&RecordKey| {
             keys.len() == orders.len()
                 || keys.iter().filter(|other| other == key).count() > 1
-                || turn.now.since(key.stamp.time()) > STALE_ORDER
+                || turn.date().since(key.stamp.time()) > STALE_ORDER
         };
         let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
         // At a market, payers can have their certificates from the stalls.
@@ -167,7 +167,8 @@ impl Witness {
             return;
         }
         let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
-        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.now)) else {
+        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.date()))
+        else {
             return self.do_without_batch(turn, guest);
         };
         if self.hold(turn, &submission, &mut guest) {

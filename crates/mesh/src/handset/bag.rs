@@ -88,7 +88,7 @@ impl Handset {
             self.day.homecoming_heard = Some(now);
         }
         self.ways.insert(made, (now, manifest.scarcity));
-        let left = word.as_of.map_or(Time::ZERO, |at| at.time(now)) - NOTICING;
+        let left = word.as_of.map_or(Time::ZERO, |at| at.time(&self.core.clock, now)) - NOTICING;
         self.bag.0.retain_mut(|kept| {
             kept.travellers += u8::from(kept.journey == made && kept.heard < left);
             let is_listed = kept.journey == made && manifest.marks.contains(&Mark::of(kept.gist));

@@ -6,6 +6,7 @@ use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Duration, Time};
 
 use super::Handset;
+use crate::clock::Clock;
 use crate::hop::Held;
 use crate::route::Route;
 use crate::wire::{End, Header, Hop, TICK};
@@ -22,29 +23,34 @@ const TURN_MS: u64 = 2000;
 /// How many frames the crowd's time is a mean of.
 const CLOCK_FRAMES: u16 = 256;
 /// A clock that is further out than this is broken, or lies.
-const SKEW_MAX_S: f32 = 5.0;
+const SKEW_MAX_S: f64 = 5.0;
 
 /// Clocks differ by longer than a corner is open. But all in a square hear the same frames, so they agree on the mean of
 /// their stamps.
 #[derive(Default)]
 pub struct CrowdClock {
-    ahead_s: f32,
+    /// Ahead of this node's own clock.
+    ahead_s: f64,
     frames: u16,
 }
 
 impl CrowdClock {
-    pub fn hear(&mut self, now: Time, header: Header, heard: Heard) {
+    pub fn hear(&mut self, clock: &Clock, now: Time, header: Header, heard: Heard) {
         let began = now - heard.tuning.sf.time_on_air(heard.bytes.len());
-        let ahead_s = header.ticks(now) as f64 * TICK.as_secs_f64() - began.as_secs_f64();
-        self.frames = (self.frames + 1).min(CLOCK_FRAMES);
-        self.ahead_s +=
-            ((ahead_s as f32).clamp(-SKEW_MAX_S, SKEW_MAX_S) - self.ahead_s) / f32::from(self.frames);
+        let lead_s = clock.date(now).as_secs_f64() - now.as_secs_f64();
+        let near_date = |ahead_s: f64| ahead_s.clamp(lead_s - SKEW_MAX_S, lead_s + SKEW_MAX_S);
+        let ahead_s = header.ticks(clock.date(now)) as f64 * TICK.as_secs_f64() - began.as_secs_f64();
+        // The mean begins again when the date has been set.
+        self.frames =
+            if near_date(self.ahead_s) == self.ahead_s { (self.frames + 1).min(CLOCK_FRAMES) } else { 1 };
+        self.ahead_s += (near_date(ahead_s) - self.ahead_s) / f64::from(self.frames);
     }
 
     /// When the corner with this turn opened, if it is open, and otherwise when it will.
     fn opening(&self, now: Time, turn: u16) -> Time {
         let period_ms = PERIOD.as_millis() as u64;
-        let phase_ms = u64::from(turn) * TURN_MS + ((SKEW_MAX_S + self.ahead_s) * 1000.0) as u64;
+        let phase_ms =
+            u64::from(turn) * TURN_MS + ((self.ahead_s * 1000.0) as i64).rem_euclid(period_ms as i64) as u64;
         let opened = now - Duration::from_millis((now.as_micros() / 1000 + phase_ms) % period_ms);
         if now.since(opened) < OPEN { opened } else { opened + PERIOD }
     }

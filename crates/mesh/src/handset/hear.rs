@@ -38,7 +38,7 @@ impl Handset {
             let was_in_crowd = self.was_in_crowd(now);
             self.access.heard_market(now);
             if heard.tuning.channel == COMMON {
-                self.clock.hear(now, header, heard);
+                self.clock.hear(&self.core.clock, now, header, heard);
             }
             if !was_in_crowd && self.was_in_crowd(now) {
                 self.core.wake_at(now);
@@ -58,8 +58,10 @@ impl Handset {
                 return false;
             }
         }
-        let Ok(frame) = wire::open(atlas, now, heard.bytes) else { return false };
-        if frame.speaker.who() == Who::Pocket(self.pocket()) {
+        let Some(frame) = self.core.open(now, self.locator.place().spot, heard) else {
+            return matches!(header.speaker, Speaker::Relay { .. });
+        };
+        if frame.speaker.who() == Who::Pocket(self.pocket()) || frame.copies_left.is_some() {
             return false;
         }
         let is_news = self.note_speaker(now, heard, &frame) | self.note_acks(now, heard, &frame);
@@ -88,7 +90,8 @@ impl Handset {
         }
         let (echo, listening) = (Echo::of_acks(spot), self.locator.place().sf);
         let body = Body { listening, echo: Some(echo), acks: frame.body.acks.clone(), ..Body::default() };
-        let (bytes, _) = wire::seal(&self.core.atlas, now, self.speaker(Hint::NONE), &body);
+        let (bytes, _) =
+            wire::seal(&self.core.atlas, self.core.clock.date(now), self.speaker(Hint::NONE), &body);
         self.echoes.stand(&self.core, now, id, frame, echo, &bytes)
     }
 

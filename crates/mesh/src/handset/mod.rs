@@ -224,7 +224,7 @@ impl Handset {
                 return;
             }
             let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
-            word.as_of = Some(Moment::of(now));
+            word.as_of = Some(Moment::of(&self.core.clock, now));
             self.core.custody.waiting.retain(|held| held.piece.to != word.to || held.is_for_earshot);
             let mut held = Held::new(now, word);
             if self.core.custody.waiting.iter().any(roll::is_call) {

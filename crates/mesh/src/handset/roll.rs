@@ -58,7 +58,7 @@ pub fn is_call(held: &Held) -> bool {
 impl Handset {
     pub(super) fn call_roll(&mut self, now: Time, entries: Vec<Entry>) {
         if !entries.is_empty() {
-            self.say_roll(now, now, Some(Moment::of(now)), &entries);
+            self.say_roll(now, now, Some(Moment::of(&self.core.clock, now)), &entries);
         }
         entries.into_iter().for_each(|entry| self.roll.note(entry, now + CALLING));
     }

@@ -49,6 +49,8 @@ impl Handset {
             .map(|owed| owed.due)
             .chain([self.answer_due])
             .chain(corner)
+            .chain(self.core.clock.next_question().map(|(due, _)| due))
+            .chain(self.core.clock.awaited(now).map(|(.., until)| until))
             .filter(|&due| due > now);
         if let Some(next) =
             timers.chain(self.core.custody.next_change(now)).chain(self.locator.next_change(now)).min()
@@ -59,6 +61,9 @@ impl Handset {
     }
 
     fn wanted_tuning(&self, now: Time) -> Tuning {
+        if let Some((_, sf, _)) = self.core.clock.awaited(now) {
+            return Tuning { channel: COMMON, sf };
+        }
         let is_outside = self.locator.awaits_answer(now) || self.is_visiting && self.waits_to_speak_in_room();
         match (self.ack_tuning, self.room) {
             (Some(tuning), _) if self.core.custody.awaits_prompt_ack() => tuning,
@@ -97,8 +102,18 @@ impl Handset {
             || self.echoes.is_busy()
             || self.core.custody.awaits_prompt_ack()
             || self.locator.awaits_answer(now)
+            || self.core.clock.awaited(now).is_some()
         {
             return None;
+        }
+        let question = self.core.clock.next_question().filter(|&(due, _)| due <= now);
+        if let Some(tuning) = question.map(|(_, sf)| Tuning { channel: COMMON, sf })
+            && self.core.can_speak_of_time(now, tuning)
+        {
+            if clear != Some(tuning) {
+                return self.access.sense(&mut self.core, now, tuning, Rank::Rest);
+            }
+            return Some(self.core.ask_time(now, self.speaker(Hint::NONE), tuning));
         }
         if let Some(sf) = self.locator.hail_due(now) {
             let mut draft = self.empty_draft(Tuning { channel: COMMON, sf }, Hint::NONE);
@@ -110,6 +125,7 @@ impl Handset {
                 if clear != Some(draft.tuning) {
                     return self.access.sense(&mut self.core, now, draft.tuning, Rank::Rest);
                 }
+                self.core.clock.suspect(now);
                 self.locator.hailed(&mut self.core, now, sf);
                 return Some(draft.send(&mut self.core, now).0);
             }
@@ -290,7 +306,8 @@ impl Handset {
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
         });
-        let ticks = Header::new(draft.speaker, now).ticks(now);
+        let date = self.core.clock.date(now);
+        let ticks = Header::new(draft.speaker, date).ticks(date);
         for (proof, relay) in draft.body.proofs.iter_mut().zip(route.hop.relays()) {
             *proof = self.proofs.make(
                 relay,

@@ -23,7 +23,7 @@ pub struct Draft {
     pub body: Body,
     /// It is sent for the sake of a payment's ack.
     pub is_prompt: bool,
-    /// The time to stamp it with, if that is not the present.
+    /// The reading whose date it is stamped with, if that is not the present.
     pub stamp: Option<Time>,
     /// In the order of the body's pieces.
     taken: Vec<(Route, Held)>,
@@ -78,13 +78,14 @@ impl Draft {
         fits
     }
 
-    pub fn receipt(&self, atlas: &Atlas, now: Time) -> Receipt {
-        wire::seal(atlas, self.stamp.unwrap_or(now), self.speaker, &self.body).1
+    pub fn receipt(&self, core: &Core, now: Time) -> Receipt {
+        wire::seal(&core.atlas, core.clock.date(self.stamp.unwrap_or(now)), self.speaker, &self.body).1
     }
 
     /// Seals the frame, pays for it and starts waiting for its acks.
     pub fn send(self, core: &mut Core, now: Time) -> (Command, Receipt) {
-        let (bytes, receipt) = wire::seal(&core.atlas, self.stamp.unwrap_or(now), self.speaker, &self.body);
+        let (bytes, receipt) =
+            wire::seal(&core.atlas, core.clock.date(self.stamp.unwrap_or(now)), self.speaker, &self.body);
         let airtime = core.atlas.charter().band.time_on_air(self.tuning.sf, bytes.len());
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);

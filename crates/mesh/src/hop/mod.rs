@@ -1,6 +1,7 @@
 //! One hop: what a relay and a handset both do to keep a piece until the next radio has it.
 
 mod custody;
+mod dating;
 mod draft;
 mod parking;
 pub mod patience;
@@ -22,6 +23,7 @@ use rand::Rng;
 use seen::Seen;
 
 use crate::airtime::Shares;
+use crate::clock::Clock;
 use crate::route::Neighbours;
 use crate::wire::{self, End, Piece};
 use crate::{Atlas, Event, Port};
@@ -34,6 +36,10 @@ pub struct Core {
     pub dice: Dice,
     pub shares: Shares,
     pub neighbours: Neighbours,
+    pub clock: Clock,
+    /// What is added to the date in its answers.
+    #[cfg(feature = "lying")]
+    pub time_lie_s: i32,
     pub custody: Custody,
     pub seen: Seen,
     pub events: VecDeque<Event>,
@@ -45,12 +51,15 @@ pub struct Core {
 }
 
 impl Core {
-    pub fn new(atlas: Arc<Atlas>, start: Start, dice: Dice, now: Time) -> Self {
+    pub fn new(atlas: Arc<Atlas>, is_relay: bool, start: Start, dice: Dice, now: Time) -> Self {
         Self {
             shares: Shares::new(&atlas.charter().band, start, now),
             atlas,
             dice,
             neighbours: Neighbours::default(),
+            clock: Clock::new(is_relay, start, now),
+            #[cfg(feature = "lying")]
+            time_lie_s: 0,
             custody: Custody::default(),
             seen: Seen::default(),
             events: VecDeque::new(),

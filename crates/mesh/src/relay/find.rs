@@ -33,7 +33,7 @@ impl Relay {
     pub(super) fn learn_from(&mut self, now: Time, piece: &Piece) {
         let End::Pocket(pocket, place) = piece.from else { return };
         let as_of = match (piece.to, piece.as_of, piece.urgency) {
-            (End::Around(_), Some(moment), _) => moment.time(now),
+            (End::Around(_), Some(moment), _) => moment.time(&self.core.clock, now),
             (_, _, Urgency::Payment) => now - PAYMENT_AGE,
             (_, _, Urgency::Text) if self.whereabouts.has_left(pocket, place.spot) => now - LATE_TEXT_AGE,
             (_, _, Urgency::Text) => now - TEXT_AGE,
@@ -88,7 +88,7 @@ impl Relay {
             return;
         }
         let believed = match held.piece.as_of {
-            Some(moment) => moment.time(now),
+            Some(moment) => moment.time(&self.core.clock, now),
             None if held.pocket_misses >= 2 => Time::ZERO,
             None if held.piece.urgency == Urgency::Payment && matches!(held.piece.from, End::Relay(_)) => {
                 held.since - PAYMENT_AGE
@@ -97,10 +97,10 @@ impl Relay {
             None if self.whereabouts.has_left(pocket, place.spot) => Time::ZERO,
             None => held.since - TEXT_AGE * 3,
         };
-        if known != place && Moment::of(as_of).time(now) > believed {
+        if known != place && Moment::of(&self.core.clock, as_of).time(&self.core.clock, now) > believed {
             // The commonest turn, from home to market, can do without a date, since the next must have one.
             let is_first = held.piece.as_of.is_none() && held.piece.to.home(&self.core.atlas) == Some(place);
-            turn(held, End::Pocket(pocket, known), as_of);
+            turn(held, End::Pocket(pocket, known), Moment::of(&self.core.clock, as_of));
             held.piece.as_of.take_if(|_| is_first);
         }
     }
@@ -143,19 +143,19 @@ impl Relay {
                 held.piece.as_of.is_none() && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
             if place.spot != home.spot {
                 // Home is where word of its next move will go.
-                turn(held, End::Pocket(pocket, home), now - TEXT_AGE / 4);
+                turn(held, End::Pocket(pocket, home), Moment::of(&self.core.clock, now - TEXT_AGE / 4));
             } else if let (true, Some(market)) = (is_stranger && !is_market_day, market) {
                 // Word of its move may have been lost on the way, or when this relay restarted.
-                turn(held, End::Pocket(pocket, market), now - TEXT_AGE * 6);
+                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - TEXT_AGE * 6));
             }
         }
         true
     }
 }
 
-fn turn(held: &mut Held, to: End, as_of: Time) {
+fn turn(held: &mut Held, to: End, as_of: Moment) {
     held.piece.to = to;
-    held.piece.as_of = Some(Moment::of(as_of));
+    held.piece.as_of = Some(as_of);
     held.piece.avoid.clear();
     held.piece.is_handed_out = false;
     held.pocket_misses = 0;

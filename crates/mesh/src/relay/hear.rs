@@ -11,15 +11,15 @@ use super::acks::Owed;
 use super::fairness::Standing;
 use crate::channels::COMMON;
 use crate::hop::{Flight, Held, patience};
-use crate::wire::{self, End, Hop, Opened, Piece, Receipt, Speaker, Who};
+use crate::wire::{End, Hop, Opened, Piece, Receipt, Speaker, Who};
 use crate::{Event, Port};
 
 impl Relay {
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        let atlas = &self.core.atlas;
-        let opened =
-            wire::open(atlas, now, heard.bytes).or_else(|_| wire::open_copy(atlas, now, heard.bytes));
-        let Ok(mut frame) = opened else { return false };
+        let Some(mut frame) = self.core.open(now, self.id.into(), heard) else {
+            self.hear_time_question(now, heard);
+            return true;
+        };
         let is_named = |(hop, _): &(Hop, Piece)| self.place_in(*hop).is_some() || matches!(hop, Hop::Any(_));
         let is_tracked = frame.body.echo.is_some() || frame.body.pieces.iter().any(is_named);
         let is_fresh = !is_tracked || self.core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY);

@@ -17,6 +17,7 @@ mod posers;
 mod rivals;
 mod speak;
 mod spent;
+mod time;
 mod trail;
 mod tuning;
 mod twins;
@@ -36,6 +37,7 @@ use self::express::Express;
 use self::fairness::Fairness;
 use self::posers::Posers;
 use self::spent::Spent;
+use self::time::TimeAnswers;
 use self::tuning::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
@@ -78,6 +80,7 @@ pub struct Relay {
     claims: Claims,
     ears: Ears,
     beacons: Beacons,
+    time_answers: TimeAnswers,
     crowd: Crowd,
     spent: Spent,
     din: DinMeter,
@@ -102,6 +105,7 @@ impl Relay {
             claims: Claims::default(),
             ears: Ears::default(),
             beacons: Beacons::new(&mut core, id, start, now),
+            time_answers: TimeAnswers::default(),
             crowd: Crowd::default(),
             spent: Spent::default(),
             din: DinMeter::default(),

@@ -13,7 +13,7 @@ use harrow_charter::RelayId;
 use harrow_charter::keys::Secret;
 
 use super::fairness::{Share, Standing};
-use crate::hop::{Draft, Proofs, digest};
+use crate::hop::{Core, Draft, Proofs, digest};
 use crate::wire::{Body, End, Header, Opened, Piece, Speaker, TICK, Wariness};
 use crate::{Atlas, Port};
 
@@ -92,11 +92,13 @@ impl Posers {
     }
 
     /// Chooses the stamp of a frame that is full, and writes its codes.
-    pub fn vouch(&mut self, atlas: &Atlas, now: Time, draft: &mut Draft) {
+    pub fn vouch(&mut self, core: &Core, now: Time, draft: &mut Draft) {
+        let atlas = &*core.atlas;
         let (first, digest) = (now.max(self.next_stamp), digest(&draft.body.pieces));
         let wary = self.wary_hearers(atlas, now, &draft.body);
         let mut code = |stamp, hearer| {
-            let ticks = Header::new(draft.speaker, stamp).ticks(stamp);
+            let date = core.clock.date(stamp);
+            let ticks = Header::new(draft.speaker, date).ticks(date);
             self.proofs.make(hearer, &atlas.charter().relay(hearer).key, ticks, digest)
         };
         let is_lawful = |&stamp: &Time| {

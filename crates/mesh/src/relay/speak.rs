@@ -33,7 +33,8 @@ impl Relay {
     pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
         self.handle_timeout(now);
         self.acks.forget_stale(now);
-        let command = self.draft(now).map(|draft| self.send_draft(now, draft));
+        let command =
+            self.draft(now).map(|draft| self.send_draft(now, draft)).or_else(|| self.speak_of_time(now));
         let acks = self.acks.pressing().map(|owed| owed.due);
         let timers = acks
             .chain(self.beacons.next().map(|(due, _)| due))
@@ -274,8 +275,8 @@ impl Relay {
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
         self.tell_of_outage(now, &mut draft);
         for _ in 0..STAMPS_MAX {
-            self.posers.vouch(&self.core.atlas, now, &mut draft);
-            if self.receipts.is_new(draft.receipt(&self.core.atlas, now)) {
+            self.posers.vouch(&self.core, now, &mut draft);
+            if self.receipts.is_new(draft.receipt(&self.core, now)) {
                 break;
             }
         }

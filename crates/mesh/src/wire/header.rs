@@ -12,8 +12,9 @@ use crate::airtime::Scarcity;
 
 /// Frames are stamped in this unit. No frame is as short, so no two of one radio share a stamp.
 pub const TICK: Duration = Duration::from_micros(31_250);
-/// A stamp is read as the nearest tick that fits it, so clocks may be a minute apart.
+/// A stamp is read as the nearest tick that fits it, so dates may be a minute apart.
 const STAMP_BITS: u32 = 12;
+pub const STAMP_CYCLE: Duration = TICK.saturating_mul(1 << STAMP_BITS);
 const HINT_BITS: u32 = 7;
 
 /// A radio, by name.
@@ -82,7 +83,7 @@ impl Header {
         Self { speaker, stamp: (ticks(now) % (1 << STAMP_BITS)) as u16 }
     }
 
-    /// The speaker's clock, in ticks. For a frame that is replayed late this is wrong, and the seal fails.
+    /// The speaker's date, in ticks. For a frame that is replayed late this is wrong, and the seal fails.
     pub fn ticks(self, now: Time) -> u64 {
         let earliest = ticks(now).saturating_sub(1 << (STAMP_BITS - 1));
         earliest + u64::from(self.stamp).wrapping_sub(earliest) % (1 << STAMP_BITS)

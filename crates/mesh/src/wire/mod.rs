@@ -9,6 +9,7 @@ mod manifest;
 mod outage;
 mod piece;
 mod seal;
+mod time;
 
 pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;
@@ -16,12 +17,13 @@ pub use end::{End, Place, Pocket};
 pub use entry::Entry;
 use harrow_base::bits::{Malformed, width};
 use harrow_charter::{Charter, HandsetId, SiteId};
-pub use header::{Header, Hint, Speaker, TICK, Who};
+pub use header::{Header, Hint, STAMP_CYCLE, Speaker, TICK, Who};
 pub use manifest::{Manifest, Mark};
 pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, Part, Piece};
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};
+pub use time::{is_about_time, open_time_answer, open_time_question, seal_time_answer, seal_time_question};
 
 use crate::Atlas;
 

@@ -9,6 +9,7 @@ use harrow_charter::signature::Signature;
 use harrow_charter::{Parcel, RelayId, Urgency};
 
 use super::End;
+use crate::clock::Clock;
 use crate::{Atlas, Port};
 
 /// How many dead relays a piece can be told to go round.
@@ -27,15 +28,17 @@ impl Moment {
     const BITS: u32 = 13;
     const UNIT_S: u64 = 16;
 
-    pub fn of(time: Time) -> Self {
-        Self((time.as_secs() / Self::UNIT_S % (1 << Self::BITS)) as u16)
+    /// From a reading of this node's own clock.
+    pub(crate) fn of(clock: &Clock, reading: Time) -> Self {
+        Self((clock.date(reading).as_secs() / Self::UNIT_S % (1 << Self::BITS)) as u16)
     }
 
-    pub fn time(self, now: Time) -> Time {
-        // The other clock may be a little ahead.
-        let latest = now.as_secs() / Self::UNIT_S + 4;
+    /// By this node's own clock.
+    pub(crate) fn time(self, clock: &Clock, now: Time) -> Time {
+        // The other node's date may be a little ahead.
+        let latest = clock.date(now).as_secs() / Self::UNIT_S + 4;
         let age = latest.wrapping_sub(self.0.into()) % (1 << Self::BITS);
-        Time::from_secs(latest.saturating_sub(age) * Self::UNIT_S)
+        clock.reading(Time::from_secs(latest.saturating_sub(age) * Self::UNIT_S))
     }
 }
 

@@ -1,12 +1,11 @@
-//! AES-CCM under the network key, with a four-byte tag.
+//! Every frame is authenticated and encrypted under the network key, in the SIV composition of keyed BLAKE3: the tag
+//! of the plain frame selects the keystream. So there is no nonce, and a date that comes round again reveals nothing.
 //!
-//! The nonce is the speaker's name and clock. It needs no counter on disk, so a restore cannot repeat it.
+//! The tag also covers the speaker's whole date, which the hearer rebuilds from the stamp. That is what a replay fails.
 
 use alloc::vec::Vec;
 
-use aes::Aes128;
-use ccm::aead::{AeadInPlace, KeyInit};
-use ccm::consts::{U4, U13};
+use blake3::Hasher;
 use harrow_base::Time;
 use harrow_base::bits::Malformed;
 
@@ -15,12 +14,37 @@ use crate::Atlas;
 
 pub const TAG_BYTES: usize = 4;
 
-pub struct NetworkKey(ccm::Ccm<Aes128, U4, U13>);
+pub struct NetworkKey {
+    tagging: [u8; 32],
+    hiding: [u8; 32],
+}
 
 impl NetworkKey {
     pub fn new(network_key: &[u8; 32]) -> Self {
-        let key = blake3::derive_key("harrow 2027 frame key", network_key);
-        Self(ccm::Ccm::new(key[..16].into()))
+        Self {
+            tagging: blake3::derive_key("harrow 2027 frame tag", network_key),
+            hiding: blake3::derive_key("harrow 2027 frame keystream", network_key),
+        }
+    }
+
+    fn tag(&self, ticks: u64, header: &[u8], plain: &[u8]) -> [u8; TAG_BYTES] {
+        let hash = Hasher::new_keyed(&self.tagging)
+            .update(&ticks.to_le_bytes())
+            .update(header)
+            .update(plain)
+            .finalize();
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    fn apply_keystream(&self, ticks: u64, header: &[u8], tag: [u8; TAG_BYTES], body: &mut [u8]) {
+        let keystream = &mut [0; 256][..body.len()];
+        Hasher::new_keyed(&self.hiding)
+            .update(&ticks.to_le_bytes())
+            .update(header)
+            .update(&tag)
+            .finalize_xof()
+            .fill(keystream);
+        body.iter_mut().zip(keystream).for_each(|(byte, key)| *byte ^= *key);
     }
 }
 
@@ -42,54 +66,54 @@ impl Opened {
 }
 
 /// The frame's bytes, and the receipt by which it will be acknowledged.
-pub fn seal(atlas: &Atlas, now: Time, speaker: Speaker, body: &Body) -> (Vec<u8>, Receipt) {
-    let header = Header::new(speaker, now);
+pub fn seal(atlas: &Atlas, date: Time, speaker: Speaker, body: &Body) -> (Vec<u8>, Receipt) {
+    let header = Header::new(speaker, date);
+    let bytes = seal_bytes(atlas, header, header.ticks(date), &body.emit(atlas, speaker));
+    let receipt = Receipt::of(*bytes.last_chunk().expect("it ends in a tag"));
+    (bytes, receipt)
+}
+
+pub(super) fn seal_bytes(atlas: &Atlas, header: Header, ticks: u64, plain: &[u8]) -> Vec<u8> {
     let mut bytes = header.emit(atlas);
-    let mut hidden = body.emit(atlas, speaker);
-    let nonce = nonce(speaker, header.ticks(now));
-    let tag = atlas.key.0.encrypt_in_place_detached(&nonce.into(), &bytes, &mut hidden);
-    let tag = tag.expect("a frame is far shorter than CCM's limit");
-    bytes.extend(hidden);
+    let (header_bytes, tag) = (bytes.len(), atlas.key.tag(ticks, &bytes, plain));
+    bytes.extend(plain);
+    let (header, body) = bytes.split_at_mut(header_bytes);
+    atlas.key.apply_keystream(ticks, header, tag, body);
     bytes.extend(tag);
-    (bytes, Receipt::of(tag.into()))
+    bytes
 }
 
 /// Opens a copy that an echo made.
-pub fn open_copy(atlas: &Atlas, now: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
+pub fn open_copy(atlas: &Atlas, date: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
     let (&left, bytes) = bytes.split_last().ok_or(Malformed)?;
-    let frame = open(atlas, now, bytes)?;
+    let frame = open(atlas, date, bytes)?;
     let is_asked_for = frame.body.echo.is_some_and(|echo| left < echo.copies);
     is_asked_for.then_some(Opened { copies_left: Some(left), ..frame }).ok_or(Malformed)
 }
 
-pub fn open(atlas: &Atlas, now: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
-    let (bytes, &tag) = bytes.split_last_chunk::<TAG_BYTES>().ok_or(Malformed)?;
-    let (header, header_bytes) = Header::parse(atlas, bytes)?;
-    let (clear, hidden) = bytes.split_at(header_bytes);
+pub fn open(atlas: &Atlas, date: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
     let mut buffer = [0; 255];
-    let plain = buffer.get_mut(..hidden.len()).ok_or(Malformed)?;
-    plain.copy_from_slice(hidden);
-    let (speaker, ticks) = (header.speaker, header.ticks(now));
-    let nonce = nonce(speaker, ticks);
-    atlas.key.0.decrypt_in_place_detached(&nonce.into(), clear, plain, &tag.into()).map_err(|_| Malformed)?;
+    let (header, plain) = open_bytes(atlas, bytes, |header| header.ticks(date), &mut buffer)?;
     Ok(Opened {
-        speaker,
-        ticks,
-        receipt: Receipt::of(tag),
-        body: Body::parse(atlas, speaker, plain)?,
+        speaker: header.speaker,
+        ticks: header.ticks(date),
+        receipt: Receipt::of(*bytes.last_chunk().ok_or(Malformed)?),
+        body: Body::parse(atlas, header.speaker, plain)?,
         copies_left: None,
     })
 }
 
-fn nonce(speaker: Speaker, ticks: u64) -> [u8; 13] {
-    let (kind, id, number) = match speaker {
-        Speaker::Relay { id, .. } => (0, id.0.into(), 0),
-        Speaker::Handset { id, .. } => (1, id.0, 0),
-        Speaker::Guest { member, number, .. } => (2, member.0, number),
-    };
-    let mut nonce = [kind; 13];
-    nonce[1..5].copy_from_slice(&id.to_le_bytes());
-    nonce[5..7].copy_from_slice(&number.to_le_bytes());
-    nonce[7..].copy_from_slice(&ticks.to_le_bytes()[..6]);
-    nonce
+pub(super) fn open_bytes<'a>(
+    atlas: &Atlas,
+    bytes: &[u8],
+    ticks: impl FnOnce(Header) -> u64,
+    buffer: &'a mut [u8; 255],
+) -> Result<(Header, &'a [u8]), Malformed> {
+    let (bytes, &tag) = bytes.split_last_chunk::<TAG_BYTES>().ok_or(Malformed)?;
+    let (header, header_bytes) = Header::parse(atlas, bytes)?;
+    let ((clear, hidden), ticks) = (bytes.split_at(header_bytes), ticks(header));
+    let plain = buffer.get_mut(..hidden.len()).ok_or(Malformed)?;
+    plain.copy_from_slice(hidden);
+    atlas.key.apply_keystream(ticks, clear, tag, plain);
+    if atlas.key.tag(ticks, clear, plain) == tag { Ok((header, plain)) } else { Err(Malformed) }
 }

@@ -1,4 +1,5 @@
 mod by_hand;
+mod clock;
 mod duty;
 mod echo;
 mod faults;

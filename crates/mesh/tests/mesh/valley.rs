@@ -3,6 +3,7 @@
 //! Eight relays stand in a row. Each hears the next well and the next but one faintly. There is a
 //! village at each end and a market in the middle.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use harrow_air::{Kind, Medium, RadioId};
@@ -104,6 +105,8 @@ pub struct Valley {
     pub frames: Vec<(Time, usize, Frame)>,
     pub atlas: Arc<Atlas>,
     nodes: Vec<Option<Mesh>>,
+    /// How far ahead each node's own clock is.
+    clock_errors_s: BTreeMap<usize, i64>,
     dice: Dice,
 }
 
@@ -115,8 +118,16 @@ impl Valley {
     pub fn of(atlas: Arc<Atlas>, seed: u64) -> Self {
         let medium = Medium::new(&atlas.charter().survey, atlas.charter().band, seed);
         let (now, dice) = (Time::from_secs(86_400), Dice::seed_from_u64(seed));
-        let mut valley =
-            Self { now, medium, events: Vec::new(), frames: Vec::new(), atlas, nodes: Vec::new(), dice };
+        let mut valley = Self {
+            now,
+            medium,
+            events: Vec::new(),
+            frames: Vec::new(),
+            atlas,
+            nodes: Vec::new(),
+            clock_errors_s: BTreeMap::new(),
+            dice,
+        };
         let relays = (0..RELAYS).map(|id| (Kind::Relay, SiteId::at(id)));
         let handsets: Vec<_> =
             valley.atlas.charter().handsets.iter().map(|it| (Kind::Handset, it.home)).collect();
@@ -139,12 +150,25 @@ impl Valley {
     pub fn start(&mut self, node: usize, role: Role, start: Start) {
         self.medium.switch_on(self.now, radio(node));
         let dice = Dice::from_rng(&mut self.dice);
-        self.nodes[node] = Some(Mesh::new(self.atlas.clone(), role, start, dice, self.now));
+        self.nodes[node] =
+            Some(Mesh::new(self.atlas.clone(), role, start, dice, self.shifted(node, self.now, 1)));
         self.serve(node);
     }
 
     pub fn switch_on(&mut self, node: usize) {
         self.start(node, role(node), Start::Restart);
+    }
+
+    pub fn restart_with_clock_error(&mut self, node: usize, seconds: i64) {
+        self.switch_off(node);
+        self.clock_errors_s.insert(node, seconds);
+        self.switch_on(node);
+    }
+
+    /// From the true time to a node's own clock, or with a `sign` of -1 back.
+    fn shifted(&self, node: usize, time: Time, sign: i64) -> Time {
+        let error_s = self.clock_errors_s.get(&node).copied().unwrap_or(0);
+        Time::from_micros(time.as_micros().saturating_add_signed(sign * error_s * 1_000_000))
     }
 
     pub fn switch_off(&mut self, node: usize) {
@@ -158,7 +182,8 @@ impl Valley {
 
     /// Lets `act` at a node's mesh, and carries out what follows.
     pub fn with<T>(&mut self, node: usize, act: impl FnOnce(&mut Mesh, Time) -> T) -> Option<T> {
-        let outcome = act(self.nodes[node].as_mut()?, self.now);
+        let reading = self.shifted(node, self.now, 1);
+        let outcome = act(self.nodes[node].as_mut()?, reading);
         self.serve(node);
         Some(outcome)
     }
@@ -172,11 +197,9 @@ impl Valley {
     pub fn run(&mut self, seconds: u64) {
         let end = self.now + Duration::from_secs(seconds);
         loop {
-            let wakes = self
-                .nodes
-                .iter()
-                .enumerate()
-                .filter_map(|(node, mesh)| Some((mesh.as_ref()?.poll_timeout()?, node)));
+            let wakes = self.nodes.iter().enumerate().filter_map(|(node, mesh)| {
+                Some((self.shifted(node, mesh.as_ref()?.poll_timeout()?, -1), node))
+            });
             let (wake, node) = wakes.min().unwrap_or((end, 0));
             if let Some((at, event)) = self.medium.poll(wake.min(end).max(self.now)) {
                 self.now = self.now.max(at);
@@ -235,11 +258,12 @@ impl Valley {
 
     /// Every story also checks that the medium never has to refuse a command.
     fn serve(&mut self, node: usize) {
+        let reading = self.shifted(node, self.now, 1);
         let Some(mesh) = &mut self.nodes[node] else { return };
         while let Some(event) = mesh.poll_event() {
             self.events.push((self.now, node, event));
         }
-        while let Some(command) = mesh.poll_radio(self.now) {
+        while let Some(command) = mesh.poll_radio(reading) {
             self.medium
                 .handle_command(self.now, radio(node), command)
                 .expect("the medium takes every command");

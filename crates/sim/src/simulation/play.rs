@@ -68,6 +68,7 @@ impl<W: Watcher> Simulation<'_, W> {
                 self.switch_on(id, Start::Restart);
             }
             Prank::Damage => station.damage_disk(),
+            Prank::LieAboutTime(seconds) => station.lie_about_time(seconds),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
             Prank::Task(task) => self.play_task(id, task),
             Prank::Refit => self.refit(id),

@@ -29,7 +29,7 @@ impl Clerk {
         if orders.iter().flat_map(SignedOrder::chain).count() > Batch::ORDERS_MAX {
             let half = orders.split_off(orders.len() / 2);
             [orders, half].into_iter().for_each(|orders| self.dispatch_orders(turn, orders));
-        } else if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.now), turn.charter) {
+        } else if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.date()), turn.charter) {
             self.dispatch(turn, submission, orders);
         }
     }

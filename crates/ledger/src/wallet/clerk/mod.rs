@@ -15,7 +15,7 @@ use self::sent::Sent;
 use super::bustle::Bustle;
 use super::room::{Entrusted, Room};
 use crate::message::Message;
-use crate::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
+use crate::papers::{Certificate, Record, SignedOrder, Submission};
 use crate::turn::{Turn, earliest};
 
 /// Even on a quiet day, those who try again wait this long for each other, so that they can share a batch.
@@ -141,7 +141,7 @@ impl Clerk {
                 }
             }
             Message::Departed { ticket, .. } => {
-                return self.hear_of_queue(turn.now, from, Some(ticket.stamp));
+                return self.hear_of_queue(turn.now, from, Some(turn.reading_at(ticket.stamp.time())));
             }
             Message::Delayed { .. } => return self.hear_of_queue(turn.now, from, None),
             Message::Missed { payer, seq } => {
@@ -167,9 +167,9 @@ impl Clerk {
     }
 
     /// Batches leave oldest first. So while older ones are leaving, a clerk need not say that its own still waits.
-    fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Stamp>) -> bool {
+    fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Time>) -> bool {
         for entrusted in &mut self.entrusted {
-            let is_behind = departed.is_some_and(|stamp| stamp <= Stamp::at(entrusted.closes_at));
+            let is_behind = departed.is_some_and(|stamped_at| stamped_at <= entrusted.closes_at);
             if entrusted.clerk == clerk {
                 entrusted.closes_at = entrusted.closes_at.min(now);
                 entrusted.has_left |= departed.is_some();

@@ -125,7 +125,8 @@ impl Sent {
             self.tell_of_delay(turn, bustle);
         }
         (self.assured_at, self.is_word_owed) = (now, false);
-        self.assure_at = Some(now + bustle.assurance_gap(turn, self.submission.batch.stamp.time()));
+        self.assure_at =
+            Some(now + bustle.assurance_gap(turn, turn.reading_at(self.submission.batch.stamp.time())));
         true
     }
 
@@ -152,7 +153,7 @@ impl Sent {
         if bustle.has_just_left(turn) && self.is_shared() {
             false
         } else if self.is_shared() && bustle.is_thronged(turn) {
-            turn.now.since(self.submission.batch.stamp.time()) < MARKET_LIFE
+            turn.date().since(self.submission.batch.stamp.time()) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
         }
