@@ -1,0 +1,83 @@
+# The journal
+
+Each file records one decision: the problem, the options with their figures, what failed, and what was chosen. A file is true as of
+the commits that it names. [The documents](../docs/architecture.md) say what is true today, and [the README](../README.md#figures) has today's figures.
+
+**Figures from before [restarts.md](restarts.md) are too good.** Until then the simulator started every node with a full budget of airtime and
+nothing to check, which no real node has. Such figures still compare one option with another.
+
+## Money and safety
+
+| file | the decision | does it stand? |
+|---|---|---|
+| [unlocking.md](unlocking.md) | A split number is settled in a later round, by a rule that is model-checked | Yes |
+| [dead-witnesses.md](dead-witnesses.md) | A half-done payment can be finished or released with witnesses dead for good | Yes |
+| [credits.md](credits.md) | What other wards have paid is shown only when a payment needs it | Yes. Its proof after every start gave way to the next row |
+| [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | Yes |
+| [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Yes |
+| [catching-up.md](catching-up.md) | A restarted witness compares logs by a sketch | Yes |
+| [ten-years.md](ten-years.md) | Wards close their books, so that no log grows for ever | Yes |
+| [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |
+| [sale-links.md](sale-links.md) | A payer tells the payee directly which sale an order is for | Yes. Sending links in lists was taken out |
+
+## A market's payments
+
+| file | the decision | does it stand? |
+|---|---|---|
+| [gathering.md](gathering.md) | Each batch has a clerk, who is one of its payers | Yes |
+| [line.md](line.md) | Batches wait on handsets, in a line that nobody keeps | Yes |
+| [tours.md](tours.md) | A batch is called out once, and only the sum of votes goes round | Yes |
+| [square.md](square.md) | Receipts are read out in the rooms, and a question is answered for many | Yes |
+| [overload.md](overload.md) | The batch interval follows spare airtime, and excess trade waits unsigned | Yes. It does not carry every valley |
+| [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
+| [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
+| [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
+| [growth.md](growth.md) | Four valleys end to end | A measurement. Payments between markets are still slow |
+
+## The mesh and texts
+
+| file | the decision | does it stand? |
+|---|---|---|
+| [duty-budget.md](duty-budget.md) | The duty cycle is kept without a disk | Yes |
+| [routing.md](routing.md) | Pieces go downhill by the survey, the cheapest way at the prices heard | Yes |
+| [porters.md](porters.md) | Handsets that take custody of a piece and forward it | No. They were built and taken out |
+| [echo.md](echo.md) | Handsets repeat a relay's frame, and nobody acks them | Yes |
+| [finding-a-handset.md](finding-a-handset.md) | A handset tells its home when it moves, and nobody searches | Yes, except while a large market trades |
+| [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | Yes. The aim for texts is not met |
+| [texts.md](texts.md) | Texts arrive once and in order through restores | Yes |
+| [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
+| [posers.md](posers.md) | A member who poses as a relay is found out by its stamps | Yes |
+| [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
+
+## The second design
+
+No node runs it. Its network is kept in `crates/network`, and its payments in the history.
+
+| file | what it has |
+|---|---|
+| [second-payments.md](second-payments.md) | Why it collapses on market day, what was tried, and which commit to go on from |
+| [second-network.md](second-network.md) | Custody, routing by price, and crowds as routers |
+
+## Members, the steward and real machines
+
+| file | the decision | does it stand? |
+|---|---|---|
+| [pages.md](pages.md) | The pages are plain modules over the public API | Yes. Pairing sales by amount gave way to sale links |
+| [pairing.md](pairing.md) | A phone is the handset's screen | Yes |
+| [founding.md](founding.md) | An exchange is founded from a map, and members join by codes | Yes |
+| [steward.md](steward.md), [growing-the-exchange.md](growing-the-exchange.md) | The charter is amended while nodes lag | Yes |
+| [planning.md](planning.md) | A flow model says where one more relay helps | Yes |
+| [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
+| [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |
+| [packages.md](packages.md) | Debian packages, and a format number in each database | Yes |
+
+## Checks
+
+| file | what it has |
+|---|---|
+| [simulator.md](simulator.md) | The medium, the simulator's speed, and the swarm |
+| [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
+| [review.md](review.md) | The code as an attacker reads it, and what was left unmended |
+| [independent-check.md](independent-check.md) | The promises, checked by someone who wrote none of the system |
+| [power-cuts.md](power-cuts.md) | Real power cuts on several machines |
+| [first-working.md](first-working.md) | The first version that worked. Its figures are history |
