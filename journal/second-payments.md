@@ -89,8 +89,8 @@ added the story that shows it. Without it a chain cannot grow in flight. That co
 
 ## The second attempt
 
-It began from `88853c8`, which puts the second design back in service, and ended at `SECOND_TIP`. Both are in main's history and not in its tree. To go on,
-branch from `SECOND_TIP` and merge main into it by hand. Lines there that end in `// PROBE`, the `probe.rs` files and the calls to `knob` are instruments, to be taken out
+It began from `88853c8`, which puts the second design back in service, and ended at `a7aa3e5`. Both are in main's history and not in its tree. To go on,
+branch from `a7aa3e5` and merge main into it by hand. Lines there that end in `// PROBE`, the `probe.rs` files and the calls to `knob` are instruments, to be taken out
 before it is switched on. Its texts, restarts, clock and measured links have journal files of their own.
 
 The figures below are single runs of the reference valley. Unless a row says otherwise they have no texts and a warm start, and so flatter the design.

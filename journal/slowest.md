@@ -57,3 +57,16 @@ The ranges overlap, and this valley, with a large ward at its far end, gained le
 A rush brings 1,900 payments in about three minutes, and the line lets out some eleven a second. Faster, the echoes' channels fill and more is lost than gained.
 So its last payers wait a minute before their batch leaves, and a far ward's round trip is then 50 s. Any second mishap takes them past two minutes: a crowded room,
 an earlier payment of their own still in flight, a lost batch. The usual payment waits for its batch to fill, and that cannot be shortened without spending the reserve that the rush needs.
+
+## Two frames to a batch, tried at last
+
+A clerk was allowed to fill two frames, up to 61 orders, with nothing else changed. Real starts with shared fences, stopped at 10:00, one run each. The figure is the payments still unpaid then.
+
+| | one frame | always two | two only once the relays are short |
+|---|---|---|---|
+| `--shape mouth` | 570 | 361 | 1,619 |
+| `market-day-double` | 5,688 | 7,393 | |
+| `market-day`, and its p99 to then | 6, and 358 s | 19, and 516 s | |
+
+It was not kept. The tours fell by a ninth, and every call, repair and showing of evidence grew by a sixth or more. More copies of each call's echo were tried too, by
+weighing a seat that misses it as five frames and not one and a half. Seats then asked for 469 batches in two hours where they had asked for 498, and the waits were no shorter: the seats that miss a call are out of any one crowd's range.

@@ -11,14 +11,15 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use harrow_base::radio::{Band, SpreadingFactor};
-use harrow_charter::{Charter, HandsetId, RelayId, SiteId};
+use harrow_charter::{Charter, HandsetId, RelayId, SiteId, estimate_snr_db};
 
 use crate::link::hop::{Hop, Radios};
 use crate::params::{EXPEDITED_DELAY_PRICE, REPORTED_RELAYS};
 use crate::wire::{self, FrameKey};
 
-/// What a link that the survey did not find counts as.
+/// What a link that the survey did not find counts as. A long one counts as less: the map's estimate, and this margin for hills.
 const UNHEARD_DB: f32 = -24.0;
+const HILLS_DB: f32 = 4.0;
 /// Handsets at two spots this well linked hear nearly all that the others say.
 const EARSHOT_DB: f32 = 2.0;
 /// The share of a spot's residents that are taken to be at home and listening.
@@ -38,10 +39,16 @@ const DISTANCE_PER_KM: f32 = 0.06;
 pub struct Atlas {
     charter: Arc<Charter>,
     sites: Vec<Site>,
+    /// With one for each market.
+    spots: Vec<SiteId>,
     /// The surveyed SNR of each link, by sender and then receiver.
     snr_db: Vec<f32>,
     /// What it costs an idle network to get from each site to each, by goal and then start.
     distances: Vec<f32>,
+    /// For each site, what a second of its airtime is worth while it is idle.
+    idle_prices: Vec<f32>,
+    /// For each site, infinity if routes may pass through it, and otherwise zero.
+    first_bounds: Vec<f32>,
     /// For each handset, its place among the residents of its spot.
     ranks: Vec<u32>,
     pub(crate) key: FrameKey,
@@ -60,6 +67,8 @@ struct Site {
     /// The relays that this site's load reports cover.
     reported: Vec<RelayId>,
     nearest_market: Option<SiteId>,
+    /// A market's: the SNR from each site at the best placed of its spots. Empty for any other site.
+    best_snrs_db: Vec<f32>,
 }
 
 impl Atlas {
@@ -67,8 +76,11 @@ impl Atlas {
         let count = charter.survey.sites.len();
         let mut atlas = Self {
             sites: (0..count).map(|it| Site { merged: vec![SiteId::at(it)], ..Site::default() }).collect(),
+            spots: Vec::new(),
             snr_db: vec![UNHEARD_DB; count * count],
             distances: Vec::new(),
+            idle_prices: Vec::new(),
+            first_bounds: Vec::new(),
             ranks: Vec::new(),
             key: FrameKey::new(&charter.network_key),
             payload_bytes_max: wire::payload_bytes_max(&charter),
@@ -78,6 +90,8 @@ impl Atlas {
         for spots in &markets {
             spots.iter().for_each(|spot| atlas.sites[spot.index()].merged = spots.clone());
         }
+        atlas.spots =
+            (charter.relays.len()..count).map(SiteId::at).filter(|&it| atlas.merged(it) == it).collect();
         for handset in &charter.handsets {
             let home = atlas.merged(handset.home);
             let residents = &mut atlas.sites[home.index()].residents;
@@ -88,6 +102,10 @@ impl Atlas {
         for (&from, &to) in sites.iter().flat_map(|from| sites.iter().map(move |to| (from, to))) {
             let (sum, pairs) = atlas.pair_snrs(from, to).fold((0.0, 0.0), |(sum, n), db| (sum + db, n + 1.0));
             atlas.snr_db[from.index() * count + to.index()] = sum / pairs;
+        }
+        for &spot in markets.iter().flatten() {
+            let best = |from| atlas.pair_snrs(SiteId::at(from), spot).fold(f32::MIN, f32::max);
+            atlas.sites[spot.index()].best_snrs_db = (0..count).map(best).collect();
         }
         for &site in &sites {
             let hop = |&from: &SiteId| Some((from, atlas.hop(from, site, 0.0, SpreadingFactor::Sf7)?));
@@ -107,12 +125,16 @@ impl Atlas {
             entry.is_transit = is_transit;
             (entry.hops_in, entry.reported, entry.nearest_market) = (hops_in, reported, nearest_market);
         }
+        let all = (0..count).map(SiteId::at);
+        atlas.idle_prices =
+            all.clone().map(|it| atlas.radios(it, SpreadingFactor::Sf7).idle_price()).collect();
+        atlas.first_bounds = all.map(|it| if atlas.is_transit(it) { f32::INFINITY } else { 0.0 }).collect();
         atlas.distances = (0..count).flat_map(|goal| atlas.distances_to(SiteId::at(goal))).collect();
         atlas
     }
 
     fn distances_to(&self, goal: SiteId) -> Vec<f32> {
-        let price = |site| self.radios(site, SpreadingFactor::Sf7).idle_price();
+        let price = |site: SiteId| self.idle_prices[site.index()];
         let mut distances = vec![f32::MAX; self.sites.len()];
         distances[goal.index()] = 0.0;
         let mut frontier = BinaryHeap::from([Reverse((0, goal))]);
@@ -141,6 +163,25 @@ impl Atlas {
         goals.iter().map(distance).fold(f32::MAX, f32::min)
     }
 
+    /// [`Self::rank_for`] of every site.
+    pub(crate) fn ranks_for(&self, goals: &[SiteId]) -> Vec<f32> {
+        let mut ranks = vec![f32::MAX; self.sites.len()];
+        for goal in goals {
+            let distances = &self.distances[goal.index() * self.sites.len()..];
+            ranks.iter_mut().zip(distances).for_each(|(rank, distance)| *rank = rank.min(*distance));
+        }
+        ranks
+    }
+
+    pub(crate) fn idle_prices(&self) -> &[f32] {
+        &self.idle_prices
+    }
+
+    /// What a search for a route starts from: the cost that a way from each site has to beat.
+    pub(crate) fn first_bounds(&self) -> &[f32] {
+        &self.first_bounds
+    }
+
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
     }
@@ -159,7 +200,7 @@ impl Atlas {
     }
 
     pub(crate) fn spots(&self) -> impl Iterator<Item = SiteId> {
-        (self.charter.relays.len()..self.sites.len()).map(SiteId::at).filter(|&it| self.merged(it) == it)
+        self.spots.iter().copied()
     }
 
     pub(crate) fn merged(&self, site: SiteId) -> SiteId {
@@ -205,9 +246,14 @@ impl Atlas {
         self.snr_db[from.index() * self.sites.len() + to.index()]
     }
 
+    /// The SNR at every spot, in the order of their numbers. It means nothing for those that are merged into another.
+    pub(crate) fn snrs_at_spots_db(&self, from: SiteId) -> &[f32] {
+        &self.snr_db[from.index() * self.sites.len()..][self.charter.relays.len()..self.sites.len()]
+    }
+
     /// The relay that hears a spot best. It is the home agent while nobody is at home there.
     pub(crate) fn home_relay(&self, spot: SiteId) -> Option<SiteId> {
-        let relays = self.charter.relays_in_service().map(SiteId::from).filter(|_| !self.is_market(spot));
+        let relays = self.charter.relays_in_service().map(SiteId::from);
         relays.max_by(|&one, &other| self.snr_db(spot, one).total_cmp(&self.snr_db(spot, other)))
     }
 
@@ -224,16 +270,20 @@ impl Atlas {
 
     /// The SNR at the best placed of those who listen at `to`.
     pub(crate) fn best_snr_db(&self, from: SiteId, to: SiteId) -> f32 {
-        if self.is_market(to) {
-            self.pair_snrs(from, to).fold(UNHEARD_DB, f32::max)
-        } else {
-            self.snr_db(from, to)
-        }
+        self.sites[to.index()]
+            .best_snrs_db
+            .get(from.index())
+            .copied()
+            .unwrap_or_else(|| self.snr_db(from, to))
     }
 
     fn pair_snrs(&self, from: SiteId, to: SiteId) -> impl Iterator<Item = f32> {
         let (from, to) = (&self.sites[from.index()].merged, &self.sites[to.index()].merged);
-        let snr_db = |from, to| self.charter.survey.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db);
+        let snr_db = |from, to| {
+            let roofs = usize::from(self.is_relay(from)) + usize::from(self.is_relay(to));
+            let unheard_db = || UNHEARD_DB.min(estimate_snr_db(self.km(from, to).into(), roofs) + HILLS_DB);
+            self.charter.survey.link(from, to).map_or_else(unheard_db, |link| link.snr_db)
+        };
         from.iter().flat_map(move |&from| to.iter().map(move |&to| snr_db(from, to)))
     }
 

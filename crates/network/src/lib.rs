@@ -11,10 +11,14 @@
 extern crate alloc;
 
 mod atlas;
+mod carry;
 mod clock;
 mod draft;
 mod fragments;
+mod health;
 mod link;
+mod location;
+mod measure;
 mod next_hop;
 mod params;
 mod queue;
@@ -34,9 +38,11 @@ pub use atlas::Atlas;
 use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::parcel::{Address, Channel, Class, Congestion, Key, Parcel, Path};
-use harrow_charter::{HandsetId, MemberId, RelayId, SiteId};
+use harrow_charter::{HandsetId, MemberId, RelayId, SiteId, WardId};
+pub use health::Trouble;
 use rand::Rng;
 
+use crate::carry::Spares;
 use crate::clock::Clock;
 use crate::fragments::Reassembly;
 use crate::link::access::Access;
@@ -44,14 +50,17 @@ use crate::link::acks::Acks;
 use crate::link::airtime::Airtime;
 use crate::link::election::Election;
 use crate::link::estimator::Estimator;
+use crate::location::Location;
 use crate::queue::{Queue, Seen};
 use crate::receive::{Arrival, CrowdDuty};
 use crate::route::directory::Directory;
+use crate::route::link_state::LinkState;
 use crate::route::locator::Locator;
 use crate::route::paths::{Request, Router};
 use crate::route::view::View;
 use crate::transmit::Radio;
 use crate::upkeep::Upkeep;
+pub use crate::wire::Opened;
 use crate::wire::{Ack, End, Load, Packet};
 
 /// Whose parcel it is.
@@ -94,6 +103,8 @@ pub struct Network {
     role: Role,
     /// The relay's site, or the spot where the handset thinks that it is.
     site: SiteId,
+    /// A handset's home spot.
+    home: Option<SiteId>,
     guest_number: u16,
     dice: Dice,
     events: VecDeque<Event>,
@@ -117,6 +128,7 @@ pub struct Network {
     standing_by: Vec<(Time, Arrival)>,
 
     queue: Queue,
+    spares: Spares,
     seen: Seen,
     /// The contents of this node's latest packets, each with the serial that it last had.
     serials: VecDeque<(u64, u8)>,
@@ -125,22 +137,32 @@ pub struct Network {
     overheard_ids: VecDeque<u64>,
 
     view: View,
+    link_state: LinkState,
     directory: Directory,
     locator: Locator,
+    location: Location,
     clock: Clock,
+    /// When a frame of a later version than this software knows was last heard.
+    newer_heard_at: Option<Time>,
     upkeep: Upkeep,
+}
+
+/// A relay's own site, or a handset's home.
+fn usual_site(atlas: &Atlas, role: Role) -> SiteId {
+    match role {
+        Role::Relay(id) => id.into(),
+        Role::Handset { id, .. } => atlas.home(id),
+        Role::Guest(member) => atlas.home(atlas.charter().member(member).handset),
+    }
 }
 
 impl Network {
     pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, mut dice: Dice, now: Time) -> Self {
-        let site = match role {
-            Role::Relay(id) => id.into(),
-            Role::Handset { id, .. } => atlas.home(id),
-            Role::Guest(member) => atlas.home(atlas.charter().member(member).handset),
-        };
+        let site = usual_site(&atlas, role);
         Self {
             role,
             site,
+            home: Some(site).filter(|&site| !atlas.is_relay(site)),
             guest_number: dice.random(),
             events: VecDeque::new(),
             radio: Radio::new(now),
@@ -156,15 +178,19 @@ impl Network {
             prompt_acks: None,
             standing_by: Vec::new(),
             queue: Queue::default(),
+            spares: Spares::default(),
             seen: Seen::default(),
             serials: VecDeque::new(),
             arriving: Reassembly::default(),
             overheard: Reassembly::default(),
             overheard_ids: VecDeque::new(),
             view: View::default(),
+            link_state: LinkState::default(),
             directory: Directory::default(),
             locator: Locator::default(),
-            clock: Clock::default(),
+            location: Location::default(),
+            clock: Clock::new(now, atlas.is_relay(site), dice.random()),
+            newer_heard_at: None,
             upkeep: Upkeep::new(now, role, &mut dice),
             atlas,
             dice,
@@ -177,6 +203,7 @@ impl Network {
 
     /// Takes up an amended charter. Its lists may be longer.
     pub fn adopt(&mut self, atlas: Arc<Atlas>) {
+        self.home = self.home.map(|_| usual_site(&atlas, self.role));
         self.atlas = atlas;
     }
 
@@ -203,6 +230,17 @@ impl Network {
         Some(Path { delay, congestion: Congestion::from_share(route.congestion) })
     }
 
+    /// Whether a parcel for this address would cost any relay airtime.
+    pub fn needs_relays(&self, now: Time, to: Address) -> bool {
+        let hop = |spot| self.router(now).hop_to(spot, None).filter(|hop| hop.chance * hop.ack_chance > 0.5);
+        self.end_of(now, to).spot().is_none_or(|spot| spot != self.site && hop(spot).is_none())
+    }
+
+    /// The seats that a multicast from this relay will most likely reach, a bit for each.
+    pub fn multicast_reach(&self, now: Time, ward: WardId) -> u8 {
+        self.router(now).repeaters(ward).1
+    }
+
     pub fn seems_down(&self, now: Time, relay: RelayId) -> bool {
         self.load_of(now, relay.into()) == Some(Load::DOWN)
     }
@@ -222,6 +260,11 @@ impl Network {
         self.view.usual_load(now).share()
     }
 
+    /// How long the duty cycle lets this node send for at once.
+    pub fn headroom(&self, now: Time) -> Duration {
+        self.airtime.headroom(now)
+    }
+
     /// How long it takes this node to earn back all that it could spend at once.
     pub fn airtime_debt(&self, now: Time) -> Duration {
         self.airtime.debt(now)
@@ -232,6 +275,13 @@ impl Network {
         (self.airtime.spent(now), self.queue.0.len())
     }
 
+    /// Whether this handset is at a market that is being held. One that lives beside the square goes by what it hears.
+    pub fn is_at_open_market(&self, now: Time) -> bool {
+        let is_visitor = self.home.is_some_and(|home| !self.atlas.is_in_earshot(home, self.site));
+        let is_open = self.market_heard_at.is_some_and(|at| now.since(at) < params::MARKET_MEMORY);
+        self.is_at_market() && (is_visitor || is_open)
+    }
+
     /// Whether this is a handset within earshot of a market.
     pub fn is_at_market(&self) -> bool {
         let market = self.atlas.nearest_market(self.site);
@@ -240,11 +290,12 @@ impl Network {
 
     /// The time that the relays agree on, or this node's own until it has heard one.
     pub fn time(&self, now: Time) -> Time {
-        self.clock.time(now, self.is_relay())
+        self.clock.time(now)
     }
 
+    /// Whether a relay that knows the date, other than this node, bears its time out.
     pub fn has_time(&self) -> bool {
-        self.clock.is_set()
+        self.clock.is_confirmed()
     }
 
     fn is_relay(&self) -> bool {
@@ -295,6 +346,15 @@ impl Network {
 
     fn router(&self, now: Time) -> Router<'_> {
         let (atlas, view, links) = (&*self.atlas, &self.view, &self.links);
-        Router { atlas, view, links, now, site: self.site, load: self.radio.load, listens: self.listens }
+        Router {
+            atlas,
+            view,
+            links,
+            link_state: &self.link_state,
+            now,
+            site: self.site,
+            load: self.radio.load,
+            listens: self.listens,
+        }
     }
 }

@@ -29,6 +29,8 @@ pub const ELECTION_SLOTS: u32 = 48;
 
 /// A handset leaves the trade channel when it has heard no market for this long. That is how it finds that it has gone home.
 pub const MARKET_SILENCE: Duration = secs(40);
+/// Those who live beside a market take it to be open for this long after they heard anyone there.
+pub const MARKET_MEMORY: Duration = minutes(5);
 
 // Acknowledgements and retries on one hop.
 
@@ -60,10 +62,10 @@ pub const BACKPRESSURE_WAIT: Duration = secs(60);
 // Sharing a relay's airtime.
 
 /// What only acks may spend. A relay that cannot ack has its neighbours send everything again.
-pub const ACK_RESERVE: Duration = millis(400);
+pub const ACK_RESERVE: Duration = millis(1000);
 /// What only expedited packets may spend: the least, and the most once they use `RESERVE_FULL_PACE` of the budget.
 pub const RESERVE_MIN: Duration = secs(2);
-pub const RESERVE_MAX: Duration = secs(8);
+pub const RESERVE_MAX: Duration = secs(11);
 pub const RESERVE_FULL_PACE: f32 = 0.2;
 /// Load is a moving average over this long.
 pub const LOAD_MEMORY: Duration = minutes(10);
@@ -85,10 +87,44 @@ pub const DOWN_PRICE: f32 = 100.0;
 pub const PRICE_JITTER: f32 = 0.25;
 /// Links are planned as if this share of frames escaped loss and collision.
 pub const CLEAR_SHARE: f32 = 0.88;
-/// A packet is not sent to a relay at this load level, nor from its source through one at the next two.
+
+// Admission of standard and bulk packets.
+
+/// A backlog of this long is one load level above full, and each doubling is one more.
+pub const BACKLOG_UNIT_S: f32 = 60.0;
+/// A packet is not sent to a relay at this load level, nor a bulk one from its source through a relay at the next.
 pub const HOP_LEVEL_MAX: u8 = 14;
-pub const STANDARD_LEVEL_MAX: u8 = 13;
 pub const BULK_LEVEL_MAX: u8 = 8;
+/// Each time that a standard packet is considered at its source, it draws how much queueing it will accept, evenly on a
+/// logarithmic scale between these. They are for a packet of `ADMISSION_BYTES`, and a shorter one accepts more.
+pub const QUEUEING_ACCEPTED_S: (f32, f32) = (40.0, 320.0);
+pub const ADMISSION_BYTES: usize = 30;
+/// One that is turned away waits for half its age, from `BACKPRESSURE_WAIT` up to this.
+pub const ADMISSION_WAIT_MAX: Duration = minutes(20);
+
+// The time.
+
+/// A node's own clock is left alone while it is this near to the agreed time.
+pub const CLOCK_TOLERANCE: Duration = secs(1);
+/// A relay's word on the time is dropped once another's is this much newer.
+pub const TIME_VOTE_MEMORY: Duration = minutes(60);
+/// A handset that has heard no report since its start asks for one after this long, or at once if it has lost the date.
+pub const TIME_ASK_WAIT: Duration = secs(60);
+/// It asks again after this long, which doubles with every second try.
+pub const TIME_ASK_GAP: Duration = secs(21);
+
+// Measuring links.
+
+/// How far the survey is taken to be out, before anything has been heard.
+pub const SURVEY_DEVIATION_DB: f32 = 3.5;
+/// A link's estimate rests on about this many of the latest frames, and on none much older than `LINK_MEMORY`.
+pub const LINK_SAMPLES_MAX: f32 = 24.0;
+pub const LINK_MEMORY: Duration = minutes(6 * 60);
+/// A relay advertises a link that is this far from the survey.
+pub const ADVERTISED_ERROR_DB: f32 = 2.0;
+/// A node keeps the advertisements of this many of the nearest relays, and each for this long.
+pub const ADVERTISERS_MAX: usize = 16;
+pub const ADVERTISEMENT_MEMORY: Duration = minutes(4 * 60);
 
 // What nodes tell each other.
 
@@ -101,8 +137,12 @@ pub const REPORTED_RELAYS: usize = 20;
 pub const NEWS_MEMORY: Duration = minutes(15);
 /// A handset that has heard no relay for this long asks for a beacon.
 pub const SILENCE_MAX: Duration = minutes(16);
-/// How long a handset's place is believed, and how often one that is away from home says it again.
+/// How long a location update is believed, and how often it is sent again.
 pub const LOCATION_MEMORY: Duration = minutes(4 * 60);
 pub const LOCATION_REFRESH: Duration = minutes(150);
+/// How long a handset is taken to be where a packet of its came from. Nobody will say when it leaves.
+pub const SIGHTING_MEMORY: Duration = minutes(20);
+/// A market counts as open for this long after a sign of life. It outlasts two lost beacons.
+pub const MARKET_OPEN_MEMORY: Duration = minutes(15);
 /// A handset waits this long before it tells of a move, in case it was mistaken.
 pub const LOCATION_SETTLING: Duration = secs(20);

@@ -12,7 +12,7 @@ use crate::link::{channels, election};
 use crate::params::{CANDIDATE_SLOT, FORWARDING_PACE_MAX, HOLD_MAX, REST_MAX};
 use crate::queue::{Held, PACKETS_MAX, Way};
 use crate::route::repeaters::COPIES;
-use crate::wire::{Ack, AckId, End, Entry, Frame, Packet, Speaker};
+use crate::wire::{Ack, AckId, End, Entry, Frame, Opened, Packet, Speaker};
 use crate::{Event, Network, Port, Role};
 
 /// The last candidate repeats an earlier one's ack if the sender would hear it less often than this.
@@ -22,6 +22,8 @@ const ACK_REPEAT_CHANCE: f32 = 0.8;
 /// An ack gets frames of its own until it is this unlikely to have been missed. A relay's airtime is dearer.
 const RELAY_TOLERANCE: f32 = 0.6;
 const HANDSET_TOLERANCE: f32 = 0.1;
+/// The same for a crowd's ack to a relay, which would otherwise send the whole packet again.
+const CROWD_TOLERANCE: f32 = 0.01;
 /// With less airtime than this a node leaves a packet to other candidates.
 const HEADROOM_MIN: Duration = Duration::from_millis(800);
 const ACK_HEADROOM: Duration = Duration::from_millis(90);
@@ -58,18 +60,33 @@ impl Arrival {
 /// What the winner of a crowd's election is to do, besides acking.
 pub enum CrowdDuty {
     Forward(Arrival),
-    RepeatPacket(Packet),
+    /// With this crowd's place among the packet's repeaters.
+    RepeatPacket(Packet, usize),
     RepeatAck,
 }
 
 impl Network {
     /// `false` means that there is nothing new to poll for.
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        let Ok(frame) = Frame::open(heard.bytes, &self.atlas) else { return false };
+        let atlas = self.atlas.clone();
+        self.handle_opened(now, heard, &Opened::new(heard.bytes, &atlas))
+    }
+
+    /// The same, where the bytes that were heard have been opened already.
+    pub fn handle_opened(&mut self, now: Time, heard: Heard, opened: &Opened) -> bool {
+        if !core::ptr::eq(opened.atlas, &*self.atlas) {
+            return self.handle_frame(now, heard);
+        }
+        let Some(frame) = &opened.frame else {
+            if Frame::is_newer(heard.bytes, &self.atlas) {
+                self.newer_heard_at = Some(now);
+            }
+            return false;
+        };
         if self.is_relay() && frame.site == self.site {
             return false;
         }
-        let mut is_stirred = self.learn_from(now, &frame, &heard) || self.election.is_running();
+        let mut is_stirred = self.learn_from(now, frame, &heard) || self.election.is_running();
         if self.election.is_running() {
             self.election
                 .note_frame(now, now - self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len()));
@@ -83,24 +100,24 @@ impl Network {
         for &ack in &frame.acks {
             is_stirred |= self.hear_ack(now, frame.site, ack);
         }
-        for entry in frame.entries {
-            is_stirred |= self.hear_entry(now, from, entry, heard.tuning);
+        for (entry, &id) in frame.entries.iter().zip(&opened.ids) {
+            is_stirred |= self.hear_entry(now, from, entry, id, heard.tuning);
         }
         is_stirred
     }
 
     fn hear_ack(&mut self, now: Time, speaker: SiteId, ack: Ack) -> bool {
+        self.spares.note_ack(ack.id);
         // An ack's name is short, and other packets share it by chance. So it counts only while one may be on its way,
         // and only from a node that was asked. A handset may be wrong about its spot, so any crowd stands for another.
-        let (atlas, own) = (self.atlas.clone(), self.site);
-        let is_speaker =
-            |&site: &SiteId| site == speaker || !atlas.is_relay(site) && !atlas.is_relay(speaker);
+        let (relays, own) = (self.atlas.charter().relays.len(), self.site);
+        let is_speaker = |&site: &SiteId| site == speaker || site.min(speaker).index() >= relays;
         let is_released = self.release(now, speaker, |held, is_goal| {
             let is_candidate =
-                held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
-            let was_asked = is_goal || is_candidate || is_speaker(&own);
-            let is_for_this_hop =
-                was_asked && now.since(held.sent_at) < ACK_LIFETIME && held.sent.contains(&ack.id);
+                || held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
+            let is_for_this_hop = now.since(held.sent_at) < ACK_LIFETIME
+                && held.sent.contains(&ack.id)
+                && (is_goal || is_speaker(&own) || is_candidate());
             // A recipient that overheard the hop before has acked that one.
             let is_for_hop_before = held.came_from.is_some_and(|it| it.1 == ack.id && it.0 != speaker);
             is_for_this_hop || is_goal && is_for_hop_before && now.since(held.since) < HOLD_MAX
@@ -113,6 +130,9 @@ impl Network {
         if let Some(CrowdDuty::Forward(arrival)) = self.election.withdraw(ack.id) {
             self.seen.note(now, arrival.id, &self.as_taken(&arrival));
         }
+        if speaker == self.site {
+            self.election.note_claim(now, ack.id);
+        }
         let is_asked = ack.repeater == Some(self.site) && !is_released;
         is_asked && self.contend(now, ack.id, CrowdDuty::RepeatAck) || is_released || is_suppressed
     }
@@ -123,7 +143,7 @@ impl Network {
         let is_goal = |end| {
             speaker != own && (end == End::Relay(RelayId(speaker.0)) || End::spot(end) == Some(speaker))
         };
-        let mut is_any = false;
+        let (mut is_any, mut outcomes) = (false, alloc::vec::Vec::new());
         for held in self
             .queue
             .0
@@ -133,11 +153,12 @@ impl Network {
                 // An ack from elsewhere means that a later candidate took it, unless the first's needed help.
                 let is_first = speaker == route.candidates[0] || speaker == own;
                 if is_first || route.chance > ACK_HELP_CHANCE && route.candidates.contains(&speaker) {
-                    self.links.note_outcome(now, route.candidates[0], route.chance, is_first);
+                    outcomes.push((route, is_first));
                 }
             }
             is_any = true;
         }
+        outcomes.into_iter().for_each(|(route, is_acked)| self.measure_ack(now, &route, is_acked));
         is_any
     }
 
@@ -152,7 +173,8 @@ impl Network {
             self.seen.note(now, arrival.id, &self.as_taken(&arrival));
         }
         let sender = self.atlas.radios(arrival.from.site, SpreadingFactor::Sf7);
-        let snr_db = self.atlas.best_snr_db(speaker, arrival.from.site);
+        let snr_db = self.atlas.best_snr_db(speaker, arrival.from.site)
+            + self.link_state.offset_db(speaker, arrival.from.site);
         if arrival.is_last && sender.chance(self.atlas.band(), snr_db, SpreadingFactor::Sf7) < ACK_HELP_CHANCE
         {
             self.owe_ack(now, &arrival, 1.0);
@@ -160,27 +182,33 @@ impl Network {
         true
     }
 
-    fn hear_entry(&mut self, now: Time, from: Sender, entry: Entry, tuning: Tuning) -> bool {
+    fn hear_entry(&mut self, now: Time, from: Sender, entry: &Entry, id: u64, tuning: Tuning) -> bool {
         let Entry { packet, candidates, repeaters } = entry;
-        let mut is_stirred = self.learn_place(now, from.site, &packet);
-        let is_recipient = self.is_recipient(&packet, &candidates);
+        let mut is_stirred = self.learn_place(now, from.site, packet);
+        let is_recipient = self.is_recipient(packet, candidates);
+        let is_paging = *candidates == [from.site] && packet.destination.spot() == Some(from.site);
+        if is_paging && !is_recipient {
+            self.keep_spare(now, id, packet);
+        }
         let rank = candidates.iter().position(|&site| site == self.site);
-        let is_seeking = self.knows_better(now, from.site, &packet, &candidates);
-        let is_repeater = repeaters.contains(&self.site);
-        let may_concern = is_recipient || rank.is_some() || is_seeking || is_repeater || self.is_relay();
-        if !may_concern && self.queue.0.is_empty() {
+        let is_seeking = self.knows_better(now, from.site, packet, candidates);
+        let repeater = repeaters.iter().position(|&site| site == self.site);
+        let may_concern =
+            is_recipient || rank.is_some() || is_seeking || repeater.is_some() || self.is_relay();
+        if !may_concern && self.queue.0.iter().all(|held| held.id != id) {
             return is_stirred;
         }
         if packet.destination == End::Anyone {
-            return self.hear_broadcast(from, &packet, tuning);
+            return self.hear_broadcast(from, packet, tuning);
         }
         let is_last = rank == Some(candidates.len().wrapping_sub(1));
-        let arrival = Arrival { id: packet.id(), packet, from, is_last };
-        if is_repeater {
+        let arrival = Arrival { id, packet: packet.clone(), from, is_last };
+        if let Some(place) = repeater {
             let id = arrival.ack_id().for_repeater();
-            is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone()));
+            is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone(), place));
         }
-        if !candidates.is_empty() {
+        // One who pages may have only a spare copy.
+        if !candidates.is_empty() && (!is_paging || packet.class == Class::Expedited) {
             is_stirred |= self.hear_forwarding(now, &arrival);
         }
         if is_recipient {
@@ -197,7 +225,7 @@ impl Network {
             }
             // Nobody at the recipient's home has known where they went, and this relay does.
             None if self.is_relay()
-                && candidates == [from.site]
+                && *candidates == [from.site]
                 && arrival.packet.detours >= SEARCH_DETOURS
                 && self.better_place(now, &arrival.packet).is_some() =>
             {
@@ -286,8 +314,7 @@ impl Network {
         }
         self.seen.note_arrived(now, arrival.id);
         if let End::Handset(handset, spot) = packet.source {
-            // It may have been on its way for a while, and nobody will say when its sender leaves.
-            self.directory.learn(now - crate::params::LOCATION_MEMORY.mul_f32(0.85), handset, spot);
+            self.directory.learn(now, handset, spot, crate::params::SIGHTING_MEMORY);
         }
         let (port, from, congestion) = (packet.port, address_of(packet.source), self.mark(now, packet));
         self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived {
@@ -348,12 +375,20 @@ impl Network {
         match duty {
             CrowdDuty::Forward(arrival) => {
                 self.ack_promptly(now, &arrival, tuning);
-                return self.take(now, arrival);
+                if arrival.packet.class != Class::Expedited || !self.election.was_claimed(now, id) {
+                    self.take(now, arrival);
+                }
+                return;
             }
-            CrowdDuty::RepeatPacket(packet) => {
-                COPIES.iter().for_each(|&sf| {
-                    self.queue.push(Held::new(now, packet.clone(), Way::Broadcast(None, sf)))
-                });
+            CrowdDuty::RepeatPacket(..) if self.election.was_claimed(now, id) => {}
+            CrowdDuty::RepeatPacket(packet, place) => {
+                for (copy, (sf, wait)) in COPIES.into_iter().enumerate() {
+                    let channel =
+                        channels::for_copy(&self.atlas, &packet, place + copy * Entry::REPEATERS_MAX);
+                    let held = Held::new(now, packet.clone(), Way::Broadcast(Some(channel), sf));
+                    self.queue
+                        .push(Held { ready: now + wait.mul_f32(self.dice.random_range(1.0..2.0)), ..held });
+                }
             }
             CrowdDuty::RepeatAck => {}
         }
@@ -416,7 +451,12 @@ impl Network {
         packet.congestion = self.mark(now, &packet);
         self.queue.0.retain(|held| held.id != arrival.id || held.way != Way::Routed);
         let came_from = Some((arrival.from.site, arrival.ack_id()));
-        self.queue.push(Held { came_from, ready, ..Held::new(now, packet, Way::Routed) });
+        self.queue.push(Held {
+            came_from,
+            ready,
+            is_at_source: false,
+            ..Held::new(now, packet, Way::Routed)
+        });
     }
 
     /// A handset's first ack goes at once, which also tells its own crowd to stand down.
@@ -428,14 +468,14 @@ impl Network {
 
     fn owe_ack(&mut self, now: Time, arrival: &Arrival, missed: f32) {
         let owed = Owed { missed, ..self.ack_for(now, arrival) };
-        if missed > HANDSET_TOLERANCE + (1.0 - crate::params::CLEAR_SHARE) / 2.0 {
+        if missed > owed.tolerated + (1.0 - crate::params::CLEAR_SHARE) / 2.0 {
             self.acks.owe(owed);
         }
     }
 
     fn ack_for(&mut self, now: Time, arrival: &Arrival) -> Owed {
         let (atlas, Sender { site, listens }) = (&self.atlas, arrival.from);
-        let (band, bias_db) = (atlas.band(), self.links.bias_db(site));
+        let (band, bias_db) = (atlas.band(), self.router(now).bias_db(site));
         let radios = atlas.radios(site, listens.map_or(SpreadingFactor::Sf7, |it| it.sf));
         let snr_db = atlas.best_snr_db(self.site, site) + bias_db;
         // A handset can afford a margin.
@@ -454,7 +494,11 @@ impl Network {
             channel: listens.map(|it| it.channel),
             chances: SpreadingFactor::ALL.map(|sf| radios.chance(band, snr_db, sf)),
             due: now + wait,
-            tolerated: if self.is_relay() { RELAY_TOLERANCE } else { HANDSET_TOLERANCE },
+            tolerated: match (self.is_relay(), listens) {
+                (true, ..) => RELAY_TOLERANCE,
+                (false, None) => CROWD_TOLERANCE,
+                (false, ..) => HANDSET_TOLERANCE,
+            },
             expires: now
                 + if arrival.packet.class == Class::Expedited { CANDIDATE_SLOT * 16 } else { ACK_LIFETIME },
             missed: 1.0,

@@ -6,13 +6,15 @@ use harrow_charter::SiteId;
 use harrow_charter::parcel::Class;
 use rand::Rng;
 
+use crate::carry::SPARE_TRIES;
+use crate::location::ROUNDS_AWAY;
 use crate::params::{
     CANDIDATE_SLOT, ELECTION_SLOTS, EXPEDITED_REST, EXPEDITED_TRIES_MAX, QUICK_TRIES, REST_GROWTH, REST_MAX,
     REST_MIN, SLOT,
 };
 use crate::queue::{Held, Way};
 use crate::route::paths::Route;
-use crate::wire::{End, Load, Packet};
+use crate::wire::{Load, Packet};
 use crate::{Event, Network, Port};
 
 /// From the end of a frame to its recipient's prompt ack.
@@ -21,12 +23,10 @@ const PROMPT_ACK: Duration = Duration::from_millis(150);
 const ELECTION: Duration = SLOT.saturating_mul(ELECTION_SLOTS).saturating_add(PROMPT_ACK);
 /// A handset's further acks, which may queue behind the packet's own next hop at SF10.
 const SLOW_ACK: Duration = Duration::from_millis(2500);
+/// A relay waits this much longer, in case it overhears the packet further on.
+const LATE_ACK: Duration = Duration::from_millis(500);
 /// About how long a relay with no airtime left takes to earn that of an ack.
 const DRY_ACK: Duration = Duration::from_secs(8);
-/// A handset that was looked for away from home for this many rounds has most likely gone back.
-const ROUNDS_AWAY: u32 = 2;
-/// And after this many rounds at home, older word of its place is worth following again.
-const ROUNDS_AT_HOME: u32 = 4;
 
 impl Network {
     /// From the end of a frame to when its ack is overdue.
@@ -41,7 +41,10 @@ impl Network {
             ELECTION + if is_crowd { ELECTION } else { SLOW_ACK }
         } else if held.packet.class == Class::Expedited {
             let is_dry = self.is_dry(now, first) && held.tries > 0;
-            CANDIDATE_SLOT * (1 + route.candidates.len() as u32) + repeat + DRY_ACK * u32::from(is_dry)
+            CANDIDATE_SLOT * (1 + route.candidates.len() as u32)
+                + repeat
+                + LATE_ACK * u32::from(!is_crowd)
+                + DRY_ACK * u32::from(is_dry)
         } else {
             let level = self.view.load(now, first).map_or(Load::FULL / 2, |load| load.level + 1);
             // A relay waits for the ack's second ride, since its own second try is dear.
@@ -64,11 +67,19 @@ impl Network {
         for index in 0..self.queue.0.len() {
             let held = &mut self.queue.0[index];
             let Some(route) = (held.ready <= now).then(|| held.flight.take()).flatten() else { continue };
+            if held.is_spare {
+                held.expires = if held.tries < SPARE_TRIES { held.expires } else { now };
+                continue;
+            }
             let first = route.candidates[0];
             let is_last_hop = held.packet.destination.spot() == Some(first);
             if first != self.site && blamed.replace(first) != Some(first) {
-                route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
+                self.measure_ack(now, &route, false);
+                route.candidates[1..]
+                    .iter()
+                    .for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
             }
+            let held = &mut self.queue.0[index];
             // Nobody is answering at that spot, so its other packets need not find that out again.
             let is_worth_trying =
                 held.packet.class == Class::Expedited && !matches!(self.role, crate::Role::Relay(_));
@@ -97,6 +108,8 @@ impl Network {
                 self.pass_over(now, index, first);
             } else if held.tries >= QUICK_TRIES {
                 self.end_round(now, index, is_last_hop);
+            } else if is_last_hop && self.has_guessed_enough(now, held) {
+                self.search_on(now, index, 0, false);
             }
         }
     }
@@ -117,18 +130,27 @@ impl Network {
     }
 
     /// When a spot has not answered this relay, the next try goes by its home relay. Packets and word of their
-    /// recipient's move then meet, from whichever side they came.
-    pub(crate) fn home_relay_for(&self, held: &Held) -> Option<SiteId> {
-        let spot = held.packet.destination.spot().filter(|_| self.is_relay() && held.tries >= QUICK_TRIES)?;
+    /// recipient's move then meet, from whichever side they came. So does a handset's own packet for a neighbour who does not
+    /// answer, since one of the two may be wrong about its spot.
+    pub(crate) fn home_relay_for(&self, now: Time, held: &Held) -> Option<SiteId> {
+        let is_for_neighbour = |spot| spot == self.site && held.came_from.is_none() && !held.is_guess;
+        let is_time = |&spot: &SiteId| match self.is_relay() {
+            true => held.tries >= QUICK_TRIES,
+            false => held.tries > QUICK_TRIES + ROUNDS_AWAY && is_for_neighbour(spot),
+        };
+        let spot = held.packet.destination.spot().filter(is_time)?;
         let was_last_hop = held.last_route.as_ref()?.candidates[0] == spot;
-        self.atlas.home_relay(spot).filter(|&relay| was_last_hop && relay != self.site)
+        // A market's best relay is its busiest, and is troubled only when there seems to be no crowd to take packets.
+        let is_needed =
+            was_last_hop && (!self.atlas.is_market(spot) || self.links.has_stopped_answering(now, spot));
+        is_needed.then(|| self.atlas.home_relay(spot))?.filter(|&relay| relay != self.site)
     }
 
     fn end_round(&mut self, now: Time, index: usize, is_last_hop: bool) {
         if !is_last_hop {
             self.upkeep.note_failure(now);
         }
-        let has_other_way = self.home_relay_for(&self.queue.0[index]).is_some();
+        let has_other_way = self.home_relay_for(now, &self.queue.0[index]).is_some();
         let tries_max = if self.is_relay() { EXPEDITED_TRIES_MAX } else { 2 * EXPEDITED_TRIES_MAX };
         let held = &mut self.queue.0[index];
         let rounds = held.tries - QUICK_TRIES;
@@ -143,33 +165,14 @@ impl Network {
         held.packet.detours = (held.packet.detours + u8::from(rounds > 1))
             .min(Packet::DETOURS_MAX / 2)
             .max(held.packet.detours);
-        let End::Handset(handset, spot) = held.packet.destination else {
+        if is_last_hop && held.packet.port != Port::Location {
+            let is_last_chance = held.tries + 2 >= tries_max;
+            // It may be only this relay that the recipient cannot hear, so the search does not end with it.
+            let rounds = if has_other_way && held.packet.class != Class::Expedited { 0 } else { rounds };
+            self.search_on(now, index, rounds, is_last_chance);
+        } else if is_last_hop && rounds > if has_other_way { ROUNDS_AWAY } else { 0 } {
             // Word of a move is for those who are there.
-            if is_last_hop
-                && rounds > if has_other_way { ROUNDS_AWAY } else { 0 }
-                && held.packet.port == Port::Location
-            {
-                held.expires = now;
-            }
-            return;
-        };
-        let home = self.atlas.home(handset);
-        if !is_last_hop {
-            return;
-        }
-        if held.is_guess {
-            let known = self.directory.find(now, handset).map(|(spot, _)| spot).filter(|&it| it != spot);
-            held.redirect(now, known.unwrap_or(home));
-            // Only the guess failed, and not a hop.
-            held.packet.detours = 0;
-        } else if spot != home
-            && rounds >= ROUNDS_AWAY
-            && (held.packet.class != Class::Expedited || held.tries + 2 >= tries_max)
-        {
-            held.redirect(now, home);
-            held.packet.was_missed = true;
-        } else if rounds >= ROUNDS_AT_HOME {
-            held.packet.was_missed = false;
+            held.expires = now;
         }
     }
 }

@@ -1,8 +1,8 @@
 //! From a parcel of this node's own to packets in its queue.
 
-use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_charter::parcel::{Address, Parcel};
+use harrow_base::{Duration, Time};
+use harrow_charter::parcel::{Address, Class, Parcel};
 use harrow_charter::{SEATS, SiteId};
 
 use crate::link::channels;
@@ -13,6 +13,7 @@ use crate::{Network, Port, fragments};
 
 const ALL_SEATS: u8 = (1 << SEATS) - 1;
 const SERIALS_REMEMBERED: usize = 128;
+const FRAGMENT_GAP: Duration = Duration::from_millis(2500);
 
 impl Network {
     pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
@@ -29,8 +30,16 @@ impl Network {
         let (mut destination, mut is_guess) = (self.end_of(now, parcel.to), false);
         match (&mut destination, parcel.to) {
             // Anyone may be at the market, and it costs no relay anything to look.
-            (End::Handset(handset, spot), Address::Handset(_)) if self.atlas.is_market(self.site) => {
-                (is_guess, *spot) = (self.atlas.home(*handset) != self.site, self.site);
+            (End::Handset(handset, spot), Address::Handset(_))
+                if self.atlas.is_market(self.site) && (port, parcel.class) != (Port::Texts, Class::Bulk) =>
+            {
+                let is_sighted = *spot == self.site && parcel.class != Class::Expedited;
+                (is_guess, *spot) = (self.atlas.home(*handset) != self.site && !is_sighted, self.site);
+            }
+            (End::Handset(handset, spot), Address::Handset(_))
+                if parcel.class == Class::Bulk && !self.is_worth_following(*spot) =>
+            {
+                *spot = self.atlas.home(*handset);
             }
             // Fragments go to the nearest seat that they name, so the nearer ones that cost more are left out.
             (End::Seats(..), _) if parts.len() > 1 && way == Way::Routed => {
@@ -64,7 +73,19 @@ impl Network {
             let held = Held::new(now, packet, way);
             let expires = deadline.map_or(held.expires, |deadline| now + deadline);
             self.seen.note(now, held.id, &held.packet);
-            self.queue.push(Held { key, purpose, copy_to, expires, is_guess, parcel: whole.take(), ..held });
+            // The next hop would pass one fragment on just as the next came, and spoil it.
+            let place = fragment.filter(|_| way == Way::Routed).map_or(0, |it| it.index.into());
+            let ready = now + FRAGMENT_GAP * place;
+            self.queue.push(Held {
+                ready,
+                key,
+                purpose,
+                copy_to,
+                expires,
+                is_guess,
+                parcel: whole.take(),
+                ..held
+            });
         }
     }
 
@@ -75,7 +96,7 @@ impl Network {
             Address::AnySeat { ward, seats } => End::Seats(ward, seats & ALL_SEATS),
             Address::Seats(ward) => End::Seats(ward, 0),
             Address::Handset(id) => {
-                End::Handset(id, self.directory.find(now, id).map_or(self.atlas.home(id), |it| it.0))
+                End::Handset(id, self.directory.find(now, id).unwrap_or(self.atlas.home(id)))
             }
             Address::HandsetAt { handset, near } => End::Handset(handset, self.spot(near)),
             Address::Guest { near, number } => End::Guest(number, self.spot(near)),

@@ -14,6 +14,9 @@ use crate::link::channels;
 use crate::params::CANDIDATE_SLOT;
 use crate::wire::{AckId, Load, Speaker};
 
+/// After an expedited packet a node listens for this many slots more, which is time for a crowd to repeat its ack.
+const ELECTION_CANDIDATE_SLOTS: u32 = 2;
+
 pub struct Radio {
     pub started_at: Time,
     /// What a relay last said of itself.
@@ -80,7 +83,7 @@ impl Network {
             .filter(|_| self.radio.busy_with.is_none())
             .into_iter()
             .chain(turns)
-            .chain(self.update_due())
+            .chain(self.location.due)
             .min()
     }
 
@@ -209,7 +212,9 @@ impl Network {
                 continue;
             };
             if held.packet.class == Class::Expedited || !self.is_relay() {
-                self.radio.listening_until = ends + CANDIDATE_SLOT * route.candidates.len() as u32;
+                let spare = if held.packet.class == Class::Expedited { ELECTION_CANDIDATE_SLOTS } else { 0 };
+                let slots = route.candidates.len() as u32 + spare;
+                self.radio.listening_until = ends + CANDIDATE_SLOT * slots;
             }
             let timeout = self.ack_timeout(now, held, &route);
             let overdue = ends + timeout.mul_f32(self.dice.random_range(1.0..1.3));
@@ -230,9 +235,10 @@ impl Network {
         let next_ack =
             if self.is_relay() { self.radio.load.hold() } else { CANDIDATE_SLOT.mul_f32(self.dice.random()) };
         self.acks.note_sent(tuning, &frame.acks, ends + next_ack);
-        if frame.report.is_some() {
-            purposes.push(Portion::overhead(Purpose::Routing, 24));
-            self.note_reported(now, tuning.channel);
+        if let Some(report) = &frame.report {
+            let links: usize = report.advertisements.iter().map(|it| 2 + it.offsets_db.len()).sum();
+            purposes.push(Portion::overhead(Purpose::Routing, 24 + links as u16));
+            self.note_reported(now, report, tuning.channel);
         }
         if let Speaker::Handset { solicits: true, .. } = frame.speaker {
             purposes.push(Portion::overhead(Purpose::Routing, 8));

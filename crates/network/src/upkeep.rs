@@ -1,21 +1,21 @@
-//! The network's own traffic: load reports, beacons and location updates, and what a node learns from any frame.
+//! The network's own traffic: load reports and beacons, and what a node learns from any frame.
 
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
-use harrow_base::radio::{Heard, Purpose, Tuning};
+use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::SiteId;
-use harrow_charter::parcel::{Channel, Class, Congestion, Key};
+use harrow_charter::parcel::Channel;
 use rand::Rng;
 
 use crate::link::channels;
 use crate::link::estimator::Estimator;
 use crate::link::hop::Radios;
-use crate::params::{BEACON_GAP, LOCATION_REFRESH, LOCATION_SETTLING, REPORT_GAP, SILENCE_MAX};
-use crate::queue::{Held, Way};
-use crate::wire::{End, Frame, Load, Packet, Report, Speaker, WeakLink};
-use crate::{Network, Port, Role};
+use crate::params::{ADVERTISERS_MAX, BEACON_GAP, LOCATION_SETTLING, REPORT_GAP, SILENCE_MAX};
+use crate::queue::Way;
+use crate::wire::{Frame, Load, Report, Speaker};
+use crate::{Network, Role};
 
 /// A handset that has lost the relays asks for a beacon at each of these in turn, and stays at the one answered.
 const SOLICITATIONS: [SpreadingFactor; 6] = [Sf7, Sf7, Sf8, Sf9, Sf10, Sf10];
@@ -27,8 +27,6 @@ const ANSWER_GAP: Duration = Duration::from_secs(20);
 const SOLICITATION_GAP: Duration = Duration::from_secs(60);
 /// A neighbour that is heard this often, and has been silent for three beacons, seems to be down.
 const SURELY_HEARD: f32 = 0.85;
-/// Handsets keep word of those who live this near.
-const NEIGHBOURHOOD_KM: f32 = 2.0;
 
 pub struct Upkeep {
     /// A relay's.
@@ -36,13 +34,11 @@ pub struct Upkeep {
     reported_to_market_at: Time,
     beacon: (Time, SpreadingFactor),
     answered_at: [Option<Time>; 4],
-    weak_links_told: usize,
+    advertised: usize,
     /// A handset's.
     relay_heard_at: Option<Time>,
     solicited_at: Option<Time>,
     solicitation: (Time, usize),
-    told_place: Option<SiteId>,
-    update_due: Option<Time>,
 }
 
 impl Upkeep {
@@ -57,12 +53,10 @@ impl Upkeep {
             reported_to_market_at: now,
             beacon: (now + BEACON_GAP.mul_f32(dice.random()), Sf7),
             answered_at: [None; 4],
-            weak_links_told: 0,
+            advertised: 0,
             relay_heard_at: None,
             solicited_at: None,
             solicitation: (now + silence, 0),
-            told_place: None,
-            update_due: None,
         }
     }
 
@@ -80,8 +74,10 @@ impl Network {
     pub(crate) fn learn_from(&mut self, now: Time, frame: &Frame, heard: &Heard) -> bool {
         let mut is_stirred = false;
         let was_hearing_market = self.hears_market(now);
-        if let Some(home) = self.home() {
-            let site = self.locator.note_frame(&self.atlas, now, (self.site, home), frame.site, heard);
+        if let Some(home) = self.home {
+            let measured_db = || self.links.snr_db(frame.site, self.atlas.snr_db(frame.site, self.site));
+            let site =
+                self.locator.note_frame(&self.atlas, now, (self.site, home), frame.site, heard, measured_db);
             is_stirred = site != self.site;
             if is_stirred {
                 self.move_to(now, site);
@@ -91,14 +87,21 @@ impl Network {
             self.market_heard_at = Some(now);
             is_stirred |= !was_hearing_market;
         }
+        self.note_market(now, frame);
         match frame.speaker {
             Speaker::Relay(load) => {
-                self.links.note_frame(&self.atlas, now, frame.site, self.site, heard);
+                self.measure_frame(now, frame.site, heard);
                 self.view.note_load(now, frame.site, load, 0.0);
                 if let Some(report) = &frame.report {
                     self.view.note_report(&self.atlas, now, self.site, frame.site, report);
-                    self.clock.note_report(now, frame.site, report.time_s);
+                    for advertisement in &report.advertisements {
+                        self.link_state.note(&self.atlas, now, self.site, advertisement);
+                    }
+                    self.measure_silence(now);
+                    let airtime = self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len());
+                    self.clock.note_report(now - airtime, frame.site, report.date);
                 }
+                is_stirred |= self.clock.note_relay(now);
                 // A beacon that was lost by chance must not leave a handset deaf to its crowd, which listens at SF7.
                 if self.listens != Sf7
                     && heard.snr_db >= Sf7.snr_floor_db() + 2.0 * self.atlas.band().fading_db
@@ -112,13 +115,16 @@ impl Network {
                     self.answer_solicitation(now, heard);
                     is_stirred = true;
                 } else {
-                    self.links.note_frame(&self.atlas, now, frame.site, self.site, heard);
+                    self.measure_frame(now, frame.site, heard);
                     self.links.note_listening(frame.site, listens);
                 }
             }
             // A handset on another channel cannot hear relays, and is not lost while it hears its own crowd.
             Speaker::Handset { .. } if self.channel != Channel::Common => {
                 self.upkeep.solicitation.0 = self.upkeep.solicitation.0.max(now + BEACON_GAP);
+            }
+            Speaker::Handset { solicits: false, .. } if frame.site != self.site => {
+                self.measure_frame(now, frame.site, heard);
             }
             Speaker::Handset { .. } => {}
         }
@@ -128,14 +134,6 @@ impl Network {
     /// Whether a frame from a market in earshot was heard lately.
     pub fn hears_market(&self, now: Time) -> bool {
         self.market_heard_at.is_some_and(|at| now.since(at) < crate::params::MARKET_SILENCE)
-    }
-
-    fn home(&self) -> Option<SiteId> {
-        match self.role {
-            Role::Relay(_) => None,
-            Role::Handset { id, .. } => Some(self.atlas.home(id)),
-            Role::Guest(member) => Some(self.atlas.home(self.atlas.charter().member(member).handset)),
-        }
     }
 
     fn note_relay(&mut self, now: Time, is_beacon: bool, tuning: Tuning) -> bool {
@@ -154,7 +152,7 @@ impl Network {
         let was_lost = upkeep.solicitation.1 > 0;
         upkeep.solicitation = (now + SILENCE_MAX + SILENCE_MAX.mul_f32(0.3 * self.dice.random::<f32>()), 0);
         if is_first {
-            upkeep.update_due = Some(now + LOCATION_SETTLING.mul_f32(self.dice.random_range(1.0..4.0)));
+            self.location.due = Some(now + LOCATION_SETTLING.mul_f32(self.dice.random_range(1.0..4.0)));
         }
         if was_lost {
             self.wake_all(now);
@@ -179,7 +177,7 @@ impl Network {
             self.wake_all(now);
         }
         self.site = site;
-        self.upkeep.update_due = Some(now + LOCATION_SETTLING);
+        self.location.due = Some(now + LOCATION_SETTLING);
     }
 
     fn wake_all(&mut self, now: Time) {
@@ -188,16 +186,28 @@ impl Network {
         }
     }
 
+    /// Whether this is a relay, and a close neighbour has fallen silent or stopped answering. If others still hear
+    /// from it, only the link is bad.
+    pub(crate) fn has_lost_neighbour(&self, now: Time, relay: SiteId) -> bool {
+        let heard_at = self.links.heard_at(relay).unwrap_or(self.radio.started_at);
+        let is_silent = now.since(heard_at) > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay);
+        let is_vouched_for = |at: Time| at > heard_at + BEACON_GAP;
+        if !self.is_relay() || !is_silent || self.link_state.issued_at(relay).is_some_and(is_vouched_for) {
+            return false;
+        }
+        // Its silence has lowered the link's estimate. Word of one of the nearest would have come by now, if it were up.
+        let surveyed_db = self.atlas.snr_db(relay, self.site);
+        let is_near =
+            self.atlas.reported_by(self.site).iter().take(ADVERTISERS_MAX / 2).any(|&it| relay == it.into());
+        let was_missed = is_near && now.since(heard_at) > BEACON_GAP * 12;
+        let snr_db =
+            self.links.snr_db(relay, surveyed_db).max(if was_missed { surveyed_db } else { f32::MIN });
+        Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD
+    }
+
     /// What this node would tell others of a relay.
     pub(crate) fn load_of(&self, now: Time, relay: SiteId) -> Option<Load> {
-        let snr_db = self.atlas.snr_db(relay, self.site) + self.links.bias_db(relay);
-        let is_close =
-            self.is_relay() && Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD;
-        let silence = now.since(self.links.heard_at(relay).unwrap_or(self.radio.started_at));
-        if is_close && (silence > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay)) {
-            return Some(Load::DOWN);
-        }
-        self.view.load(now, relay)
+        if self.has_lost_neighbour(now, relay) { Some(Load::DOWN) } else { self.view.load(now, relay) }
     }
 
     pub(crate) fn is_report_due(&self, now: Time) -> bool {
@@ -207,24 +217,17 @@ impl Network {
     pub(crate) fn report(&mut self, now: Time) -> Report {
         let relays = self.atlas.reported_by(self.site);
         let loads: Vec<_> = relays.iter().map(|&relay| self.load_of(now, relay.into())).collect();
-        let router = self.router(now);
-        let cost = |hop: &crate::link::hop::Hop| hop.cost(1.0, 0.0, 0.0);
-        let weak = |to: SiteId| {
-            let surveyed =
-                self.atlas.hop(self.site, to, 0.0, Sf7).filter(|hop| hop.chance * hop.ack_chance > 0.3)?;
-            let measured = router.hop_to(to, None).map_or(f32::MAX, |hop| cost(&hop));
-            let doublings = libm::log2f(measured / cost(&surveyed));
-            (doublings >= 0.8).then_some(WeakLink { to, doublings: (doublings + 0.5).min(7.0) as u8 })
-        };
-        let weak: Vec<_> = self.links.neighbours().filter_map(weak).collect();
-        let in_turn = weak.iter().cycle().skip(self.upkeep.weak_links_told % weak.len().max(1));
-        let weak_links = in_turn.take(weak.len().min(Report::WEAK_LINKS_MAX)).copied().collect();
         for (&relay, _) in relays.iter().zip(&loads).filter(|(_, load)| **load == Some(Load::DOWN)) {
             if self.view.load(now, relay.into()) != Some(Load::DOWN) {
                 self.view.note_load(now, relay.into(), Load::DOWN, 0.0);
             }
         }
-        Report { time_s: self.time(now).as_secs() as u32, loads, weak_links }
+        Report {
+            date: self.clock.date(now),
+            to_market: self.load_to_market(now),
+            loads,
+            advertisements: self.advertisements(now, self.upkeep.advertised),
+        }
     }
 
     /// A relay beside a market also reports on the trade channel, since most of those there hear no other.
@@ -234,14 +237,14 @@ impl Network {
             && now.since(self.upkeep.reported_to_market_at) >= REPORT_GAP
     }
 
-    pub(crate) fn note_reported(&mut self, now: Time, channel: u8) {
+    pub(crate) fn note_reported(&mut self, now: Time, report: &Report, channel: u8) {
+        self.upkeep.advertised += report.advertisements.len();
         if channel == channels::number(&self.atlas, Channel::Trade) {
             self.upkeep.reported_to_market_at = now;
         }
         if channel != channels::COMMON {
             return;
         }
-        self.upkeep.weak_links_told += Report::WEAK_LINKS_MAX;
         self.upkeep.reported_at = now;
         self.upkeep.beacon = (now + BEACON_GAP.mul_f32(self.dice.random_range(0.8..1.0)), Sf7);
     }
@@ -251,121 +254,21 @@ impl Network {
         let (due, step) = self.upkeep.solicitation;
         if self.is_relay() {
             self.upkeep.beacon
+        } else if self.clock.ask_due() < due {
+            (self.clock.ask_due(), self.listens)
         } else {
             (due, SOLICITATIONS.get(step).copied().unwrap_or(Sf7))
         }
     }
 
     pub(crate) fn note_solicited(&mut self, now: Time, sf: SpreadingFactor) {
+        if self.clock.ask_due() < self.upkeep.solicitation.0 {
+            return self.clock.note_asked(now, self.dice.random());
+        }
         let step = self.upkeep.solicitation.1 % (SOLICITATIONS.len() + 1);
         let wait = if step < SOLICITATIONS.len() { SOLICITATION_WAIT } else { SILENCE_MAX };
         self.upkeep.solicitation =
             (now + wait.mul_f32(self.dice.random_range(1.0..1.3)), step % SOLICITATIONS.len() + 1);
         (self.upkeep.solicited_at, self.listens) = (Some(now), sf);
-    }
-
-    pub(crate) fn update_due(&self) -> Option<Time> {
-        self.upkeep.update_due
-    }
-
-    /// Tells this handset's home where it is, and the place that it was last said to be.
-    pub(crate) fn send_location_update(&mut self, now: Time) {
-        let (Some(_), Role::Handset { id, .. }) =
-            (self.upkeep.update_due.take_if(|due| *due <= now), self.role)
-        else {
-            return;
-        };
-        let (atlas, home, told) = (self.atlas.clone(), self.atlas.home(id), self.upkeep.told_place);
-        let is_away = !atlas.is_in_earshot(self.site, home);
-        self.upkeep.update_due = is_away.then(|| now + LOCATION_REFRESH);
-        let has_moved = told.is_none_or(|told| !atlas.is_in_earshot(told, self.site));
-        if !has_moved && !is_away {
-            return;
-        }
-        self.upkeep.told_place = Some(self.site);
-        let left = told.filter(|&told| has_moved && !atlas.is_in_earshot(told, home));
-        for spot in [Some(home), left].into_iter().flatten() {
-            let packet = Packet {
-                port: Port::Location,
-                class: Class::Standard,
-                source: self.own_end(),
-                destination: End::Spot(spot),
-                serial: 0,
-                fragment: None,
-                detours: 0,
-                was_missed: false,
-                congestion: Congestion::default(),
-                // Tells this update from the last, which forwarders may remember.
-                payload: [self.dice.random()].into(),
-            };
-            let key = Key::of(&(Port::Location as u8, spot));
-            self.queue.cancel(key);
-            if atlas.is_in_earshot(self.site, spot) {
-                self.announce(now, packet);
-            } else {
-                self.queue.push(Held { key: Some(key), ..Held::new(now, packet, Way::Routed) });
-            }
-        }
-    }
-
-    /// Says a location update to everyone in earshot, twice.
-    pub(crate) fn announce(&mut self, now: Time, packet: Packet) {
-        for wait in [Duration::ZERO, SOLICITATION_WAIT] {
-            let channel = if self.atlas.is_market(self.site) { Channel::Trade } else { Channel::Common };
-            let held = Held::new(
-                now,
-                packet.clone(),
-                Way::Broadcast(Some(channels::number(&self.atlas, channel)), self.listens),
-            );
-            self.queue.push(Held { ready: now + wait, purpose: Purpose::Upkeep, ..held });
-        }
-    }
-
-    /// Notes where a packet's source is, if that is news. Says whether a packet here was waiting for it.
-    pub(crate) fn learn_place(&mut self, now: Time, speaker: SiteId, packet: &Packet) -> bool {
-        let End::Handset(handset, spot) = packet.source else { return false };
-        // Any other packet may have been on its way for hours.
-        if packet.port != Port::Location && (speaker != spot || packet.detours > 0) {
-            return false;
-        }
-        let mut is_awaited = false;
-        for held in self.queue.0.iter_mut().filter(|held| held.flight.is_none() && held.way == Way::Routed) {
-            let End::Handset(recipient, believed) = held.packet.destination else { continue };
-            if recipient == handset && !self.atlas.is_in_earshot(believed, spot) {
-                held.redirect(now, spot);
-            } else if recipient == handset && held.tries > 0 {
-                (held.tries, held.ready) = (0, now);
-            }
-            is_awaited |= recipient == handset;
-        }
-        let is_neighbour =
-            || self.atlas.km(self.atlas.home(handset), self.home().unwrap_or(self.site)) < NEIGHBOURHOOD_KM;
-        if self.is_relay() || is_awaited || self.directory.find(now, handset).is_some() || is_neighbour() {
-            self.directory.learn(now, handset, spot);
-        }
-        is_awaited
-    }
-
-    /// Where a packet's recipient has gone, if the packet is still making for their home.
-    pub(crate) fn better_place(&self, now: Time, packet: &Packet) -> Option<SiteId> {
-        let End::Handset(handset, spot) = packet.destination else { return None };
-        let (known, _) = self.directory.find(now, handset).filter(|_| !packet.was_missed)?;
-        // A relay's expedited packet answers one that has just come from there, which is later news than any here.
-        if packet.class == Class::Expedited && matches!(packet.source, End::Relay(_)) && spot != self.site {
-            return None;
-        }
-        Some(known)
-            .filter(|&known| spot == self.atlas.home(handset) && !self.atlas.is_in_earshot(known, spot))
-    }
-
-    /// Whether a neighbour is looking for a recipient here in vain.
-    pub(crate) fn knows_better(
-        &self,
-        now: Time,
-        speaker: SiteId,
-        packet: &Packet,
-        candidates: &[SiteId],
-    ) -> bool {
-        speaker == self.site && candidates == [self.site] && self.better_place(now, packet).is_some()
     }
 }

@@ -8,11 +8,9 @@ use harrow_base::radio::Band;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::parcel::Class;
 
-use crate::params::{ACK_RESERVE, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
+use crate::params::{ACK_RESERVE, BACKLOG_UNIT_S, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
 use crate::wire::Load;
 
-/// A backlog of this long is one load level above full, and each doubling is one more.
-const BACKLOG_UNIT_S: f32 = 60.0;
 /// What a backlog is taken to drain at, at the least, as a share of the budget.
 const DRAIN_SHARE_MIN: f32 = 0.15;
 
@@ -23,12 +21,20 @@ pub struct Airtime {
     pace: f32,
     expedited_pace: f32,
     reckoned_at: Time,
+    started_at: Time,
 }
 
 impl Airtime {
     pub fn new(band: &Band, is_relay: bool, start: Start, now: Time) -> Self {
         let duty = Duty::new(band, start, now);
-        Self { duty, has_reserve: is_relay, pace: 0.0, expedited_pace: 0.0, reckoned_at: now }
+        Self {
+            duty,
+            has_reserve: is_relay,
+            pace: 0.0,
+            expedited_pace: 0.0,
+            reckoned_at: now,
+            started_at: now,
+        }
     }
 
     pub fn spend(&mut self, now: Time, airtime: Duration, expedited_share: f32) {
@@ -53,10 +59,12 @@ impl Airtime {
         if !self.has_reserve {
             return Duration::ZERO;
         } else if class == Class::Expedited {
-            return ACK_RESERVE;
+            // A relay that has just started has nothing, and must be heard before anyone will send to it.
+            let earned = now.since(self.started_at).mul_f32(self.duty.even_share());
+            return ACK_RESERVE.min(earned / 8);
         }
         let share = (self.expedited_pace * self.kept(now) / RESERVE_FULL_PACE).min(1.0);
-        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.8))
+        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.9))
     }
 
     /// How long it takes, at the least, to earn this much more.
@@ -73,12 +81,12 @@ impl Airtime {
         self.duty.pace(now, 1.0)
     }
 
-    /// From 0 to 1: the expedited pace, raised as the reserve is used up.
+    /// From 0 to 1. The expedited pace takes it up to half way, which spreads steady trade among the relays. The rest
+    /// comes as the reserve is spent, and it is 1 when none is left.
     pub fn congestion(&self, now: Time) -> f32 {
-        let pace = (self.expedited_pace * self.kept(now)).min(1.0);
+        let pace = (self.expedited_pace * self.kept(now)).min(1.0) / 2.0;
         let left = self.headroom(now).div_duration_f32(self.reserve(now, Class::Standard).max(RESERVE_MIN));
-        let used = (1.0 - left).max(0.0);
-        pace + (1.0 - pace) * used * used
+        pace + (1.0 - pace) * (1.0 - left).max(0.0)
     }
 
     /// `backlog` is the airtime of the standard packets that are ready to go.

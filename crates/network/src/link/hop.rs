@@ -76,9 +76,13 @@ pub struct Hop {
 }
 
 impl Hop {
+    pub fn is_hopeless(band: &Band, out_db: f32) -> bool {
+        out_db < SpreadingFactor::Sf10.snr_floor_db() - band.fading_db
+    }
+
     /// At the spreading factor that costs least.
     pub fn best(band: &Band, from: Radios, to: Radios, out_db: f32, back_db: f32) -> Option<Self> {
-        if out_db < SpreadingFactor::Sf10.snr_floor_db() - band.fading_db {
+        if Self::is_hopeless(band, out_db) {
             return None;
         }
         let is_heard = |sf: &SpreadingFactor| !matches!(to, Radios::Crowd { listens, .. } if listens != *sf);
@@ -104,8 +108,8 @@ impl Hop {
             from.ack_sf(band, back_db)
         };
         // A handset can afford to repeat its ack.
-        let ack_times = if to == Radios::Relay { 1.0 } else { 2.0 };
-        let ack_chance = 1.0 - libm::powf(1.0 - from.chance(band, back_db, ack_sf), ack_times);
+        let ack_times = if to == Radios::Relay { 1 } else { 2 };
+        let ack_chance = 1.0 - power(1.0 - from.chance(band, back_db, ack_sf), ack_times);
         if chance * ack_chance < CHANCE_MIN {
             return None;
         }
@@ -128,11 +132,20 @@ impl Hop {
         self.sender_s * sender_price
             + self.receiver_s * receiver_price
             + self.delay_s * delay_price
-            + self.risk_s * sender_price.max(receiver_price).max(1.0)
+            + self.risk_s * greater(sender_price, greater(receiver_price, 1.0))
     }
 }
 
 /// For a hop on which one try is heard and acknowledged with this chance.
 pub fn risk_s(chance: f32) -> f32 {
-    FAILURE_S * libm::powf(1.0 - chance, crate::params::QUICK_TRIES as f32) + HOP_S
+    FAILURE_S * power(1.0 - chance, crate::params::QUICK_TRIES) + HOP_S
+}
+
+fn power(base: f32, exponent: u32) -> f32 {
+    (0..exponent).map(|_| base).product()
+}
+
+/// `f32::max` also minds NaN, which is dear in the innermost loop of routing.
+fn greater(one: f32, other: f32) -> f32 {
+    if one > other { one } else { other }
 }

@@ -10,7 +10,7 @@ use harrow_charter::parcel::Class;
 use super::{Load, Packet, Report, TAG_BYTES, emit_site, parse_site};
 use crate::Atlas;
 
-/// A node ignores a frame of any other version.
+/// A node ignores a frame of any later version.
 pub const VERSION: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,7 +136,7 @@ impl Frame {
     /// Reads a frame that has been opened.
     pub fn parse(plain: &[u8], atlas: &Atlas) -> Result<Self, Malformed> {
         let mut from = Reader::new(plain);
-        if from.number(0)? != VERSION {
+        if from.number(0)? > VERSION {
             return Err(Malformed);
         }
         let site = parse_site(&mut from, atlas)?;
@@ -167,6 +167,12 @@ impl Frame {
 
     pub fn open(sealed: &[u8], atlas: &Atlas) -> Result<Self, Malformed> {
         Self::parse(atlas.key.open(sealed, &mut [0; 256])?, atlas)
+    }
+
+    /// Whether these bytes are a frame of this exchange, in a later version than this software reads.
+    pub fn is_newer(sealed: &[u8], atlas: &Atlas) -> bool {
+        let version = atlas.key.open(sealed, &mut [0; 256]).and_then(|plain| Reader::new(plain).number(0));
+        version.is_ok_and(|version| version > VERSION)
     }
 
     /// Its length on the air.
