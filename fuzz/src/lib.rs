@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, RelayId, SiteId};
+use harrow_charter::{Address, Channel, Charter, Class, Congestion, HandsetId, Key, MemberId, Path, RelayId, SiteId};
 use harrow_ledger::{Carrier, Effects, Turn};
 use harrow_scenario::Scenario;
 use harrow_scenario::draw::Recipe;
@@ -72,7 +72,8 @@ impl Stage {
         let mut effects = Effects::default();
         let (now, charter, dice) = (self.now, &self.charter, &mut self.dice);
         let (verifier, carrier) = (&Credulous, &Network(now));
-        let result = act(&mut Turn { now, charter, verifier, carrier, dice, effects: &mut effects });
+        let (class, congestion) = (Class::Expedited, Congestion::from_share(carrier.load()));
+        let result = act(&mut Turn { now, date: now, class, congestion, charter, verifier, carrier, dice, effects: &mut effects });
         effects.parcels.into_iter().for_each(|parcel| self.note_said(parcel.bytes));
         result
     }
@@ -84,6 +85,7 @@ impl Stage {
     fn address(&self, byte: u8) -> Address {
         let number = usize::from(byte / 4);
         match byte % 4 {
+            0 if number >= 48 => Address::Broadcast(Channel::Trade),
             0 => Address::Handset(HandsetId::at(number % self.charter.handsets.len())),
             1 => Address::Guest {
                 near: SiteId::at(number % self.charter.survey.sites.len()),
@@ -148,27 +150,27 @@ impl Network {
 }
 
 impl Carrier for Network {
-    fn price_of(&self, relay: RelayId) -> Option<f32> {
-        (relay.0 != 3 || !self.is_pressed()).then_some(1.0 + f32::from(relay.0))
+    fn path(&self, _: Address) -> Path {
+        Path { delay: Duration::from_secs(2), congestion: Congestion::from_share(self.load()) }
     }
 
-    fn scarcity(&self) -> f32 {
-        if self.is_pressed() { 1.2 + 0.1 * (self.0.as_secs() / 125 % 4) as f32 } else { 0.0 }
+    fn seems_down(&self, relay: RelayId) -> bool {
+        relay.0 == 3 && self.is_pressed()
     }
 
-    fn is_in_crowd(&self) -> bool {
+    fn load(&self) -> f32 {
+        if self.is_pressed() { 0.5 + 0.3 * (self.0.as_secs() / 125 % 4) as f32 } else { 0.0 }
+    }
+
+    fn airtime_debt(&self) -> Duration {
+        Duration::from_secs(if self.is_pressed() { 600 } else { 0 })
+    }
+
+    fn is_at_market(&self) -> bool {
         self.0.as_secs() / 700 % 2 == 0
     }
 
-    fn reserve(&self) -> Duration {
-        Duration::from_secs(if self.is_pressed() { 0 } else { 10 })
-    }
-
-    fn locate(&self, device: Address) -> Address {
-        device
-    }
-
-    fn piece_bytes(&self) -> usize {
-        180
+    fn holds(&self, key: Key) -> bool {
+        self.is_pressed() && key.0 % 2 == 0
     }
 }

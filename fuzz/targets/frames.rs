@@ -8,7 +8,7 @@ use harrow_base::radio::{Answer, Command, Heard, SpreadingFactor, Tuning};
 use harrow_base::{RequestId, Start};
 use harrow_charter::{Address, HandsetId, MemberId, RelayId};
 use harrow_fuzz::{Cast, Credulous, Stage, VALLEY, fuzz_cast, household, relay_secret};
-use harrow_mesh::wire::{self, Header};
+use harrow_network::wire::{Frame, FrameKey};
 use harrow_node::{
     Atlas, Boot, Handset, Node, Output, Owner, PaidFor, Purchase, Relay, Request, SaleNumber, Text,
 };
@@ -16,6 +16,10 @@ use rand::Rng;
 
 static ATLAS: LazyLock<Arc<Atlas>> = LazyLock::new(|| Arc::new(Atlas::new(VALLEY.charter.clone())));
 
+static KEY: LazyLock<FrameKey> = LazyLock::new(|| FrameKey::new(&VALLEY.charter.network_key));
+
+/// What a radio can receive, less the tag.
+const PLAIN_BYTES_MAX: usize = 251;
 /// More than this in answer to one frame is a loop.
 const OUTPUTS_MAX: usize = 1000;
 
@@ -51,12 +55,10 @@ impl Cast for Nodes {
 
     fn hear(&mut self, stage: &mut Stage, _: Address, cue: u8, bytes: &[u8]) {
         let now = stage.now;
-        let frame: Vec<u8> = match wire::parse_unsealed(&ATLAS, bytes) {
-            Ok((header, body)) => {
-                let copy_mark = body.echo.filter(|_| stage.dice.random()).map(|_| cue % 4);
-                wire::seal(&ATLAS, now, header.speaker, &body).0.into_iter().chain(copy_mark).collect()
-            }
-            Err(_) => bytes.into(),
+        // Whatever can be read is said in a well-formed frame, and anything else is sealed as it is.
+        let frame = match Frame::parse(bytes, &ATLAS) {
+            Ok(frame) if bytes.len() <= PLAIN_BYTES_MAX => frame.seal(&ATLAS),
+            _ => KEY.seal(bytes[..bytes.len().min(PLAIN_BYTES_MAX)].into()),
         };
         let tuning = Tuning { channel: cue % 8, sf: SpreadingFactor::ALL[usize::from(cue / 8 % 4)] };
         let snr_db = [0.0, 8.0, -8.0, -20.0, 20.0, 4.0, 1e30, f32::NEG_INFINITY][usize::from(cue / 32)];
@@ -79,11 +81,9 @@ fn carry_out(node: &mut dyn Node, stage: &mut Stage) {
             None => return,
             Some(Output::Radio(Command::Send(frame))) => {
                 assert!(frame.bytes.len() <= stage.charter.band.max_frame_bytes, "a frame is too long");
-                let said = wire::open(&ATLAS, now, &frame.bytes)
-                    .or_else(|_| wire::open_copy(&ATLAS, now, &frame.bytes))
-                    .expect("a node's own frame is well formed");
-                let header = Header::new(said.speaker, now).emit(&ATLAS);
-                stage.note_said([header, said.body.emit(&ATLAS, said.speaker)].concat());
+                let said = KEY.open(&frame.bytes, &mut [0; 256]).expect("a node seals its frames").to_vec();
+                Frame::parse(&said, &ATLAS).expect("a node's own frame is well formed");
+                stage.note_said(said);
                 node.handle_answer(now, Answer::Sent);
             }
             Some(Output::Radio(Command::Sense(_))) => {

@@ -4,7 +4,6 @@
 
 extern crate alloc;
 
-mod address;
 mod amount;
 mod capacity;
 mod charter;
@@ -19,12 +18,12 @@ pub mod stewardship;
 mod survey;
 pub mod wards;
 
-pub use address::{Address, Parcel, Urgency};
 pub use amount::Amount;
 pub use capacity::{Counts, Numbering};
 pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
 pub use directory::Directory;
 pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
+pub use parcel::{Address, Channel, Class, Congestion, Key, Parcel, Path};
 pub use path_loss::estimate_snr_db;
 pub use survey::{Link, Site, Survey};

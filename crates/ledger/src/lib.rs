@@ -16,6 +16,7 @@ extern crate alloc;
 pub mod audit;
 pub mod message;
 pub mod papers;
+mod params;
 pub mod proposal;
 pub mod rules;
 mod turn;

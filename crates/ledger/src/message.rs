@@ -2,24 +2,24 @@
 
 mod comparing;
 mod fields;
-mod market;
+mod rounds;
 mod summary;
-mod touring;
+mod trade;
 
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
-use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, MemberId, WardId};
+use harrow_charter::{Address, Charter, Congestion, Key, MemberId, WardId};
+use serde::Serialize;
 
 pub use self::comparing::{Holding, LOG_END, Lacks, Position, Question};
 pub use self::fields::{Nonce, is_device};
-pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
+pub use self::rounds::{Token, Trip, Want};
 pub use self::summary::{Checksum, Summary};
-pub use self::touring::{Step, Trip, Want};
+pub use self::trade::{BlockAck, Paid, Renewal};
 use crate::papers::{
-    Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder, Stamp,
+    Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, SignedOrder, Stamp,
     Statement, Submission, Tally, Wire,
 };
 use crate::rules::{Round, Seq};
@@ -69,34 +69,34 @@ messages! {
     // A payment, from first to last.
 
     /// A payer to the payee, on signing and then until a receipt covers it. It can take the place of `WantReceipt`.
-    29 Link Retries { order: Order, link: SaleLink, wants_receipt: bool }
-    /// A clerk to the ward's room.
-    5 Roll Orders { call: RollCall }
-    /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.
-    4 Offer Orders { order: SignedOrder, is_reluctant: bool, can_wait_s: u8 }
-    /// A clerk to those nearby: a batch has left.
-    6 Departed Orders { ticket: Ticket, queue: Queue }
-    /// A clerk to those nearby: its batch is not back yet, and is still in hand.
-    11 Delayed Orders { queue: Queue }
-    /// A clerk to a ward.
-    0 Submit Orders { submission: Submission }
-    /// A witness to those of its peers that may not have heard the batch.
-    1 Call Orders { submission: Submission, clerk: Address }
+    6 Link Orders { order: Order, link: SaleLink, wants_receipt: bool }
+    /// A payer to whichever aggregator is on its ward's rendezvous channel.
+    4 Offer Orders { order: SignedOrder }
+    /// That aggregator to the payers.
+    5 Taken Orders { ack: BlockAck }
+    /// An aggregator to its payers, and to the ward's other aggregators.
+    28 Delayed Retries { renewal: Renewal }
+    /// An aggregator to the one that is collecting: the ward has answered, and is this congested.
+    29 Answered Orders { ward: WardId, congestion: Option<Congestion> }
+    /// An aggregator to a ward. A retry names its [lap](Trip::avoided). Also a witness to a waking peer that wanted this paper.
+    0 Submit Orders { submission: Submission, retry_lap: Option<u8> }
+    /// The first witness to the next, with the first vote, and to all the others. Also to one that lacks the batch.
+    1 Batch Orders { submission: Submission, aggregator: Address, token: Option<Token> }
     /// A witness to the next.
-    2 Tour Votes { ward: WardId, step: Step }
-    /// The last witness to the clerk. The others overhear it.
-    3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally, spare: Spare }
-    /// A clerk to those nearby, with what the seal said while that is news. Or a payee to a payer that missed it.
-    22 Cry Certificates { certificate: Certificate, spare: Option<Spare> }
-    /// A witness to the clerk: some signature in the batch is false.
+    2 Token Votes { ward: WardId, token: Token }
+    /// The last witness to the aggregator, and to the other witnesses.
+    3 Votes Certificates { ward: WardId, batch: Reference, tally: Tally }
+    /// An aggregator to those nearby, with the ward's congestion. Or a payer or a payee to the other, who missed it.
+    22 Certified Certificates { certificate: Certificate, congestion: Option<Congestion> }
+    /// A witness to the aggregator: some signature in the batch is false.
     12 Spoiled Retries { batch: Reference }
     /// A certificate or a statement, from anyone to anyone who may lack it.
     7 Show Certificates { record: Record }
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
-    /// A stallholder to the payers in earshot.
-    28 Receipts Acks { paid: Vec<Paid> }
-    /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
+    /// A stall to the payers in earshot.
+    11 Receipts Acks { paid: Vec<Paid> }
+    /// A payer to a payee who has most likely heard the certificate. The answer is a receipt, or `Missed`.
     21 WantReceipt Retries { payer: MemberId, seq: Seq, payee: MemberId }
     /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
@@ -136,8 +136,8 @@ messages! {
 
     // Witnesses keeping up with each other.
 
-    /// A witness to one peer, aloud.
-    9 Want Retries { ward: WardId, of: Seats, want: Want }
+    /// A witness to the peer that passed it a token.
+    9 Want Retries { ward: WardId, want: Want }
     /// This is what I hold of the log. Tell me what I lack. It means nothing to a peer that has closed its
     /// books up to some other day.
     19 Compare Upkeep { ward: WardId, closed: Option<Stamp>, question: Question }
@@ -160,16 +160,46 @@ messages! {
     27 Totals Upkeep { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> }
 }
 
+/// What a parcel is about. A queue holds one parcel for each subject, the latest.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) enum Subject {
+    Offer(MemberId),
+    Taken(WardId),
+    Batch(Reference),
+    Receipts(MemberId),
+    Delivery(MemberId, Seq),
+    /// A payer's open number.
+    Number(MemberId),
+    Statement(MemberId, WardId),
+    Missed(MemberId, Seq, Address),
+    Certified(Reference, Address),
+    Nudge(MemberId),
+    Comparison(WardId, Address),
+}
+
+impl Subject {
+    pub fn key(self) -> Key {
+        Key::of(&self)
+    }
+}
+
 impl Message {
-    /// If this shows that a clerk has its seal, the bytes that any other copy of the seal begins with.
-    pub fn ends_seal(self, charter: &Charter, verifier: &dyn Verifier) -> Option<[u8; 4]> {
-        let Self::Cry { certificate, spare: Some(spare) } = self else { return None };
-        // Else anyone who had overheard a batch could have its seal dropped.
-        let is_true = certificate.is_telling() && certificate.is_genuine(charter, verifier);
-        let Certificate { batch, tally } = is_true.then_some(certificate)?;
-        Self::Seal { ward: batch.ward, batch: batch.reference(), tally, spare }
-            .to_bytes(charter)
-            .first_chunk()
-            .copied()
+    pub(crate) fn key(&self, to: Address) -> Option<Key> {
+        let subject = match *self {
+            Self::Offer { order } => Subject::Offer(order.order.payer),
+            Self::Taken { ref ack } => Subject::Taken(ack.ward),
+            Self::Submit { ref submission, .. }
+                if matches!(to, Address::Ward(_) | Address::AnySeat { .. }) =>
+            {
+                Subject::Batch(submission.batch.reference())
+            }
+            Self::Certified { ref certificate, .. } => Subject::Certified(certificate.batch.reference(), to),
+            Self::Missed { payer, seq } => Subject::Missed(payer, seq, to),
+            Self::AskStatement { member, ward, .. } => Subject::Statement(member, ward),
+            Self::Nudge { payer, .. } => Subject::Nudge(payer),
+            Self::Compare { ward, .. } => Subject::Comparison(ward, to),
+            _ => return None,
+        };
+        Some(subject.key())
     }
 }

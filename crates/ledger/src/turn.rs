@@ -5,64 +5,75 @@ use alloc::vec::Vec;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
+use harrow_charter::{Address, Charter, Class, Congestion, Key, Parcel, Path, RelayId};
 use rand::Rng;
 
 use crate::message::Message;
 use crate::papers::Wire;
+use crate::params::{
+    ANSWER_TIME, DRY_WAIT, IDLE_RETRY_WAIT_MAX, IDLE_WAIT, LOADED_WAIT, RETRY_WAIT_MAX, ROUND_TRIP_MARGIN,
+};
 use crate::wallet::Notice;
-
-/// The scarcity from which relays keep even payments waiting,
-const QUEUEING: f32 = 0.85;
-/// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
-const QUEUE_FACTOR: u32 = 4;
-/// From this scarcity they have more waiting than they can soon send.
-const BACKLOGGED: f32 = 1.0;
-/// What has gone unanswered is left for this share of its silence, up to a limit.
-const REST_SHARE: f32 = 0.5;
-const REST_MAX: Duration = Duration::from_secs(640);
-const FULL_FRAME: Duration = Duration::from_millis(330);
 
 /// What is left for the node to do. The writes reach the disk before anything is shown or sent.
 #[derive(Debug, Default)]
 pub struct Effects {
     pub writes: Writes,
     pub notices: Vec<Notice>,
+    /// The keys of earlier parcels that are no longer wanted. They are taken back before `parcels` are sent.
+    pub cancelled: Vec<Key>,
     pub parcels: Vec<Parcel>,
 }
 
-/// What the ledger may ask about the network that carries its messages.
+/// What may be asked of the network. The defaults are those of an idle one.
 pub trait Carrier {
-    /// How dear a relay's airtime is, from 1 for an idle one, or `None` if it seems to be down.
-    fn price_of(&self, relay: RelayId) -> Option<f32>;
-    /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
-    fn scarcity(&self) -> f32;
-    /// How far they have spent their reserves for payments, from 0 to 3.
-    fn strain(&self) -> f32 {
-        0.0
+    fn path(&self, _to: Address) -> Path {
+        Path::default()
     }
-    /// Whether this is a handset in a market, and hears many others.
-    fn is_in_crowd(&self) -> bool {
+
+    fn seems_down(&self, _relay: RelayId) -> bool {
         false
     }
-    /// For how long this handset has been listening where the crowd does.
-    fn listened_for(&self) -> Duration {
-        Duration::MAX
+
+    /// As far as this node knows.
+    fn congestion_of(&self, _relay: RelayId) -> Congestion {
+        Congestion::default()
     }
-    /// When this handset last spoke in a room, or the present while it has yet to find the channel clear.
-    fn spoke_in_room_at(&self) -> Time {
-        Time::ZERO
+
+    /// How much of their budget the relays around are using: 0 when idle, 1 when spent, and more with a backlog.
+    fn load(&self) -> f32 {
+        0.0
     }
-    /// The airtime that this node could spend on payments at once.
-    fn reserve(&self) -> Duration;
-    /// An address by which any relay can answer a device that this one has just heard from.
-    fn locate(&self, device: Address) -> Address;
-    /// The largest message that travels in one piece.
-    fn piece_bytes(&self) -> usize;
+
+    /// How long it takes this node to earn the airtime that it has lately spent.
+    fn airtime_debt(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Whether this is a handset within earshot of a market.
+    fn is_at_market(&self) -> bool {
+        false
+    }
+
+    /// Whether this node has lately heard anyone speak at a market nearby.
+    fn hears_market(&self) -> bool {
+        false
+    }
+
+    /// Whether the parcel with this key is still waiting to leave.
+    fn holds(&self, _key: Key) -> bool {
+        false
+    }
 }
 
 pub struct Turn<'a> {
+    /// The node's own clock, for timers.
     pub now: Time,
+    /// The time that the relays agree on, for whatever is dated.
+    pub date: Time,
+    /// The class and the mark of the parcel that is being dealt with. Answers to it carry them on.
+    pub class: Class,
+    pub congestion: Congestion,
     pub charter: &'a Charter,
     pub verifier: &'a dyn Verifier,
     pub carrier: &'a dyn Carrier,
@@ -71,36 +82,46 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    pub(crate) fn send(&mut self, to: Address, urgency: Urgency, message: &Message) {
-        let bytes = message.to_bytes(self.charter);
-        self.effects.parcels.push(Parcel { to, urgency, purpose: message.purpose(), bytes });
+    /// Returns the parcel, so that the caller can give it a deadline or a key.
+    pub(crate) fn send(&mut self, to: Address, class: Class, message: &Message) -> &mut Parcel {
+        let parcel = Parcel::new(to, class, message.purpose(), message.to_bytes(self.charter));
+        self.effects.parcels.push_mut(Parcel { key: message.key(to), ..parcel })
+    }
+
+    pub(crate) fn cancel(&mut self, key: Key) {
+        self.effects.parcels.retain(|parcel| parcel.key != Some(key));
+        self.effects.cancelled.push(key);
+    }
+
+    /// Whether the parcel with this key has yet to leave.
+    pub(crate) fn is_queued(&self, key: Key) -> bool {
+        self.effects.parcels.iter().any(|parcel| parcel.key == Some(key))
+            || self.carrier.holds(key) && !self.effects.cancelled.contains(&key)
     }
 
     pub fn writes(&mut self) -> &mut Writes {
         &mut self.effects.writes
     }
 
-    pub fn is_narrow(&self) -> bool {
-        self.charter.band.is_narrow()
-    }
-
-    pub fn is_queueing(&self) -> bool {
-        self.carrier.scarcity() >= QUEUEING
-    }
-
-    pub fn is_backlogged(&self) -> bool {
-        self.carrier.scarcity() >= BACKLOGGED
-    }
-
-    /// Whether this node has too little airtime in hand to send a full frame, as after a start.
-    pub fn is_dry(&self) -> bool {
-        self.carrier.reserve() < FULL_FRAME
-    }
-
-    /// How long to wait for what would take `wait` if relays had airtime. To ask again sooner only
-    /// lengthens the queue that the answer is in.
-    pub fn allow_for_queues(&self, wait: Duration) -> Duration {
-        if self.is_queueing() { wait * QUEUE_FACTOR } else { wait }
+    /// The one retransmission timer: when a request that has been sent `tries` times before is overdue.
+    ///
+    /// An expedited request is timed by its path. Any other may wait in queues that this node cannot see, and
+    /// hops seldom lose it, so it is timed by how loaded the relays are.
+    pub(crate) fn overdue_at(&mut self, to: Address, class: Class, tries: u32) -> Time {
+        let first = match class {
+            Class::Expedited => {
+                let Path { delay, congestion } = self.carrier.path(to);
+                ANSWER_TIME
+                    + delay.mul_f32(ROUND_TRIP_MARGIN)
+                    + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
+            }
+            Class::Standard | Class::Bulk => {
+                IDLE_WAIT + LOADED_WAIT.mul_f32(libm::powf(self.carrier.load(), 3.0))
+            }
+        };
+        let longest =
+            IDLE_RETRY_WAIT_MAX.max(RETRY_WAIT_MAX.mul_f32(self.carrier.load().min(1.0))).max(first);
+        self.after_about(Backoff { first, longest: longest.min(RETRY_WAIT_MAX) }.after(tries))
     }
 
     /// Between one and one and a half times `wait` from now, so that nodes do not act in step.
@@ -124,12 +145,6 @@ impl Backoff {
     pub fn after(self, tries: u32) -> Duration {
         self.first.saturating_mul(1 << tries.min(20)).min(self.longest)
     }
-}
-
-/// How long to leave what has gone unanswered for this long. The relays nearby may be idle while those further on are
-/// jammed, and then silence is the only sign of it.
-pub(crate) fn rest_after(silence: Duration) -> Duration {
-    silence.mul_f32(REST_SHARE).min(REST_MAX)
 }
 
 /// The earliest of some times that may not be set.

@@ -8,7 +8,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, RelayId};
 use harrow_ledger::audit::Audit;
-use harrow_mesh::Atlas;
+use harrow_network::Atlas;
 use harrow_steward::restore;
 
 use crate::Boot;

@@ -1,4 +1,4 @@
-//! What a relay and a handset have in common: a mesh, and the rule that nothing is shown or sent before
+//! What a relay and a handset have in common: a network, and the rule that nothing is shown or sent before
 //! all that it rests on has been saved.
 
 use alloc::collections::VecDeque;
@@ -8,9 +8,9 @@ use core::mem;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId};
+use harrow_charter::{Address, Charter, Class, Congestion, HandsetId, Key, Parcel, Path, RelayId};
 use harrow_ledger::{Carrier, Effects, Turn};
-use harrow_mesh::{Atlas, Mesh, Port, Role};
+use harrow_network::{Atlas, Network, Port, Role};
 use rand::SeedableRng;
 
 use crate::amendments::Watchful;
@@ -18,7 +18,7 @@ use crate::{Boot, Notice, Output};
 
 pub struct Chassis {
     pub atlas: Arc<Atlas>,
-    pub mesh: Mesh,
+    pub network: Network,
     pub dice: Dice,
     pub verifier: Watchful,
     /// The handsets that were lately written to or heard from, where anyone wants to know.
@@ -30,43 +30,42 @@ pub struct Chassis {
     notices: VecDeque<Notice>,
 }
 
-struct MeshAt<'a>(&'a Mesh, Time);
+struct NetworkAt<'a>(&'a Network, Time);
 
-impl Carrier for MeshAt<'_> {
-    fn price_of(&self, relay: RelayId) -> Option<f32> {
-        self.0.price_of(self.1, relay)
+/// What a path is taken to be like when there seems to be none.
+const NO_PATH: Path = Path { delay: Duration::from_secs(20), congestion: Congestion(0) };
+
+impl Carrier for NetworkAt<'_> {
+    fn path(&self, to: Address) -> Path {
+        self.0.path(self.1, to).unwrap_or(NO_PATH)
     }
 
-    fn scarcity(&self) -> f32 {
-        self.0.scarcity(self.1)
+    fn seems_down(&self, relay: RelayId) -> bool {
+        self.0.seems_down(self.1, relay)
     }
 
-    fn strain(&self) -> f32 {
-        self.0.strain(self.1)
+    fn congestion_of(&self, relay: RelayId) -> Congestion {
+        self.0.congestion_of(self.1, relay)
     }
 
-    fn reserve(&self) -> Duration {
-        self.0.reserve(self.1)
+    fn load(&self) -> f32 {
+        self.0.load(self.1)
     }
 
-    fn is_in_crowd(&self) -> bool {
-        self.0.is_in_crowd(self.1)
+    fn airtime_debt(&self) -> Duration {
+        self.0.airtime_debt(self.1)
     }
 
-    fn listened_for(&self) -> Duration {
-        self.0.listened_for(self.1)
+    fn is_at_market(&self) -> bool {
+        self.0.is_at_market()
     }
 
-    fn spoke_in_room_at(&self) -> Time {
-        self.0.spoke_in_room_at(self.1)
+    fn hears_market(&self) -> bool {
+        self.0.hears_market(self.1)
     }
 
-    fn locate(&self, device: Address) -> Address {
-        self.0.locate(self.1, device)
-    }
-
-    fn piece_bytes(&self) -> usize {
-        self.0.one_frame_bytes()
+    fn holds(&self, key: Key) -> bool {
+        self.0.holds(key)
     }
 }
 
@@ -75,7 +74,7 @@ impl Chassis {
         let mut dice = Dice::from_seed(boot.entropy);
         let own_address = if let Role::Handset { id, .. } = role { Some(Address::Handset(id)) } else { None };
         Self {
-            mesh: Mesh::new(boot.atlas.clone(), role, boot.start, Dice::from_rng(&mut dice), boot.now),
+            network: Network::new(boot.atlas.clone(), role, boot.start, Dice::from_rng(&mut dice), boot.now),
             atlas: boot.atlas.clone(),
             dice,
             verifier: Watchful::new(boot.verifier.clone()),
@@ -89,16 +88,30 @@ impl Chassis {
 
     /// Gives the ledger a turn, and takes on what comes of it.
     pub fn with_turn<T>(&mut self, now: Time, act: impl FnOnce(&mut Turn) -> T) -> T {
+        self.with_turn_for(now, (Class::Standard, Congestion::default()), act)
+    }
+
+    /// The same for a parcel that came in this class and with this mark.
+    pub fn with_turn_for<T>(
+        &mut self,
+        now: Time,
+        (class, congestion): (Class, Congestion),
+        act: impl FnOnce(&mut Turn) -> T,
+    ) -> T {
         let mut effects = Effects::default();
         let result = act(&mut Turn {
             now,
+            date: self.network.time(now),
+            class,
+            congestion,
             charter: self.atlas.charter(),
             verifier: &self.verifier,
-            carrier: &MeshAt(&self.mesh, now),
+            carrier: &NetworkAt(&self.network, now),
             dice: &mut self.dice,
             effects: &mut effects,
         });
-        self.take_on(now, Port::Ledger, effects.writes, effects.notices, effects.parcels);
+        effects.cancelled.into_iter().for_each(|key| self.network.cancel(key));
+        self.take_on(now, Port::Payments, effects.writes, effects.notices, effects.parcels);
         result
     }
 
@@ -113,23 +126,18 @@ impl Chassis {
         self.writes.0.append(&mut writes.0);
         self.notices.extend(notices.into_iter().map(Into::into));
         for parcel in parcels {
-            let to = if let Address::InEarshot(handset) = parcel.to {
-                Address::Handset(handset)
-            } else {
-                parcel.to
-            };
-            if Some(to) == self.own_address {
+            if let Some(to) = self.own_address.filter(|own| own.handset() == parcel.to.handset()) {
                 self.looped.push_back((port, Parcel { to, ..parcel }));
             } else {
                 self.meet(parcel.to, &parcel.bytes, port);
-                self.mesh.send(now, port, parcel);
+                self.network.send(now, port, parcel);
             }
         }
     }
 
     pub fn meet(&mut self, peer: Address, bytes: &[u8], port: Port) {
-        if let (Some(met), Address::Handset(peer)) = (&mut self.met, peer)
-            && (port == Port::Post || harrow_steward::message::Message::from_bytes(bytes).is_none())
+        if let (Some(met), Some(peer)) = (&mut self.met, peer.handset())
+            && (port == Port::Texts || harrow_steward::message::Message::from_bytes(bytes).is_none())
         {
             met.push(peer);
         }
@@ -137,7 +145,7 @@ impl Chassis {
 
     pub fn adopt(&mut self, charter: Charter) {
         self.atlas = Arc::new(Atlas::new(Arc::new(charter)));
-        self.mesh.adopt(self.atlas.clone());
+        self.network.adopt(self.atlas.clone());
     }
 
     /// The disk comes first, so a vote, a receipt or an ack cannot get ahead of what it promises.
@@ -145,7 +153,7 @@ impl Chassis {
         if !self.writes.is_empty() {
             return Some(Output::Save(mem::take(&mut self.writes)));
         }
-        self.notices.pop_front().map(Output::Show).or_else(|| self.mesh.poll_radio(now).map(Output::Radio))
+        self.notices.pop_front().map(Output::Show).or_else(|| self.network.poll_radio(now).map(Output::Radio))
     }
 }
 

@@ -1,4 +1,4 @@
-//! A handset: the mesh, a wallet and the post.
+//! A handset: the network, a wallet and the post.
 
 mod stewardship;
 
@@ -9,11 +9,11 @@ use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Dice, RequestId, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, Class, Congestion, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
-use harrow_mesh::{Event, Port, Role};
+use harrow_network::{Event, Port, Role};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
@@ -47,14 +47,12 @@ impl Handset {
         let charter = boot.atlas.charter();
         let (role, members) = match owner {
             Owner::Household { members, forwards } => {
-                let (first, secret) = members.first().cloned().expect("a household has a member");
-                (Role::Handset { id: charter.member(first).handset, secret, forwards }, members)
+                let (first, _) = members.first().expect("a household has a member");
+                (Role::Handset { id: charter.member(*first).handset, forwards }, members)
             }
-            Owner::Guest(member, secret) => {
-                (Role::Guest { member, secret: secret.clone() }, [(member, secret)].into())
-            }
+            Owner::Guest(member, secret) => (Role::Guest(member), [(member, secret)].into()),
         };
-        let is_guest = matches!(role, Role::Guest { .. });
+        let is_guest = matches!(role, Role::Guest(_));
         let mut chassis = Chassis::new(&boot, role);
         let wallet = chassis
             .with_turn(boot.now, |turn| Wallet::new(turn, &members, is_guest, boot.disk, boot.start))?;
@@ -150,30 +148,32 @@ impl Handset {
 
     fn with_post<T>(&mut self, now: Time, act: impl FnOnce(&mut Post) -> T) -> Option<T> {
         let post = self.post.as_mut()?;
-        post.handle_scarcity(self.chassis.mesh.scarcity(now));
+        post.handle_scarcity(self.chassis.network.load(now));
         let result = act(post);
         let effects = post.take_effects();
-        self.chassis.take_on(now, Port::Post, effects.writes, effects.notices, effects.parcels);
+        self.chassis.take_on(now, Port::Texts, effects.writes, effects.notices, effects.parcels);
         Some(result)
     }
 
-    fn receive(&mut self, now: Time, port: Port, from: Address, bytes: &[u8]) {
+    fn receive(&mut self, now: Time, port: Port, from: Address, marks: (Class, Congestion), bytes: &[u8]) {
         match port {
-            Port::Post => {
+            Port::Location => {}
+            Port::Texts => {
                 if Some(from) != self.chassis.own_address {
                     self.chassis.meet(from, bytes, port);
                 }
                 self.with_post(now, |post| post.handle_parcel(now, from, bytes));
             }
-            Port::Ledger => {
+            Port::Payments => {
                 if let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) {
-                    self.chassis.with_turn(now, |turn| self.wallet.handle_message(turn, from, &message));
+                    self.chassis
+                        .with_turn_for(now, marks, |turn| self.wallet.handle_message(turn, from, &message));
                     // The batch may hold an order under a key that has been moved.
                     if let Message::Spoiled { .. } = message {
                         self.refresh_charter(now);
                     }
                 } else if let Some(message) = harrow_steward::message::Message::from_bytes(bytes) {
-                    self.hear_of_steward(now, from, &message);
+                    self.hear_of_steward(now, from.handset().map_or(from, Address::Handset), &message);
                 } else {
                     self.chassis.verifier.note_unreadable();
                 }
@@ -184,12 +184,17 @@ impl Handset {
     fn drain_events(&mut self, now: Time) {
         loop {
             if let Some((port, parcel)) = self.chassis.looped.pop_front() {
-                self.receive(now, port, parcel.to, &parcel.bytes);
+                self.receive(now, port, parcel.to, (parcel.class, parcel.congestion), &parcel.bytes);
                 continue;
             }
-            match self.chassis.mesh.poll_event() {
-                Some(Event::Arrived { port, from, bytes }) => self.receive(now, port, from, &bytes),
-                Some(Event::Stranded { port: Port::Post, parcel }) => {
+            match self.chassis.network.poll_event() {
+                Some(Event::Arrived { port, from, class, congestion, bytes }) => {
+                    self.receive(now, port, from, (class, congestion), &bytes);
+                }
+                Some(Event::Sent(key)) => {
+                    self.chassis.with_turn(now, |turn| self.wallet.handle_sent(turn, key))
+                }
+                Some(Event::Stranded { port: Port::Texts, parcel }) => {
                     self.with_post(now, |post| post.handle_stranded(now, &parcel));
                     // The relay in earshot may have a new key.
                     if let Some(reader) = &mut self.reader {
@@ -202,22 +207,21 @@ impl Handset {
             }
         }
         self.brief_reader(now);
-        self.chassis.mesh.enter_room(now, self.wallet.room(), self.wallet.is_visiting());
-        self.chassis.mesh.note_trade(now, self.wallet.is_trading(), self.wallet.is_rush(now));
+        self.chassis.network.listen(self.wallet.channel());
     }
 }
 
 impl Node for Handset {
     fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        self.chassis.mesh.handle_frame(now, heard)
+        self.chassis.network.handle_frame(now, heard)
     }
 
     fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.chassis.mesh.handle_answer(now, answer);
+        self.chassis.network.handle_answer(now, answer);
     }
 
     fn handle_timeout(&mut self, now: Time) {
-        self.chassis.mesh.handle_timeout(now);
+        self.chassis.network.handle_timeout(now);
         self.tend_stewardship(now);
         if is_due(self.wallet.poll_timeout(), now) {
             self.chassis.with_turn(now, |turn| self.wallet.handle_timeout(turn));
@@ -234,7 +238,7 @@ impl Node for Handset {
 
     fn poll_timeout(&self) -> Option<Time> {
         let post = self.post.as_ref().and_then(Post::poll_timeout);
-        [self.chassis.mesh.poll_timeout(), self.wallet.poll_timeout(), post, self.stewardship_due()]
+        [self.chassis.network.poll_timeout(), self.wallet.poll_timeout(), post, self.stewardship_due()]
             .into_iter()
             .flatten()
             .min()

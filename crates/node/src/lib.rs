@@ -26,7 +26,7 @@ pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
     LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, mark_as_restored, open_account,
 };
-pub use harrow_mesh::Atlas;
+pub use harrow_network::Atlas;
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;
 

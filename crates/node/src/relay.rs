@@ -1,4 +1,4 @@
-//! A relay: the mesh, and a witness for each seat that the charter gives it.
+//! A relay: the network, and a witness for each seat that the charter gives it.
 
 mod stewardship;
 
@@ -7,13 +7,13 @@ use alloc::vec::Vec;
 use harrow_base::disk::Damaged;
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Start, Time};
-use harrow_charter::Address;
 use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::{Class, Congestion};
 use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
-use harrow_mesh::{Event, Port, Role};
+use harrow_network::{Event, Port, Role};
 use harrow_steward::Crier;
 
 use crate::chassis::{Chassis, is_due};
@@ -36,7 +36,7 @@ impl Relay {
         if boot.atlas.charter().edition() > 0 {
             boot.start = Start::Restart;
         }
-        let mut chassis = Chassis::new(&boot, Role::Relay { id, secret: secret.clone() });
+        let mut chassis = Chassis::new(&boot, Role::Relay(id));
         let witnesses = chassis.with_turn(boot.now, |turn| {
             let wards = (0..).map(WardId).zip(&turn.charter.wards);
             let seats = wards
@@ -58,49 +58,54 @@ impl Relay {
         self.witnesses.iter_mut().for_each(Witness::start_lying);
     }
 
-    fn tell_witnesses(&mut self, now: Time, bytes: &[u8], tell: impl Fn(&mut Witness, &mut Turn, &Message)) {
+    fn tell_witnesses(
+        &mut self,
+        now: Time,
+        marks: (Class, Congestion),
+        bytes: &[u8],
+        tell: impl Fn(&mut Witness, &mut Turn, &Message),
+    ) {
         if self.witnesses.is_empty() {
             return;
         }
         let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) else {
             return self.chassis.verifier.note_unreadable();
         };
-        self.chassis.with_turn(now, |turn| {
+        self.chassis.with_turn_for(now, marks, |turn| {
             self.witnesses.iter_mut().for_each(|witness| tell(witness, turn, &message))
         });
     }
 
     fn drain_events(&mut self, now: Time) {
-        while let Some(event) = self.chassis.mesh.poll_event() {
+        while let Some(event) = self.chassis.network.poll_event() {
             match event {
                 _ if self.hear_of_steward(now, &event) => {}
-                Event::Arrived { port: Port::Ledger, from, bytes } => {
-                    self.tell_witnesses(now, &bytes, |witness, turn, message| {
+                Event::Arrived { port: Port::Payments, from, class, congestion, bytes } => {
+                    self.tell_witnesses(now, (class, congestion), &bytes, |witness, turn, message| {
                         witness.handle_message(turn, from, message)
                     });
                     self.heed_failures(now, Some(from));
                 }
-                Event::Overheard { to: Address::Nearby, bytes, .. } => {
-                    let charter = self.chassis.atlas.charter();
-                    let message = Message::from_bytes(&bytes, charter).ok();
-                    if let Some(opening) =
-                        message.and_then(|it| it.ends_seal(charter, &self.chassis.verifier))
-                    {
-                        self.chassis.mesh.drop_answers(now, opening);
-                    }
-                }
                 Event::Overheard { from, bytes, .. } => {
-                    self.tell_witnesses(now, &bytes, |witness, turn, message| {
-                        witness.handle_overheard(turn, from, message)
-                    });
+                    self.tell_witnesses(
+                        now,
+                        (Class::Standard, Congestion::default()),
+                        &bytes,
+                        |witness, turn, message| witness.handle_overheard(turn, from, message),
+                    );
                     self.heed_failures(now, Some(from));
                 }
-                Event::Stranded { port: Port::Ledger, parcel } => {
-                    self.tell_witnesses(now, &parcel.bytes, |witness, turn, message| {
-                        witness.handle_stranded(turn, parcel.to, message);
-                    });
+                Event::Stranded { port: Port::Payments, parcel } => {
+                    self.tell_witnesses(
+                        now,
+                        (parcel.class, parcel.congestion),
+                        &parcel.bytes,
+                        |witness, turn, message| {
+                            witness.handle_stranded(turn, parcel.to, message);
+                        },
+                    );
                 }
-                Event::Arrived { .. } | Event::Stranded { .. } => {}
+                Event::Arrived { .. } | Event::Stranded { .. } | Event::Sent(_) => {}
             }
         }
     }
@@ -108,15 +113,15 @@ impl Relay {
 
 impl Node for Relay {
     fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        self.chassis.mesh.handle_frame(now, heard)
+        self.chassis.network.handle_frame(now, heard)
     }
 
     fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.chassis.mesh.handle_answer(now, answer);
+        self.chassis.network.handle_answer(now, answer);
     }
 
     fn handle_timeout(&mut self, now: Time) {
-        self.chassis.mesh.handle_timeout(now);
+        self.chassis.network.handle_timeout(now);
         self.tend_crier(now);
         for witness in self.witnesses.iter_mut().filter(|witness| is_due(witness.poll_timeout(), now)) {
             self.chassis.with_turn(now, |turn| witness.handle_timeout(turn));
@@ -130,7 +135,7 @@ impl Node for Relay {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        let others = [self.chassis.mesh.poll_timeout(), self.crier.as_ref().and_then(Crier::poll_timeout)];
+        let others = [self.chassis.network.poll_timeout(), self.crier.as_ref().and_then(Crier::poll_timeout)];
         self.witnesses.iter().map(Witness::poll_timeout).chain(others).flatten().min()
     }
 

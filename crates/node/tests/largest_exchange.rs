@@ -10,12 +10,12 @@ use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{
-    Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Relay, RelayId,
-    Site, SiteId, Survey, Urgency, Ward, WardId,
+    Address, Amount, Charter, Class, Congestion, Counts, Handset, HandsetId, Link, Member, MemberId,
+    Numbering, Relay, RelayId, Site, SiteId, Survey, Ward, WardId,
 };
 use harrow_ledger::message::{
-    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Summary,
-    Ticket, Trip, Want,
+    BlockAck, Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Renewal, Summary, Token,
+    Trip, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -23,9 +23,8 @@ use harrow_ledger::papers::{
 };
 use harrow_ledger::proposal::Report;
 use harrow_ledger::rules::Lock;
-use harrow_mesh::airtime::Scarcity;
-use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
-use harrow_mesh::{Atlas, Port};
+use harrow_network::wire::{Ack, AckId, End, Entry, Fragment, Frame, Load, Packet, Speaker};
+use harrow_network::{Atlas, Port};
 
 /// Beyond sixteen bits, and each with a handset of their own.
 const MEMBERS: usize = 66_000;
@@ -123,42 +122,33 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
     let holding = Holding { salt: tag, from: LOG_END, until: Some(LOG_END), sketch: vec![batch] };
     let lacks = Lacks { records: vec![batch], rest: Some(LOG_END), open: vec![batch] };
-    let call = RollCall {
-        ward,
-        clerk: 1,
-        orders: 1,
-        leaves_in_s: 1,
-        is_last: true,
-        taken: vec![member],
-        successor: Some(member),
-    };
-    let step = Step {
-        batch,
-        trip,
-        is_being_called: true,
-        is_from_waking: true,
-        spare: Spare::PLENTY,
-        takers: vec![6],
-        tally: tally.clone(),
-    };
+    let ack = BlockAck { ward, rank: (64, 255), lease_s: 3600, is_closed: true, taken: vec![(member, 3)] };
+    let token = Token { batch, trip, is_from_waking: true, tally: tally.clone() };
+    let want = Want { batch: Some(batch), accounts: vec![(payer, seq, batch)], uncertified: vec![batch] };
     let memo = Memo { sale: Some(SaleNumber(u16::MAX)), note: "x".repeat(NOTE_BYTES_MAX) };
     let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
         Message::Link { order: order.order, link, wants_receipt: true },
-        Message::Roll { call },
-        Message::Offer { order, is_reluctant: true, can_wait_s: 60 },
-        Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
+        Message::Offer { order },
+        Message::Taken { ack },
+        Message::Delayed {
+            renewal: Renewal { ward, lease_s: 3600, pause_s: 3600, waited_s: 3600, payers: vec![member] },
+        },
+        Message::Answered { ward, congestion: Some(Congestion::MAX) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
-        Message::Delayed { queue: Queue::of(3.0) },
-        Message::Submit { submission: submission.clone() },
+        Message::Submit { submission: submission.clone(), retry_lap: Some(13) },
         Message::WantPaper { payer, seq, round: u16::MAX },
         Message::Paper { submission: submission.clone() },
-        Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
-        Message::Tour { ward, step },
-        Message::Cry { certificate: certificate.clone(), spare: Some(Spare::PLENTY) },
-        Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
+        Message::Batch {
+            submission,
+            aggregator: Address::HandsetAt { handset: HANDSET, near: SPOT },
+            token: Some(token.clone()),
+        },
+        Message::Token { ward, token },
+        Message::Certified { certificate: certificate.clone(), congestion: Some(Congestion::MAX) },
+        Message::Votes { ward, batch, tally },
         Message::Spoiled { batch },
         Message::Show { record: Record::Certificate(certificate) },
         Message::Show { record: Record::Statement(statement.clone()) },
@@ -178,7 +168,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         },
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
-        Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },
+        Message::Want { ward, want },
         Message::Compare {
             ward,
             closed: Some(until),
@@ -208,31 +198,32 @@ fn every_message_about_money_can_name_the_last_of_everything() {
 #[test]
 fn every_kind_of_speaker_can_send_a_frame_between_the_last_of_every_kind_of_end() {
     let atlas = Atlas::new(CHARTER.clone());
-    let place = Place { spot: SPOT, sf: SpreadingFactor::Sf10 };
-    let pockets =
-        [Pocket::Handset(HANDSET), Pocket::Guest(u16::MAX)].map(|pocket| End::Pocket(pocket, place));
-    let senders = [pockets[0], pockets[1], End::Relay(RELAY)];
-    let others = [End::Ward(WARD), End::Room(WARD), End::Around(place), End::Nearby];
+    let sources = [End::Handset(HANDSET, SPOT), End::Guest(u16::MAX, SPOT), End::Relay(RELAY)];
+    let others = [End::Seats(WARD, 0x7f), End::Spot(SPOT)];
+    let ends = sources.into_iter().chain(others).flat_map(|to| sources.map(|from| (from, to)));
     let speakers = [
-        Speaker::Relay { id: RELAY, scarcity: Scarcity::from_level(1) },
-        Speaker::Handset { id: HANDSET, spot: SPOT, hint: Hint::of(Pocket::Handset(HANDSET)) },
-        Speaker::Guest { member: MEMBER, number: u16::MAX, spot: SPOT, hint: Hint::ALL },
+        (SiteId::from(RELAY), Speaker::Relay(Load::new(14, 1.0))),
+        (SPOT, Speaker::Handset { listens: SpreadingFactor::Sf10, solicits: true }),
     ];
-    let (near, far) = (RelayId(RELAY.0 - 1), RelayId(RELAY.0 - 2));
-    let hops = [
-        Hop::Relay { near, far: Some(far) },
-        Hop::Any([near, far].into_iter().collect()),
-        Hop::Pocket,
-        Hop::All,
-    ];
-    for (speaker, hop) in speakers.into_iter().flat_map(|speaker| hops.map(|hop| (speaker, hop))) {
-        for (from, to) in senders.into_iter().chain(others).flat_map(|to| senders.map(|from| (from, to))) {
-            let piece =
-                Piece { avoid: vec![RELAY], ..Piece::new(Port::Post, Urgency::Text, from, to, vec![7; 160]) };
-            let body = Body { pieces: vec![(hop, piece)], ..Body::default() };
-            let (bytes, _) = wire::seal(&atlas, NOW, speaker, &body);
-            let opened = wire::open(&atlas, NOW, &bytes).unwrap();
-            assert_eq!((opened.speaker, opened.body), (speaker, body));
+    for (source, destination) in ends.chain([(End::Anyone, End::Anyone)]) {
+        for (site, speaker) in speakers {
+            let packet = Packet {
+                port: Port::Payments,
+                class: Class::Expedited,
+                source,
+                destination,
+                serial: Packet::SERIALS - 1,
+                fragment: Some(Fragment { parcel: 1023, index: 31, count: 32 }),
+                detours: if source == End::Anyone { 0 } else { Packet::DETOURS_MAX },
+                was_missed: true,
+                congestion: Congestion::MAX,
+                payload: vec![7; 160],
+            };
+            let entry = Entry { packet, candidates: vec![RELAY.into(); 3], repeaters: vec![SPOT; 2] };
+            let acks = vec![Ack { id: AckId(1), repeater: Some(SPOT) }];
+            let frame = Frame { site, speaker, report: None, acks, entries: vec![entry] };
+            let bytes = frame.seal(&atlas);
+            assert_eq!(Frame::open(&bytes, &atlas), Ok(frame));
             assert!(bytes.len() <= CHARTER.band.max_frame_bytes);
         }
     }

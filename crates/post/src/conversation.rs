@@ -6,7 +6,7 @@ use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
+use harrow_charter::{Address, Charter, Class, MemberId, Parcel};
 
 use crate::Effects;
 use crate::compress::{compress, expand};
@@ -49,16 +49,16 @@ struct Envelope {
 }
 
 impl Envelope {
-    fn parcel(&self, message: &Message, body: &[u8], urgency: Urgency, purpose: Purpose) -> Parcel {
+    fn parcel(&self, message: &Message, body: &[u8], class: Class, purpose: Purpose) -> Parcel {
         let mut out = self.names.clone();
         message.emit(&mut out);
         self.saying.close(message, body, &mut out);
-        Parcel { to: self.to, urgency, purpose, bytes: out.finish() }
+        Parcel::new(self.to, class, purpose, out.finish())
     }
 
     /// Makes a parcel the body of a challenge, so that the two travel as one.
     fn enclose(&self, challenge: &Message, parcel: Parcel) -> Parcel {
-        self.parcel(challenge, &[&parcel.bytes[..], &[END_MARK]].concat(), parcel.urgency, parcel.purpose)
+        self.parcel(challenge, &[&parcel.bytes[..], &[END_MARK]].concat(), parcel.class, parcel.purpose)
     }
 }
 
@@ -160,7 +160,7 @@ impl Conversation {
 
     /// Sends a challenge, a proof, or both in one parcel. A text is waiting on either.
     pub fn say(&self, challenge: Option<Message>, proof: Option<Message>, effects: &mut Effects) {
-        let alone = |message| self.envelope.parcel(&message, &[], Urgency::Text, Purpose::Upkeep);
+        let alone = |message| self.envelope.parcel(&message, &[], Class::Standard, Purpose::Upkeep);
         effects.parcels.extend(match (challenge, proof.map(alone)) {
             (Some(challenge), Some(proof)) => Some(self.envelope.enclose(&challenge, proof)),
             (challenge, proof) => proof.or(challenge.map(alone)),
@@ -176,7 +176,7 @@ impl Conversation {
                 (None, Purpose::Retries)
             };
             let message = Message::Text { at: text.at, ack };
-            let mut parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
+            let mut parcel = self.envelope.parcel(&message, &compress(text.body), Class::Standard, purpose);
             // A handshake is coming in any case, and this lets it serve the reply as well.
             if !self.incoming.is_listening() && self.incoming.may_challenge(now, true) {
                 parcel = self.envelope.enclose(&self.incoming.challenge(now, dice), parcel);
@@ -184,11 +184,11 @@ impl Conversation {
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }
-        if let Some((probe, urgency)) = self.outgoing.poll_probe(now) {
-            effects.parcels.push(self.envelope.parcel(&probe, &[], urgency, Purpose::Retries));
+        if let Some((probe, class)) = self.outgoing.poll_probe(now) {
+            effects.parcels.push(self.envelope.parcel(&probe, &[], class, Purpose::Retries));
         }
-        if let Some((answer, urgency)) = self.incoming.poll_message(now) {
-            effects.parcels.push(self.envelope.parcel(&answer, &[], urgency, Purpose::Acks));
+        if let Some((answer, class)) = self.incoming.poll_message(now) {
+            effects.parcels.push(self.envelope.parcel(&answer, &[], class, Purpose::Acks));
         }
     }
 

@@ -11,7 +11,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::{Dice, Time};
-use harrow_charter::Urgency;
+use harrow_charter::Class;
 use rand::Rng;
 
 use crate::Effects;
@@ -198,7 +198,7 @@ impl Incoming {
         Some(listening.mark())
     }
 
-    pub fn poll_message(&mut self, now: Time) -> Option<(Message, Urgency)> {
+    pub fn poll_message(&mut self, now: Time) -> Option<(Message, Class)> {
         let listening = self.listening.as_mut()?;
         let (message, is_prompt) = if listening.report_due.take_if(|due| *due <= now).is_some() {
             self.next_report = now + REPEAT_GAP;
@@ -213,9 +213,9 @@ impl Incoming {
         listening.ack_due = None;
         if is_prompt || listening.is_window_filling() {
             listening.acked_promptly = listening.next;
-            return Some((message, Urgency::Text));
+            return Some((message, Class::Standard));
         }
-        Some((message, Urgency::Errand))
+        Some((message, Class::Bulk))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::Urgency;
+use harrow_charter::Class;
 
 use crate::lineage::{Life, Lineage};
 use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, PROBE_WAIT_MAX, Pace, RESEND, STRANDED};
@@ -184,7 +184,7 @@ impl Outgoing {
         })
     }
 
-    pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
+    pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Class)> {
         self.probe_due.take_if(|due| *due <= now)?;
         let unacked = self.unacked()?;
         if self.pace.is_busy && now < self.busy_probe_due {
@@ -201,8 +201,8 @@ impl Outgoing {
         let age = now.since(self.outbox[self.acked as usize].at);
         self.probe_after(now, self.pace.probe_wait(self.probes, age));
         let pressing = age >= OVERDUE || is_holding_up;
-        let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
-        Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
+        let class = if pressing { Class::Standard } else { Class::Bulk };
+        Some((Message::Probe { life: self.life, unacked, pressing }, class))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

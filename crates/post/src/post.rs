@@ -133,7 +133,7 @@ impl Post {
     }
 
     pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8]) {
-        let Address::Handset(from) = from else { return };
+        let Some(from) = from.handset() else { return };
         let Some((pair, input)) = self.read_names(from, bytes) else { return };
         if !self.conversations.contains_key(&pair)
             && let Some(oldest) = self.strangers.admit(pair)

@@ -2,7 +2,7 @@ mod valley;
 
 use harrow_base::radio::Purpose;
 use harrow_base::{RequestId, Time};
-use harrow_charter::{MemberId, Urgency};
+use harrow_charter::{Class, MemberId};
 use harrow_post::{Folder, Text, TextError};
 use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
 
@@ -19,7 +19,7 @@ fn a_first_text_needs_no_handshake_and_its_ack_can_wait_for_spare_airtime() {
     valley.write(ANN, BOB, "Hello");
     let carried = valley.run(HOUR);
     assert_eq!(purposes(&carried), [Purpose::Texts, Purpose::Acks]);
-    assert_eq!((carried[1].parcel.bytes.len(), carried[1].parcel.urgency), (5, Urgency::Errand));
+    assert_eq!((carried[1].parcel.bytes.len(), carried[1].parcel.class), (5, Class::Bulk));
     assert_eq!(valley.inbox(BOB), ["Hello"]);
     assert!(valley.post(ANN).outbox()[0].delivered);
 }
@@ -103,7 +103,7 @@ fn a_text_that_is_stuck_in_a_queue_is_never_doubled() {
     valley.wait(HOUR);
     let probes = &valley.air[1..];
     assert!((1..=3).contains(&probes.len()));
-    assert!(probes.iter().all(|sent| sent.parcel.bytes.len() <= 6 && sent.parcel.urgency == Urgency::Errand));
+    assert!(probes.iter().all(|sent| sent.parcel.bytes.len() <= 6 && sent.parcel.class == Class::Bulk));
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_text_is_acknowledged_even_if_no_errand_ever_gets_through() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Hello");
     for _ in 0..2 * HOUR / MINUTE {
-        for sent in valley.take_air().iter().filter(|sent| sent.parcel.urgency != Urgency::Errand) {
+        for sent in valley.take_air().iter().filter(|sent| sent.parcel.class != Class::Bulk) {
             valley.deliver(sent);
         }
         valley.wait(MINUTE);

@@ -23,7 +23,7 @@ fn draft(events: impl IntoIterator<Item = (u64, Verb)>) -> Draft {
     let mut draft = Draft { events, ..QUIET.draw(1) };
     draft.members.iter_mut().for_each(|member| member.credit_limit = 1000);
     draft.sort_events();
-    draft.settings.end_s = 86_400.0;
+    draft.settings.end_s = 2.0 * 86_400.0;
     draft
 }
 
@@ -147,18 +147,19 @@ fn a_handset_that_missed_the_making_of_room_is_paid_and_written_to_by_a_settler(
 #[test]
 fn texts_to_and_from_a_household_that_has_been_joined_arrive_whichever_end_missed_that() {
     for (laggard, sender, recipient) in [("h1", 1, 2), ("h1", 2, 1), ("h2", 1, 2), ("h2", 2, 1)] {
-        let writes = (40_100, text(&format!("m{sender}"), &format!("m{recipient}")));
-        let scenario = found(&draft(deaf(laggard, 1, 40_000).into_iter().chain([writes])), 1);
+        // For longer than any relay keeps the call that tells of the amendment.
+        let writes = (100_100, text(&format!("m{sender}"), &format!("m{recipient}")));
+        let scenario = found(&draft(deaf(laggard, 1, 100_000).into_iter().chain([writes])), 1);
         let charter = &scenario.charter;
         let household = charter.member(BEN).handset;
         let (member, _) = charter.vacancies().find(|it| it.1 == charter.handset(household).home).unwrap();
         let (limit, application) = (0.try_into().unwrap(), scenario.member_words(member).apply());
         let join = Change::Join { member, household, name: "lodger".into(), limit, application };
         let mut simulation = Simulation::new(&scenario, amendments(&scenario, [(10, join)]), ());
-        play_until(&mut simulation, 40_080);
+        play_until(&mut simulation, 100_080);
         let editions = [BEN, CAT].map(|it| handset(&scenario, &simulation, it).charter().edition());
         assert_eq!(editions, if laggard == "h1" { [0, 1] } else { [1, 0] });
-        play_until(&mut simulation, 50_000);
+        play_until(&mut simulation, 110_000);
         let inbox = handset(&scenario, &simulation, MemberId(recipient)).inbox();
         assert_eq!(inbox.len(), 1, "{laggard} lagged, and m{sender} wrote");
     }

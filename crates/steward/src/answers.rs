@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, Urgency};
+use harrow_charter::{Address, Charter, Class};
 use harrow_ledger::message::Position;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
@@ -50,9 +50,9 @@ impl Answerer {
         else {
             return;
         };
-        let urgency = if *question == Question::Report { Urgency::Text } else { if_idle(turn) };
+        let class = if *question == Question::Report { Class::Standard } else { if_idle(turn) };
         let (serial, tag) = (self.last_serial, answer.tag(&self.secret, &steward.key, self.last_serial));
-        Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), urgency);
+        Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), class);
     }
 }
 

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
+use harrow_charter::{Address, Charter, Class, Parcel, RelayId};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Turn, Witness};
 use rand::Rng;
@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 
 use crate::Notice;
 use crate::answers::{Answerer, Load};
-use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
+use crate::gossip::{Doubts, Gossip, class_for_handsets};
 use crate::message::Message;
 use crate::pace::is_idle;
 use crate::tree::Tree;
@@ -150,7 +150,7 @@ impl Crier {
         if let Some(peer) = peer.filter(|&peer| self.doubts.entry(peer).or_default().heeds(turn)) {
             // Asked once: if it matters, another signature will fail.
             let question = Message::Edition { edition: turn.charter.edition(), is_question: true };
-            question.send(turn, Address::Relay(peer), Urgency::Payment);
+            question.send(turn, Address::Relay(peer), Class::Expedited);
         }
     }
 
@@ -162,7 +162,7 @@ impl Crier {
             return;
         }
         if turn.charter.steward().is_some_and(|steward| from == Address::Handset(steward.handset)) {
-            Message::Noted { issued_s }.send(turn, from, Urgency::Text);
+            Message::Noted { issued_s }.send(turn, from, Class::Standard);
         }
         if !self.noted.insert(issued_s) {
             return;
@@ -175,8 +175,8 @@ impl Crier {
             self.tree.beyond(self.id, source).filter(|_| notice.village.is_none()).collect();
         let message = Message::Notice(notice.clone());
         while let Some(next) = onward.pop() {
-            message.send(turn, Address::Relay(next), Urgency::Text);
-            if turn.carrier.price_of(next).is_none() {
+            message.send(turn, Address::Relay(next), Class::Standard);
+            if turn.carrier.seems_down(next) {
                 onward.extend(self.tree.beyond(next, Some(self.id)));
             }
         }
@@ -191,7 +191,7 @@ impl Crier {
         }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
             if let (Address::Relay(silent), SKIP_AT_TRY..) = (peer, tries)
-                && (turn.carrier.price_of(silent).is_none() || is_idle(turn))
+                && (turn.carrier.seems_down(silent) || is_idle(turn))
             {
                 for next in self.tree.beyond(silent, Some(self.id)).map(Address::Relay) {
                     self.gossip.call(next, turn.now);
@@ -199,16 +199,20 @@ impl Crier {
             }
         }
         let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now);
-        let mut cries: Vec<_> =
-            notices.map(|(_, notice)| notice.to_parcel(Address::Nearby, Urgency::Text)).collect();
+        let mut cries: Vec<_> = notices
+            .map(|(_, notice)| {
+                notice.to_parcel(Address::Broadcast(harrow_charter::Channel::Common), Class::Standard)
+            })
+            .collect();
         if let Some((_, since)) = self.news.take_if(|(at, _)| *at <= turn.now)
             && let news = &turn.charter.amendments()[since as usize..]
             && news.len() <= CRIED_MAX
         {
-            let urgency = urgency_for_handsets(turn.charter, since);
-            cries.extend(
-                news.iter().map(|it| Message::Amendment(it.clone()).to_parcel(Address::Nearby, urgency)),
-            );
+            let class = class_for_handsets(turn.charter, since);
+            cries.extend(news.iter().map(|it| {
+                Message::Amendment(it.clone())
+                    .to_parcel(Address::Broadcast(harrow_charter::Channel::Common), class)
+            }));
         }
         cries
     }

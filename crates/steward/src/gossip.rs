@@ -8,7 +8,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
-use harrow_charter::{Address, Charter, HandsetId, Urgency};
+use harrow_charter::{Address, Charter, Class, HandsetId, Key, Parcel};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
 use rand::Rng;
@@ -24,7 +24,7 @@ const DEVICE_TRIES_MAX: u32 = 8;
 /// Payments may be failing for want of an amendment, and their retries would starve anything less urgent.
 const URGENT_TRIES: u32 = 2;
 const DEVICES_MAX: usize = 64;
-/// In a jam an amendment often loses a piece, and backing off at each loss left it hours on one hop.
+/// A relay is asked this often before another source is tried.
 const WANTS_IN_A_ROW: u32 = 6;
 const SOURCES_MAX: usize = 4;
 /// An amendment takes two or three frames, so it counts as this many of a device's requests.
@@ -51,9 +51,13 @@ pub fn accept(turn: &mut Turn, amendment: &Amendment) -> Result<Charter, Amendme
 
 /// A handset that holds only this edition cannot verify a certificate from a ward that has had a relay
 /// replaced since. Any other amendment can wait its turn among the texts.
-pub fn urgency_for_handsets(charter: &Charter, edition: u32) -> Urgency {
+pub fn class_for_handsets(charter: &Charter, edition: u32) -> Class {
     let mut later = charter.amendments().iter().skip(edition as usize);
-    if later.any(|it| matches!(it.change, Change::Replace { .. })) { Urgency::Payment } else { Urgency::Text }
+    if later.any(|it| matches!(it.change, Change::Replace { .. })) {
+        Class::Expedited
+    } else {
+        Class::Standard
+    }
 }
 
 struct Call {
@@ -102,8 +106,8 @@ impl Gossip {
         if edition > own {
             self.add_source(turn, from, edition);
         } else if is_question && self.may_answer(turn.now, from) {
-            let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
-            Message::Edition { edition: own, is_question: false }.send(turn, from, urgency);
+            let class = if edition < own { Class::Expedited } else { Class::Standard };
+            Message::Edition { edition: own, is_question: false }.send(turn, from, class);
         }
     }
 
@@ -124,26 +128,27 @@ impl Gossip {
     /// Tells the sources that it has caught up with, and asks the first of the rest for more.
     fn want_after(&mut self, turn: &mut Turn, edition: u32) {
         for &(source, _) in self.sources.iter().filter(|(_, theirs)| *theirs <= edition) {
-            Message::Edition { edition, is_question: false }.send(turn, source, Urgency::Text);
+            Message::Edition { edition, is_question: false }.send(turn, source, Class::Standard);
         }
         self.sources.retain(|(_, theirs)| *theirs > edition);
         self.wanted_by = self.sources.front().map(|&(source, _)| {
-            Message::Want { number: edition + 1 }.send(turn, source, Urgency::Payment);
-            after_patience(turn, AGAIN.after(self.misses / WANTS_IN_A_ROW))
+            Message::Want { number: edition + 1 }.send(turn, source, Class::Expedited);
+            after_patience(turn, AGAIN.after(self.misses))
         });
     }
 
     pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
         let wanted = turn.charter.amendments().get((number as usize).wrapping_sub(1));
+        // An answer that is still queued answers this question too.
+        let key = Key::of(&("amendment", number, from));
+        let wanted = wanted.filter(|_| !turn.carrier.holds(key));
         if let Some(amendment) =
             wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
         {
-            let urgency = if is_device(from) {
-                urgency_for_handsets(turn.charter, number - 1)
-            } else {
-                Urgency::Payment
-            };
-            Message::Amendment(amendment.clone()).send(turn, from, urgency);
+            let class =
+                if is_device(from) { class_for_handsets(turn.charter, number - 1) } else { Class::Expedited };
+            let parcel = Message::Amendment(amendment.clone()).to_parcel(from, class);
+            turn.effects.parcels.push(Parcel { key: Some(key), ..parcel });
         }
         if let Some(call) = self.calls.get_mut(&from) {
             call.due = call.due.max(after_patience(turn, AGAIN.after(1)));
@@ -186,9 +191,12 @@ impl Gossip {
         }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
-            let urgency =
-                if call.tries < URGENT_TRIES || !is_device(peer) { Urgency::Payment } else { Urgency::Text };
-            Message::Edition { edition: turn.charter.edition(), is_question: true }.send(turn, peer, urgency);
+            let class = if call.tries < URGENT_TRIES || !is_device(peer) {
+                Class::Expedited
+            } else {
+                Class::Standard
+            };
+            Message::Edition { edition: turn.charter.edition(), is_question: true }.send(turn, peer, class);
             *call = Call { due: after_patience(turn, AGAIN.after(call.tries)), tries: call.tries + 1 };
             called.push((peer, call.tries));
         }

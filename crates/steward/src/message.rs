@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, Urgency, WardId};
+use harrow_charter::{Address, Charter, Class, HandsetId, MemberId, Parcel, WardId};
 use harrow_ledger::message::{Nonce, Position};
 use harrow_ledger::papers::{Certificate, Closing, RecordKey, Stamp};
 use harrow_ledger::{NetPosition, Turn};
@@ -185,11 +185,11 @@ impl Message {
         rest.is_empty().then_some(message)
     }
 
-    pub(crate) fn to_parcel(&self, to: Address, urgency: Urgency) -> Parcel {
-        Parcel { to, urgency, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
+    pub(crate) fn to_parcel(&self, to: Address, class: Class) -> Parcel {
+        Parcel::new(to, class, Purpose::Upkeep, self.to_bytes())
     }
 
-    pub(crate) fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
-        turn.effects.parcels.push(self.to_parcel(to, urgency));
+    pub(crate) fn send(&self, turn: &mut Turn, to: Address, class: Class) {
+        turn.effects.parcels.push(self.to_parcel(to, class));
     }
 }

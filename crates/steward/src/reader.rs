@@ -6,7 +6,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change, Move};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, Urgency};
+use harrow_charter::{Address, Charter, Class, HandsetId, MemberId, SEATS};
 use harrow_ledger::Turn;
 use rand::Rng;
 
@@ -218,7 +218,7 @@ impl Reader {
                 && own.index() >= turn.charter.founded().handsets
             {
                 let relay = turn.charter.witnesses(self.member)[tries as usize % SEATS];
-                Message::Introduce { to }.send(turn, Address::Relay(relay), Urgency::Text);
+                Message::Introduce { to }.send(turn, Address::Relay(relay), Class::Standard);
             }
             if let Some((_, count)) =
                 self.source.filter(|&(source, _)| source == peer && tries > TRIES_PER_RELAY)

@@ -135,8 +135,8 @@ fn after_a_relay_is_replaced_a_later_directory_proves_both_old_and_new_takings()
     let (stall, relay) = (scenario.handset_of(MemberId(0)), scenario.charter.witnesses(MemberId(0))[6]);
     let replace = Task::Amend(Change::Replace { relay, card: Card::of(&Secret::from_seed(&[1; 32])) });
     let pranks = [(Time::from_secs(1800), stall, Prank::Task(0))].into();
-    let mut simulation =
-        Simulation::new(&scenario, Mischief { pranks, tasks: [replace].into(), ..Mischief::default() }, ());
+    let mischief = Mischief { pranks, tasks: [replace].into(), is_warm: true, ..Mischief::default() };
+    let mut simulation = Simulation::new(&scenario, mischief, ());
     while simulation.now() < Time::from_secs(2 * 3600) {
         simulation.advance();
     }
@@ -149,7 +149,8 @@ fn after_a_relay_is_replaced_a_later_directory_proves_both_old_and_new_takings()
         stall.takings().into_iter().filter(is_proved).count()
     };
     assert_eq!(proved_by(exported(stall.charter())), stall.takings().len());
-    assert!((1..stall.takings().len()).contains(&proved_by(exported(&scenario.charter))));
+    let (old, all) = (proved_by(exported(&scenario.charter)), stall.takings().len());
+    assert!((1..all).contains(&old), "the first directory proves {old} of {all}");
 }
 
 #[test]

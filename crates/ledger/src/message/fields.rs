@@ -69,7 +69,7 @@ impl Wire for bool {
 
 /// Whether an address is one that a member's device can have. Only those are ever put in a message.
 pub fn is_device(address: Address) -> bool {
-    matches!(address, Address::Handset(_) | Address::Guest { .. })
+    matches!(address, Address::Handset(_) | Address::HandsetAt { .. } | Address::Guest { .. })
 }
 
 impl Wire for Address {

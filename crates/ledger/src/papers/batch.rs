@@ -90,12 +90,6 @@ impl Batch {
         self.orders.chunk_by(|one, other| one.payer == other.payer)
     }
 
-    /// Whether it has so many payers that it must have been gathered at a market.
-    pub fn is_from_market(&self) -> bool {
-        const MARKET_PAYERS: usize = 6;
-        self.chains().count() >= MARKET_PAYERS
-    }
-
     /// This payer's order at this number, and its place.
     pub fn order_of(&self, payer: MemberId, seq: Seq) -> Option<(usize, &Order)> {
         self.orders.iter().enumerate().find(|(_, order)| (order.payer, order.seq) == (payer, seq))

@@ -134,6 +134,11 @@ impl Seats {
         (0..SEATS).filter(move |&seat| self.contains(seat))
     }
 
+    /// Bit `s` stands for seat `s`.
+    pub fn bits(self) -> u8 {
+        self.0
+    }
+
     pub fn others(self) -> Self {
         Self(!self.0 & ((1 << SEATS) - 1))
     }

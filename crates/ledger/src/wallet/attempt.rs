@@ -1,70 +1,55 @@
-//! Getting the open number settled: try the signed order, mend what the witnesses object to, and open
-//! further rounds if they are locked on something else or the member wants the payment released.
+//! Getting the open number settled: hand the signed order to an aggregator, mend what the witnesses object to, and
+//! open further rounds if they are locked on something else or the member wants the payment released.
+//!
+//! While an aggregator's lease runs, the payer does nothing. After that it first asks what became of the order,
+//! which costs little, and then hands it over again to go in a later batch.
 
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency};
+use harrow_charter::{Address, Channel, Class, SEATS};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Heard;
-use super::bustle::Bustle;
-use super::clerk::{Assurance, Handover};
+use super::aggregator::Handover;
+use super::pacing::Pacing;
 use super::proposer::{Proposer, Step};
 use super::purse::Purse;
-use crate::message::Message;
+use crate::message::{Message, Subject};
 use crate::papers::{Order, Reports, Stamp, Submission};
+use crate::params::{ASK_NEARBY, REORDER};
 use crate::rules::Objection;
-use crate::turn::{Backoff, Turn, rest_after};
+use crate::turn::Turn;
 
-/// A clerk that has missed so many turns to say that a batch is in hand has gone.
-const ASSURANCES_MISSED: f32 = 2.3;
-/// A clerk's word is taken for this long. After that it is taken only while the ward is seen to be slow.
-const TRUST: Duration = Duration::from_secs(300);
-/// And never for longer than this, which is twice what a true clerk keeps a batch for: a cheat can make a ward seem slow.
-const TRUST_MAX: Duration = Duration::from_secs(3600);
-/// Before an order is tried again in a market, the payee and the clerk are asked so often what became of it,
-const QUESTIONS: u32 = 3;
-/// or so often if it is known to be settled, since the ward's answer costs the relays as much as three batches' seals,
-const SETTLED_QUESTIONS: u32 = 9;
-/// and have this long to answer.
-const ANSWER_WAIT: Duration = Duration::from_secs(3);
-/// The same for the ward, which answers only if the number is settled.
-const WARD_QUESTIONS: u32 = 2;
-const WARD_WAIT: Duration = Duration::from_secs(90);
-/// Later tries are made at the multiples of this, so that all who are waiting for a ward share a batch.
-const RETRY_GRID: Backoff = Backoff::secs(8, 256);
-const RETRY_SPREAD: Duration = Duration::from_secs(6);
-const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
-/// From an objection to the next try, which leaves time for the cure to arrive first.
-const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
-const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
-/// Stands in for the wait while the order is still being handed to a clerk.
-const HANDOVER_WAIT: Duration = Duration::from_secs(3000);
-/// A try that is this many after the first does not rely on other clerks, now and then.
-const WARY_FROM_TRY: u32 = 3;
+/// How often the stalls are asked for a certificate that may have been missed, and for one that is known to exist.
+const ASKS_IN_DOUBT: u32 = 2;
+const ASKS_WHEN_SURE: u32 = 4;
+/// From this try on, an order now and then goes alone, so that no cheating aggregator can hold it for ever.
+const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
+/// After this long it always does, unless the relays are busy enough to explain the delay.
+const TRUST_MAX: Duration = Duration::from_secs(1200);
+/// However often it is renewed, another handset's lease ends this long after the try began.
+const RENEWALS_MAX: Duration = Duration::from_secs(3000);
+const STUCK_AFTER: Duration = Duration::from_secs(60);
 /// Clocks differ, so a batch stamped this long before a try began may still be that try's.
-const STAMP_SLACK: Duration = Duration::from_secs(15);
+const STAMP_SLACK: Duration = Duration::from_secs(20);
 
 pub struct Attempt {
+    since: Time,
+    tried_at: Time,
     due: Time,
     tries: u32,
-    /// When the latest try began. `None` once the witnesses have answered it.
+    /// The date on which the latest try began. `None` once the witnesses have answered it.
     began: Option<Time>,
-    /// How often those nearby have been asked about it since it was last heard of.
-    questions: u32,
-    ward_questions: u32,
-    /// Whether the latest try went to a clerk at a market.
-    is_entrusted: bool,
-    /// When the ward was last seen to be silent, which excuses a clerk.
-    stalled_at: Time,
-    /// When it last answered, or else was first asked.
-    answered_at: Time,
+    /// Whether the order may have been certified unheard, and who has been asked about that since.
+    may_be_settled: bool,
+    asks_nearby: u32,
+    /// Whether the latest try went to an aggregator at a market.
+    was_at_market: bool,
+    is_told_settled: bool,
     objections: u32,
-    /// How often the number was said to be settled. Only an order that goes alone is told how.
-    told_settled: u32,
     is_unlocking: bool,
     proposer: Option<Proposer>,
 }
@@ -72,16 +57,16 @@ pub struct Attempt {
 impl Attempt {
     fn new(now: Time, is_unlocking: bool) -> Self {
         Self {
+            since: now,
+            tried_at: now,
             due: now,
             tries: 0,
             began: None,
-            questions: 0,
-            ward_questions: 0,
-            is_entrusted: false,
-            stalled_at: now,
-            answered_at: now,
+            may_be_settled: false,
+            asks_nearby: 0,
+            was_at_market: false,
+            is_told_settled: false,
             objections: 0,
-            told_settled: 0,
             is_unlocking,
             proposer: None,
         }
@@ -89,6 +74,12 @@ impl Attempt {
 
     pub fn unlocking(now: Time) -> Self {
         Self::new(now, true)
+    }
+
+    /// For the rest of a chain, whose first order has been certified without it.
+    pub fn following(now: Time, earlier: Option<Self>) -> Self {
+        let under_way = earlier.filter(|it| !it.is_unlocking && it.began.is_some());
+        under_way.map_or(Self::new(now, false), |it| Self { asks_nearby: 0, ..it })
     }
 
     pub fn due(&self) -> Time {
@@ -99,133 +90,107 @@ impl Attempt {
         self.tries > 1
     }
 
+    /// At a market an order waits for company, and anywhere else a long wait means that something is wrong.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.is_repeated() || !self.was_at_market && now.since(self.since) > STUCK_AFTER
+    }
+
     pub fn is_unlocking(&self) -> bool {
         self.is_unlocking
     }
 
-    /// An order that went in a market's batch and seems lost has most likely been certified unheard, or soon will be.
-    /// To order again costs many times what it does to ask. Says whether there was still anyone to ask.
-    fn inquire(&mut self, turn: &mut Turn, order: &Order, is_walking: bool, bustle: &Bustle) -> bool {
-        let is_thronged = bustle.is_thronged(turn);
-        // What a device has forgotten paying at a market, the stalls can tell it.
-        let may_be_settled = self.began.is_some() || self.told_settled > 0 || is_walking && self.tries == 0;
-        if self.is_unlocking || !may_be_settled {
-            return false;
-        } else if is_thronged
-            && self.questions < if self.told_settled > 0 { SETTLED_QUESTIONS } else { QUESTIONS }
-        {
-            ask_nearby(turn, order);
-            self.questions += 1;
-            self.due = turn.after_about(ANSWER_WAIT * self.questions + bustle.receipt_spread(turn.now) / 5);
-            return true;
-        }
-        let has_left_market = self.is_entrusted && !is_thronged;
-        if self.ward_questions >= WARD_QUESTIONS
-            || !has_left_market && (self.told_settled == 0 || !is_thronged)
-        {
-            return false;
-        }
-        let ward = turn.charter.member(order.payer).ward;
-        turn.send(
-            Address::Ward(ward),
-            Urgency::Payment,
-            &Message::Missed { payer: order.payer, seq: order.seq },
-        );
-        self.ward_questions += 1;
-        self.due = turn.after_about(turn.allow_for_queues(WARD_WAIT) * self.ward_questions);
-        true
+    /// Whether it has asked the stalls for its certificate. The aggregator's own announcement is heard on any channel.
+    pub fn awaits_broadcast(&self) -> bool {
+        self.may_be_settled && !self.is_unlocking && self.asks_nearby > 0
     }
 
-    fn wait(&self, backoff: Backoff) -> Duration {
-        backoff.after(self.tries.saturating_sub(1))
+    /// The payee has heard the certificate. If no later copy comes, the payer asks for it.
+    pub fn expect_announcement(&mut self, turn: &mut Turn) {
+        if self.may_be_settled && !self.is_unlocking {
+            (self.due, self.asks_nearby) = (self.due.min(turn.after_about(ASK_NEARBY.after(1))), 0);
+        }
+    }
+
+    /// Says whether there was still anyone to ask.
+    fn inquire(&mut self, turn: &mut Turn, order: &Order) -> bool {
+        if !self.may_be_settled || self.is_unlocking {
+            return false;
+        }
+        if turn.carrier.is_at_market()
+            && self.asks_nearby < if self.is_told_settled { ASKS_WHEN_SURE } else { ASKS_IN_DOUBT }
+        {
+            ask_nearby(turn, order);
+            (self.asks_nearby, self.due) =
+                (self.asks_nearby + 1, turn.after_about(ASK_NEARBY.after(self.asks_nearby)));
+            return true;
+        }
+        // A payer who has left the market would not have heard the certificate announced.
+        let has_left = self.was_at_market && !turn.carrier.is_at_market();
+        if core::mem::take(&mut self.is_told_settled) || has_left {
+            let to = Address::Ward(turn.charter.member(order.payer).ward);
+            // The answer is a whole batch's certificate, and the payee most likely has that already.
+            let class = Class::Standard;
+            turn.send(to, class, &Message::Missed { payer: order.payer, seq: order.seq });
+            (self.was_at_market, self.due) =
+                (false, turn.overdue_at(to, class, self.tries.saturating_sub(1)));
+            return true;
+        }
+        false
     }
 }
 
-/// A certificate that was called out and missed can be had from its clerk or its payee, at no cost to the relays.
-pub fn ask_nearby(turn: &mut Turn, order: &Order) {
-    turn.send(Address::Nearby, Urgency::Payment, &Message::Missed { payer: order.payer, seq: order.seq });
+/// A certificate that was announced and missed can be had from its payee, at no cost to the relays.
+fn ask_nearby(turn: &mut Turn, order: &Order) {
+    let message = Message::Missed { payer: order.payer, seq: order.seq };
+    turn.send(Address::Broadcast(Channel::Trade), Class::Bulk, &message);
 }
 
 impl Purse {
-    pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
+    pub(super) fn tend_attempt(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let Some(order) = self.account.signed else { return };
         let must_unlock =
             self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
-        let is_walking = self.is_walking();
-        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
+        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
         if turn.now < attempt.due {
             return;
         }
-        if attempt.inquire(turn, &order, is_walking, bustle) {
+        if attempt.inquire(turn, &order) {
             return;
         }
-        (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
-        (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
-        let Attempt { tries, objections, told_settled, .. } = *attempt;
+        let has_no_excuse =
+            turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < TRUST_MAX / 4;
+        let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
+        attempt.tried_at = turn.now;
+        (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
         if attempt.is_unlocking {
-            return self.open_round(turn);
+            return self.open_round(turn, pacing);
         }
-        attempt.due = turn.now + HANDOVER_WAIT;
-        if tries > 1 {
+        if attempt.tries > 1 {
             self.prove_funds(turn);
         }
         self.sign_ahead(turn);
-        let lane = bustle.lane(self.ward);
-        let is_owed_haste = tries == 1 && is_walking || tries == 2 && objections == 1 || told_settled > 1;
-        let is_wary = tries > WARY_FROM_TRY
-            && !lane.is_silent(turn.now)
-            && !turn.is_queueing()
-            && turn.dice.random_bool(WARY_CHANCE);
-        self.hand_over(turn, order, is_owed_haste && !bustle.is_thronged(turn) || is_wary, tries == 1);
+        self.hand_over(turn, order, is_wary);
     }
 
-    /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
-    pub(super) fn lengthen_order(&mut self, turn: &mut Turn) {
-        let before = self.account.ahead.len();
-        let is_first_round =
-            self.attempt.as_ref().is_some_and(|it| !it.is_unlocking) && self.handover.is_none();
-        if let Some(order) = self.account.signed.filter(|_| is_first_round) {
-            self.sign_ahead(turn);
-            if self.account.ahead.len() > before {
-                self.hand_over(turn, order, false, true);
-            }
-        }
-    }
-
-    fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool, is_first_try: bool) {
-        let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
-        let waited =
-            self.payments.first_in_line().map_or(Duration::ZERO, |(_, keyed)| turn.now.since(keyed.keyed_at));
-        self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited });
-    }
-
-    /// The order is not tried again for as long as its clerk is seeing to it.
-    pub(super) fn hear_assurance(&mut self, turn: &mut Turn, assurance: &Assurance, bustle: &Bustle) {
+    fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool) {
         let Some(attempt) = &mut self.attempt else { return };
-        let Some(began) = attempt.began else { return };
-        if bustle.may_have_queue(turn, self.ward) {
-            attempt.stalled_at = turn.now;
+        // The aggregator's lease sets the next time.
+        (attempt.due, attempt.may_be_settled, attempt.was_at_market) =
+            (Time::NEVER, true, turn.carrier.is_at_market());
+        let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
+        self.handover = Some(Handover::Order { order, is_alone, is_repeated: attempt.is_repeated() });
+    }
+
+    pub(super) fn hear_lease(&mut self, turn: &mut Turn, until: Time) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began.is_some()) {
+            let is_own = until == Time::NEVER;
+            let until = if is_own { until } else { until.min(attempt.tried_at + RENEWALS_MAX) };
+            if until < turn.now && attempt.due < Time::NEVER {
+                return;
+            }
+            attempt.due =
+                until + turn.after_about(REORDER.after(attempt.tries.saturating_sub(1))).since(turn.now);
         }
-        let trusted_until = (began.max(attempt.stalled_at) + TRUST).min(began + TRUST_MAX);
-        if assurance.is_hearsay && turn.now > trusted_until {
-            return;
-        }
-        let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
-        let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
-        // At a market a try costs only a place in a batch.
-        let rest = if bustle.is_thronged(turn) {
-            Duration::ZERO
-        } else {
-            rest_after(began.since(attempt.answered_at))
-        };
-        let on_grid = (assurance.at + bustle.assurance_gap(turn, began).mul_f32(missed))
-            .max(began + rest)
-            .as_secs()
-            .next_multiple_of(grid_s)
-            + 1;
-        attempt.due = Time::from_secs(on_grid) + RETRY_SPREAD.mul_f32(turn.dice.random());
-        attempt.questions = 0;
-        attempt.is_entrusted |= assurance.is_hearsay && bustle.is_thronged(turn);
     }
 
     /// A batch came back in which the member's order did not get five votes.
@@ -234,15 +199,18 @@ impl Purse {
         let is_current =
             attempt.began.is_some_and(|began| began - STAMP_SLACK <= heard.certificate.batch.stamp.time());
         let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
-        if !is_current || objections.is_empty() || !heard.is_genuine(turn) {
+        if !is_current || !heard.is_genuine(turn) {
             return;
         }
-        attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
-        (attempt.began, attempt.objections) = (None, attempt.objections + 1);
-        attempt.answered_at = turn.now;
-        attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
-
-        let is_repeated = attempt.objections > 1;
+        let is_repeated = attempt.objections > 0;
+        attempt.is_told_settled = objections.contains(&Objection::Settled);
+        (attempt.may_be_settled, attempt.asks_nearby) = (attempt.is_told_settled, 0);
+        attempt.due = if objections.is_empty() {
+            turn.now
+        } else {
+            turn.after_about(REORDER.after(attempt.objections))
+        };
+        (attempt.began, attempt.objections) = (None, attempt.objections + u32::from(!objections.is_empty()));
         attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Settled) && is_repeated {
             self.ask_if_closed(turn);
@@ -260,25 +228,27 @@ impl Purse {
         }
     }
 
-    fn open_round(&mut self, turn: &mut Turn) {
+    fn open_round(&mut self, turn: &mut Turn, pacing: &Pacing) {
         let Some(attempt) = &mut self.attempt else { return };
         let proposer = (attempt.proposer)
             .get_or_insert_with(|| Proposer::new(self.member, self.account.next, turn.dice.random()));
         let opening = proposer.open(self.account.round, &self.secret, turn.charter);
-        let wait = turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
-        attempt.due = turn.after_about(wait.max(rest_after(turn.now.since(attempt.answered_at))));
-        let tries = attempt.tries;
+        let (ward, tries) = (Address::Ward(self.ward), attempt.tries);
+        // A round costs the ward as much as two batches, and serves one payer.
+        let patience = pacing.patience(turn, self.ward);
+        attempt.due = turn.overdue_at(ward, Class::Expedited, tries.min(6)) + patience;
         self.account.round = opening.round;
         self.save(turn);
 
         let any_seat = turn.charter.ward(self.ward).seats[turn.dice.random_range(0..SEATS)];
-        let to = if tries % 2 == 1 { Address::Ward(self.ward) } else { Address::Relay(any_seat) };
+        let to = if tries % 2 == 1 { ward } else { Address::Relay(any_seat) };
         // Witnesses that missed the number before cannot report on this one.
         if tries % 3 == 0 {
             self.show_last(turn, to);
             self.ask_if_closed(turn);
         }
-        turn.send(to, Urgency::Payment, &Message::Open { opening });
+        turn.send(to, Class::Expedited, &Message::Open { opening }).key =
+            Some(Subject::Number(self.member).key());
     }
 
     pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {
@@ -304,22 +274,22 @@ impl Purse {
     fn propose(&mut self, turn: &mut Turn) {
         let (Some(wish), Some(attempt)) = (self.wish(), &mut self.attempt) else { return };
         let Some(proposer) = &mut attempt.proposer else { return };
-        match proposer.step(&wish, Stamp::at(turn.now), &self.secret, turn.charter) {
+        match proposer.step(&wish, Stamp::at(turn.date), &self.secret, turn.charter) {
             Step::Wait => {}
-            Step::Reopen => attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries)),
+            Step::Reopen => attempt.due = turn.after_about(REORDER.after(attempt.tries)),
             Step::Fetch(votes) => {
                 for (round, seats) in votes {
                     let Some(seat) = seats.iter().choose(turn.dice) else { continue };
                     let to = Address::Relay(turn.charter.ward(self.ward).seats[seat]);
                     turn.send(
                         to,
-                        Urgency::Payment,
+                        Class::Expedited,
                         &Message::WantPaper { payer: wish.payer, seq: wish.seq, round },
                     );
                 }
             }
             Step::Submit(submission) => {
-                (attempt.began, attempt.answered_at) = (Some(turn.now), turn.now);
+                attempt.began = Some(turn.date);
                 self.handover = Some(Handover::Ballot(submission));
             }
         }

@@ -15,7 +15,7 @@ impl Purse {
     /// The ward calls the open number settled, or is silent about it, and shows no certificate.
     pub(super) fn ask_if_closed(&mut self, turn: &mut Turn) {
         let known_until = self.account.last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
-        if known_until < Closing::latest_at(turn.now) {
+        if known_until < Closing::latest_at(turn.date) {
             self.till.hurry(turn, self.ward);
         }
     }

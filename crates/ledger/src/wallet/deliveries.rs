@@ -1,218 +1,91 @@
-//! Seeing a certified payment to its payee. The payer keeps the certificate, and goes on showing it,
-//! until the payee's own receipt comes. It goes on sending the sale link until a receipt covers that too.
+//! Seeing a certified payment to its payee. The payer keeps the certificate until the payee's own receipt comes,
+//! and the sale link until a receipt covers that too.
+//!
+//! The payer owns the retries. At a market it asks by broadcast, which costs the relays nothing. After that, or
+//! anywhere else, it sends to the payee's handset wherever that is.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, RequestId, Time};
+use harrow_base::{RequestId, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, Urgency};
-use rand::Rng;
+use harrow_charter::{Address, Channel, Class, MemberId};
 
-use super::bustle::Bustle;
-use super::narrow;
-use super::reading::Attendance;
-use super::receipts::{ReceiptTags, urgency_of_answer};
-use crate::message::{Message, Nonce};
+use super::receipts::ReceiptTags;
+use crate::message::{Message, Nonce, Subject};
 use crate::papers::{Certificate, Memo, Order, Record, SaleLink};
+use crate::params::{ASK_NEARBY, ASKS_NEARBY, QUESTION_SPACING};
 use crate::rules::Seq;
-use crate::turn::{Backoff, Turn, rest_after};
+use crate::turn::Turn;
 
 const DELIVERIES: Table<(MemberId, Seq), Row> = Table::new(0x22);
 type Row = (Order, Certificate, Option<RequestId>, Option<Memo>);
-
-/// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
-const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
-const AGAIN: Backoff = Backoff::secs(8, 90);
-/// A payee that has been silent for this many tries, or this long, is probably switched off, and is tried only rarely.
-const PROMPT_TRIES: u32 = 16;
-const PROMPT_SPELL: Duration = Duration::from_secs(1800);
-/// A handset that has just started earns a try within this many of the shortest waits.
-const PUT_OFFS_MAX: u32 = 8;
-const SLOW_AGAIN: Duration = Duration::from_secs(600);
-/// Behind a backlog it is tried after half its silence, up to this. A storm leaves thousands of payers asking.
-const BACKLOG_AGAIN_MAX: Duration = Duration::from_secs(10_800);
-/// Below this scarcity the relays have no queue that a question could add to.
-const AT_REST: f32 = 0.125;
-/// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
-/// relays. In a throng it is fewer still.
-const TRIES_PER_SEARCH: u32 = 2;
-const THRONG_TRIES_PER_SEARCH: u32 = 8;
-/// Between two questions that go back to a market by way of the relays.
-const SEARCH_AGAIN: Backoff = Backoff::secs(60, 900);
-/// And any two tries that go by way of the relays: the last relay keeps looking for about this long.
-const SEARCH_WAIT_MIN: Duration = Duration::from_secs(20);
-/// The same for a payer who has come home from a market, into which a lone certificate waits behind the batches.
-const MARKET_DAY_WAIT_MIN: Duration = Duration::from_secs(600);
-/// A payee who lives nearer another market is asked this often in earshot, in case they have come to this one.
-const FAR_PAYEE_CALLS: u32 = 2;
-/// Between two tries at such a payee. Each queues behind the trade of both markets, and a question that overtakes the
-/// certificate has it sent twice. See `journal/growth.md`.
-const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
-/// While the relays round a market are queueing, such a try waits on the handset, and looks again after this.
-const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
-/// A link that a receipt has shown to be missing is said so often in a throng, and after that goes by relays so often.
-const LINK_CALLS: u32 = 3;
-const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 
 struct Delivery {
     order: Order,
     certificate: Certificate,
     payee: MemberId,
-    /// A payee cannot tell where a guest is, unless it is shown the certificate.
-    is_from_guest: bool,
     /// `None` for a payment that was keyed in on another device, or forgotten, or is already shown as completed.
     request: Option<RequestId>,
     link: Option<(Memo, SaleLink)>,
     receipt: ReceiptTags,
+    /// The payee has most likely heard the certificate announced, so it is asked for the receipt and not shown it.
+    is_likely_held: bool,
+    /// The payee has been heard to make a sale nearby since the last question.
+    is_trading: bool,
     due: Time,
-    tries: u32,
-    /// The tries that troubled the relays.
-    searches: u32,
-    first_search_at: Option<Time>,
-    /// Whether a try has met queues. Those in another ward can last for hours after the relays in earshot have come to rest.
-    may_queue_afar: bool,
-    /// How often a try was put off for want of airtime.
-    put_offs: u32,
-    /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
-    has_asked: bool,
+    asks_nearby: u32,
+    sendings: u32,
 }
 
 impl Delivery {
-    fn show(&self) -> Message {
-        Message::Show { record: Record::Certificate(self.certificate.clone()) }
+    /// Whether the link is all that the payee lacks. Only a payment that was keyed in here has one.
+    fn owes_only_link(&self) -> bool {
+        self.link.is_some() && self.request.is_none()
     }
 
-    fn silence(&self, now: Time) -> Duration {
-        self.first_search_at.map_or(Duration::ZERO, |at| now.since(at))
-    }
-
-    /// Whether it was paid at a market, to a payee who is most likely at another.
-    fn is_far(&self, turn: &Turn, payer: MemberId, bustle: &Bustle) -> bool {
-        !turn.charter.share_market(payer, self.payee) && self.was_called(turn, bustle) && !self.is_from_guest
-    }
-
-    fn was_called(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        bustle.is_thronged(turn) || self.certificate.batch.is_from_market()
-    }
-
-    /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
-    fn try_afar(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
-        if bustle.is_thronged(turn) && turn.is_queueing() {
-            return FAR_HOLD_BACK;
-        }
-        let searches = self.searches;
-        self.search_as_text(turn, payer, seq, searches > 0);
-        FAR_AGAIN.after(searches)
-    }
-
-    /// After a market on a narrow band, thousands do this at once, and the relays queue for hours.
-    fn try_from_home(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
-        let searches = self.searches;
-        let is_likely_held = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
-        self.search_as_text(turn, payer, seq, is_likely_held && !self.is_from_guest);
-        narrow::SEARCH_AGAIN.after(if turn.carrier.scarcity() < AT_REST { 0 } else { searches })
-    }
-
-    /// One try by way of the relays, sharing frames with the texts.
-    fn search_as_text(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, only_asks: bool) {
-        self.has_asked = only_asks;
-        let to = Address::Handset(turn.charter.member(self.payee).handset);
-        turn.send(to, Urgency::Text, &self.ask_or_show(payer, seq));
-        (self.tries, self.searches) = (self.tries + 1, self.searches + 1);
-    }
-
-    fn ask_or_show(&self, payer: MemberId, seq: Seq) -> Message {
+    fn question(&self) -> Message {
+        let Order { payer, seq, .. } = self.order;
         match &self.link {
-            Some((_, link)) if self.has_asked => {
-                Message::Link { order: self.order, link: link.clone(), wants_receipt: true }
-            }
-            _ if self.has_asked => Message::WantReceipt { payer, seq, payee: self.payee },
-            _ => self.show(),
+            Some((_, link)) => Message::Link { order: self.order, link: link.clone(), wants_receipt: true },
+            None => Message::WantReceipt { payer, seq, payee: self.payee },
         }
     }
 
-    /// The link, if that is all that the payee lacks. Only a payment that was keyed in here has one.
-    fn owed_link(&self) -> Option<&SaleLink> {
-        self.link.as_ref().filter(|_| self.request.is_none()).map(|(_, link)| link)
+    fn subject(&self) -> Subject {
+        Subject::Delivery(self.order.payer, self.order.seq)
     }
 
-    /// No money waits for a link. So in a throng it is only said in earshot, and it goes by relays only when they are at rest.
-    fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
-        let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
-        let is_thronged = bustle.is_thronged(turn);
-        if is_thronged && self.tries < LINK_CALLS {
-            let message = Message::Link { order, link, wants_receipt: false };
-            turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
-            self.tries += 1;
-            return AGAIN.after(self.tries);
-        } else if is_thronged || turn.carrier.scarcity() >= AT_REST {
-            return SLOW_AGAIN;
+    fn try_again(&mut self, turn: &mut Turn) {
+        let key = self.subject().key();
+        let is_trading = core::mem::take(&mut self.is_trading);
+        if is_trading {
+            self.asks_nearby = self.asks_nearby.min(ASKS_NEARBY / 2 - 1);
         }
-        turn.send(
-            Address::Handset(payee),
-            Urgency::Text,
-            &Message::Link { order, link, wants_receipt: true },
-        );
-        (self.has_asked, self.searches) = (true, self.searches + 1);
-        let wait = LINK_AGAIN.after(self.searches);
-        if self.was_called(turn, bustle) { wait.max(FAR_AGAIN.first) } else { wait }
-    }
-
-    /// Shows the certificate or asks for the receipt, and says how long to wait for that.
-    fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
-        if let Some(link) = self.owed_link() {
-            return self.send_link_again(turn, link.clone(), bustle);
+        if turn.carrier.is_at_market() && self.is_likely_held && self.asks_nearby < ASKS_NEARBY {
+            // A stall that has sold nothing yet is on the common channel.
+            let channel = if self.asks_nearby == ASKS_NEARBY - 2 { Channel::Common } else { Channel::Trade };
+            turn.send(Address::Broadcast(channel), Class::Bulk, &self.question()).key = Some(key);
+            self.asks_nearby += 1;
+            self.due = turn.after_about(ASK_NEARBY.after(self.asks_nearby));
+            return;
         }
-        let is_far = self.is_far(turn, payer, bustle);
-        if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
-            return self.try_afar(turn, payer, seq, bustle);
-        }
-        if bustle.is_aftermath(turn.now) && !bustle.is_thronged(turn) {
-            return self.try_from_home(turn, payer, seq, bustle);
-        }
-        let handset = turn.charter.member(self.payee).handset;
-        let is_thronged = bustle.is_thronged(turn);
-        let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
-        let is_near =
-            (is_thronged || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
-
-        // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
-        let was_called = self.was_called(turn, bustle);
-        self.may_queue_afar |= turn.is_queueing() && turn.charter.wards.len() > 1;
-        let is_overdue = self.tries >= PROMPT_TRIES
-            || self.silence(turn.now) >= PROMPT_SPELL
-            || turn.is_backlogged() && self.searches > 0 && !is_near;
-        self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
-        let message = self.ask_or_show(payer, seq);
-        let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
-        // Thirty payers may be waiting for the batch that this would hold up.
-        let can_wait = !is_near && (is_overdue || was_called);
-        turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        let wait = if is_overdue && (turn.is_backlogged() || self.may_queue_afar) {
-            (self.silence(turn.now) / 2).clamp(SLOW_AGAIN, BACKLOG_AGAIN_MAX)
-        } else if is_overdue {
-            SLOW_AGAIN
-        } else if narrow::is_throng(turn) {
-            narrow::ASK_GAP
-        } else if is_near {
-            AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
-        } else if was_called && !is_thronged || turn.is_queueing() && self.searches > 0 {
-            turn.allow_for_queues(SEARCH_AGAIN.after(self.searches))
-        } else {
-            turn.allow_for_queues(AGAIN.after(self.tries))
+        let to = Address::Handset(turn.charter.member(self.payee).handset);
+        // Nobody is waiting at a stall for a receipt from afar, nor for anything after the first try.
+        let class = match (self.is_likely_held, self.sendings) {
+            (false, 0) if self.request.is_some() => Class::Expedited,
+            _ if self.request.is_some() => Class::Standard,
+            _ => Class::Bulk,
         };
-        (self.tries, self.searches) = (self.tries + 1, self.searches + u32::from(!is_near));
-        if is_near {
-            return wait;
+        if !turn.is_queued(key) {
+            let show = Message::Show { record: Record::Certificate(self.certificate.clone()) };
+            turn.send(to, class, &if self.is_likely_held { self.question() } else { show }).key = Some(key);
+            // A question is a tenth of the size, and the certificate is sent again only if the answer calls for it.
+            self.is_likely_held |= class != Class::Expedited;
         }
-        wait.max(if bustle.was_thronged(turn.now) && !is_thronged {
-            MARKET_DAY_WAIT_MIN
-        } else {
-            SEARCH_WAIT_MIN
-        })
-        .max(rest_after(turn.now.since(*self.first_search_at.get_or_insert(turn.now))))
+        self.due = turn.overdue_at(to, class, self.sendings);
+        self.sendings += 1;
     }
 }
 
@@ -223,14 +96,13 @@ fn make_link(turn: &Turn, order: &Order, memo: Memo, secret: &Secret) -> Option<
 pub struct Deliveries {
     payer: MemberId,
     open: BTreeMap<Seq, Delivery>,
-    pub attendance: Attendance,
 }
 
 impl Deliveries {
     pub fn load(turn: &Turn, payer: MemberId, secret: &Secret, disk: &Disk) -> Result<Self, Damaged> {
-        let mut deliveries = Self { payer, open: BTreeMap::new(), attendance: Attendance::default() };
+        let mut deliveries = Self { payer, open: BTreeMap::new() };
         for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
-            deliveries.open(turn, secret, row, turn.now);
+            deliveries.open(turn, secret, row, true, turn.now);
         }
         Ok(deliveries)
     }
@@ -242,50 +114,38 @@ impl Deliveries {
         order: Order,
         certificate: Certificate,
         known: Option<(RequestId, Option<Memo>)>,
-        bustle: &Bustle,
+        was_announced: bool,
     ) {
         let (request, memo) = known.unzip();
-        let due = if request.is_none() && turn.is_dry() {
-            turn.after_about(FORGOTTEN_WAIT)
-        } else if narrow::is_throng(turn) {
-            turn.after_about(narrow::RECEIPT_WAIT)
-        } else if bustle.is_called_out(turn, &certificate) {
-            let place = certificate.order_of(self.payer, order.seq).map_or(0, |(place, _)| place);
-            let read_by = self.attendance.plan(turn, &certificate.batch, place, bustle.is_rush(turn.now));
-            read_by + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.0..0.5))
+        let due = if was_announced && turn.carrier.is_at_market() {
+            turn.after_about(ASK_NEARBY.after(2))
         } else {
             turn.now
         };
         let row = (order, certificate, request, memo.flatten());
         DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
-        self.open(turn, secret, row, due);
+        self.open(turn, secret, row, was_announced || request.is_none(), due);
     }
 
-    fn open(&mut self, turn: &Turn, secret: &Secret, row: Row, due: Time) {
+    fn open(&mut self, turn: &Turn, secret: &Secret, row: Row, is_likely_held: bool, due: Time) {
         let (order, certificate, request, memo) = row;
-        if let Some((payee, _)) = order.payment() {
-            let receipt = ReceiptTags::of(&order, secret, payee, turn.charter);
-            let link = memo.and_then(|memo| make_link(turn, &order, memo, secret));
-            self.open.insert(
-                order.seq,
-                Delivery {
-                    order,
-                    certificate,
-                    link,
-                    payee,
-                    is_from_guest: order.is_from_guest(),
-                    request,
-                    receipt,
-                    due,
-                    tries: 0,
-                    searches: 0,
-                    first_search_at: None,
-                    may_queue_afar: false,
-                    put_offs: 0,
-                    has_asked: false,
-                },
-            );
-        }
+        let Some((payee, _)) = order.payment() else { return };
+        let receipt = ReceiptTags::of(&order, secret, payee, turn.charter);
+        let link = memo.and_then(|memo| make_link(turn, &order, memo, secret));
+        let delivery = Delivery {
+            order,
+            certificate,
+            payee,
+            request,
+            link,
+            receipt,
+            is_likely_held,
+            is_trading: false,
+            due,
+            asks_nearby: 0,
+            sendings: 0,
+        };
+        self.open.insert(order.seq, delivery);
     }
 
     /// Expects each receipt under the key that its payee has now.
@@ -300,55 +160,72 @@ impl Deliveries {
     /// If the receipt is for a delivery, returns the request that it completes.
     pub fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) -> Option<Option<RequestId>> {
         let (&seq, delivery) = self.open.iter_mut().find(|(_, delivery)| delivery.receipt.contains(tag))?;
-        let request = delivery.request.take();
-        if let Some((memo, _)) = delivery.link.as_ref().filter(|_| tag != delivery.receipt.with_link) {
-            if request.is_some() {
+        let (request, key) = (delivery.request.take(), delivery.subject().key());
+        match delivery.link.as_ref().filter(|_| tag != delivery.receipt.with_link) {
+            Some((memo, _)) if request.is_some() => {
                 let row = (delivery.order, delivery.certificate.clone(), None, Some(memo.clone()));
                 DELIVERIES.put(turn.writes(), &(self.payer, seq), &row);
-                (delivery.due, delivery.tries, delivery.searches) = (turn.now, 0, 0);
+                (delivery.due, delivery.is_likely_held, delivery.asks_nearby, delivery.sendings) =
+                    (turn.now, true, 0, 0);
             }
-        } else {
-            self.open.remove(&seq);
-            DELIVERIES.remove(turn.writes(), &(self.payer, seq));
+            Some(_) => return Some(None),
+            None => {
+                self.open.remove(&seq);
+                DELIVERIES.remove(turn.writes(), &(self.payer, seq));
+            }
         }
-        if self.are_receipted() {
-            self.attendance.call_off();
-        }
+        turn.cancel(key);
         Some(request)
     }
 
-    pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
-        if let Some(delivery) = self.open.get_mut(&seq).filter(|it| payer == self.payer && it.has_asked)
-            && from.handset() == Some(turn.charter.member(delivery.payee).handset)
-        {
-            delivery.has_asked = false;
-            delivery.due = delivery.due.max(turn.now + rest_after(delivery.silence(turn.now)));
-            let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
-            turn.send(payee, urgency_of_answer(turn, payer, delivery.payee, from), &delivery.show());
+    /// Another payer has broadcast a link, which is a question if it `wants_receipt` and a new sale if not.
+    ///
+    /// Each question puts this payer's own off a little, so that however many wait, the channel carries few. A new sale
+    /// shows that its payee is trading here, and need not be looked for through the relays.
+    pub fn overhear_link(&mut self, order: &Order, wants_receipt: bool) {
+        let payee = order.payment().map(|(payee, _)| payee);
+        for delivery in self.open.values_mut().filter(|it| it.is_likely_held && it.sendings == 0) {
+            if wants_receipt && delivery.asks_nearby > 0 {
+                delivery.due += QUESTION_SPACING;
+            } else if !wants_receipt && payee == Some(delivery.payee) {
+                delivery.is_trading = true;
+            }
         }
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let now = turn.now;
-        self.attendance.handle_timeout(now);
-        for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
-            // The last try may not have left yet.
-            if delivery.tries > 0 && turn.is_dry() && delivery.put_offs < PUT_OFFS_MAX {
-                (delivery.due, delivery.put_offs) = (now + AGAIN.first, delivery.put_offs + 1);
-                continue;
-            }
-            let wait = delivery.try_again(turn, self.payer, seq, bustle);
-            delivery.due = turn.after_about(wait);
+    /// The payee says that the certificate never came.
+    pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
+        let was_asked = |it: &&mut Delivery| payer == self.payer && it.is_likely_held;
+        let Some(delivery) = self.open.get_mut(&seq).filter(was_asked) else { return };
+        if matches!(from, Address::Broadcast(_)) {
+            let message = Message::Certified { certificate: delivery.certificate.clone(), congestion: None };
+            turn.send(Address::Broadcast(Channel::Trade), Class::Expedited, &message);
+        } else if from.handset() == Some(turn.charter.member(delivery.payee).handset) {
+            turn.cancel(delivery.subject().key());
+            (delivery.is_likely_held, delivery.due) = (false, turn.now);
         }
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        self.open
+            .values_mut()
+            .filter(|delivery| delivery.due <= now)
+            .for_each(|delivery| delivery.try_again(turn));
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.open.values().map(|delivery| delivery.due).chain(self.attendance.due()).min()
+        self.open.values().map(|delivery| delivery.due).min()
+    }
+
+    /// Whether a receipt may be broadcast for it at any moment.
+    pub fn awaits_broadcast(&self) -> bool {
+        self.open.values().any(|delivery| delivery.is_likely_held && delivery.sendings == 0)
     }
 
     /// Whether every payee holds their certificate, though some may lack the link.
     pub fn are_receipted(&self) -> bool {
-        self.open.values().all(|delivery| delivery.owed_link().is_some())
+        self.open.values().all(Delivery::owes_only_link)
     }
 
     pub fn is_empty(&self) -> bool {

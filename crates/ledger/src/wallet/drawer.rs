@@ -51,7 +51,6 @@ pub struct Question {
     pub disturbed: Option<Stamp>,
     pub due: Time,
     pub tries: u32,
-    pub put_offs: u32,
     pub is_urgent: bool,
 }
 
@@ -89,7 +88,6 @@ impl Drawer {
             disturbed: None,
             due: turn.after_about(wait),
             tries: 0,
-            put_offs: 0,
             is_urgent: false,
         })
     }

@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, MemberId, RelayId, Urgency, WardId};
+use harrow_charter::{Address, Class, MemberId, RelayId, WardId};
 
 use super::drawer::{Drawer, Held};
 use super::till::Till;
@@ -85,7 +85,7 @@ impl Evidence {
         if needed <= 0 {
             return true;
         }
-        self.forget_closed(Closing::latest_at(turn.now));
+        self.forget_closed(Closing::latest_at(turn.date));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
         let (mut shown, mut records) = (self.shown.clone(), Vec::new());
@@ -121,7 +121,7 @@ impl Evidence {
         // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
         let to = self.doubter.map_or(Address::Ward(home), Address::Relay);
         for record in records {
-            turn.send(to, Urgency::Payment, &Message::Show { record });
+            turn.send(to, Class::Expedited, &Message::Show { record });
         }
         true
     }
@@ -140,7 +140,7 @@ impl Evidence {
     /// The witnesses have not seen the money. First the last showing is taken back, and in the end all of them.
     pub fn doubt(&mut self, turn: &Turn, doubter: RelayId) {
         self.doubter = Some(doubter);
-        if turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts)) {
+        if turn.now.since(self.shown_at) >= IN_TRANSIT.after(self.doubts) {
             let before = core::mem::take(&mut self.before);
             self.shown =
                 if self.doubts % DOUBTS_OF_ALL == DOUBTS_OF_ALL - 1 { BTreeMap::new() } else { before };

@@ -1,28 +1,20 @@
 //! The money of the members who share one handset.
 
-mod admission;
+mod aggregator;
 mod archive;
 mod attempt;
-mod bustle;
-mod clerk;
 mod client;
 mod closed;
 mod deliveries;
 mod drawer;
 mod evidence;
 mod freshness;
-mod headway;
-mod lane;
-mod line;
 mod links;
-mod narrow;
-mod pace;
+mod pacing;
 mod payments;
 mod proposer;
 mod purse;
-mod reading;
 mod receipts;
-mod room;
 mod terms;
 mod till;
 
@@ -31,33 +23,29 @@ use alloc::vec::Vec;
 use core::cell::OnceCell;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{Duration, RequestId, Start, Time};
+use harrow_base::{RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, WardId};
+use harrow_charter::{Address, Channel, Class, Key, MemberId};
 
-use self::bustle::{Bustle, MARKET_ORDERS};
-use self::clerk::Clerk;
+use self::aggregator::Aggregator;
 pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
 pub use self::links::LinkedOrder;
+use self::pacing::Pacing;
 use self::purse::Purse;
 pub use self::purse::open_account;
 pub use self::purse::restoring::mark_as_restored;
-use crate::message::{Message, Ticket};
+use crate::message::Message;
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
+use crate::params::STALL_MEMORY;
 use crate::turn::Turn;
-
-/// About what it takes to call the roll, send a batch and call out its certificate.
-const CLERKS_RESERVE: Duration = Duration::from_secs(2);
-/// The same at a market, where there are thirty to answer and the batch is sent slowly, to carry further.
-const MARKET_CLERKS_RESERVE: Duration = Duration::from_secs(9);
 
 pub struct Wallet {
     purses: Vec<Purse>,
     /// One for each ward that the household has a member in.
-    clerks: Vec<Clerk>,
-    bustle: Bustle,
-    /// In a room a stallholder is deaf to its customers' certificates, and a clerk to its seal.
-    must_listen: bool,
+    aggregators: Vec<Aggregator>,
+    pacing: Pacing,
+    /// When this handset was last paid at a market.
+    sold_at: Option<Time>,
     #[cfg(feature = "lying")]
     never_reads_first: bool,
 }
@@ -66,8 +54,9 @@ pub struct Wallet {
 /// is verified when it first turns out to matter.
 struct Heard<'a> {
     certificate: &'a Certificate,
-    /// `Nearby` where it was called out.
     from: Address,
+    /// It was broadcast, or is about to be, so its payees have most likely heard it too.
+    is_announced: bool,
     is_genuine: OnceCell<bool>,
 }
 
@@ -93,9 +82,9 @@ impl Wallet {
         let wards: BTreeSet<_> = purses.iter().map(|purse| purse.ward).collect();
         let mut wallet = Self {
             purses,
-            clerks: wards.into_iter().map(Clerk::new).collect(),
-            bustle: Bustle::new(turn.charter),
-            must_listen: false,
+            aggregators: wards.into_iter().map(Aggregator::new).collect(),
+            pacing: Pacing::default(),
+            sold_at: None,
             #[cfg(feature = "lying")]
             never_reads_first: false,
         };
@@ -134,49 +123,56 @@ impl Wallet {
         self.handle_timeout(turn);
     }
 
-    /// Says whether anything came of it. In a market most messages concern somebody else.
+    /// Says whether anything came of it. At a market most messages concern somebody else.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        let is_broadcast = matches!(from, Address::Broadcast(_));
         let mut mattered = false;
-        for clerk in &mut self.clerks {
-            mattered |= clerk.handle_message(turn, from, message, &self.bustle);
+        for aggregator in &mut self.aggregators {
+            mattered |= aggregator.handle_message(turn, message);
         }
         for purse in &mut self.purses {
             mattered |= purse.handle_message(turn, from, message);
         }
         match message {
+            Message::Votes { batch, tally, .. } => {
+                let hear = |aggregator: &mut Aggregator| aggregator.hear_votes(turn, *batch, tally);
+                if let Some((certificate, is_from_market)) = self.aggregators.iter_mut().find_map(hear) {
+                    self.pacing.note_reply(turn.now, certificate.batch.ward, turn.congestion);
+                    self.publish(turn, from, &certificate, is_from_market);
+                    mattered = true;
+                }
+            }
+            Message::Answered { ward, congestion: Some(it) } => self.pacing.adopt(turn.now, *ward, *it),
+            Message::Certified { certificate, congestion } => {
+                congestion.inspect(|&it| self.pacing.adopt(turn.now, certificate.batch.ward, it));
+                let aloud =
+                    if turn.carrier.is_at_market() { Address::Broadcast(Channel::Trade) } else { from };
+                let is_concerned = self.hear_certificate(turn, aloud, certificate, true);
+                // Its aggregator has gone home with it, and its payers and payees are waiting here.
+                if is_concerned && !is_broadcast && turn.carrier.is_at_market() {
+                    self.aggregators[0].announce(turn, certificate, None);
+                }
+                mattered |= is_concerned;
+            }
+            // A customer is on the trade channel, and so are their certificates.
+            Message::Link { .. } | Message::WantReceipt { .. } if mattered && turn.carrier.is_at_market() => {
+                self.sold_at = Some(turn.now);
+            }
             Message::Show { record: Record::Certificate(certificate) } => {
-                mattered |= self.hear_certificate(turn, from, certificate)
-            }
-            Message::Cry { certificate, spare } => {
-                spare.inspect(|&spare| self.bustle.hear_spare(turn.now, certificate.batch.ward, spare));
-                mattered |= self.hear_certificate(turn, Address::Nearby, certificate);
-            }
-            Message::Seal { batch, tally, spare, .. } => {
-                let seal = |clerk: &mut Clerk| clerk.hear_seal(turn, *batch, tally, *spare, &self.bustle);
-                if let Some(certificate) = self.clerks.iter_mut().find_map(seal) {
-                    self.bustle.hear_spare(turn.now, certificate.batch.ward, *spare);
-                    self.hear_certificate(turn, from, &certificate);
-                    mattered = true;
+                // Every aggregator is told, and none is skipped once one has cause to announce it.
+                let hear = |is_wanted, aggregator: &mut Aggregator| {
+                    aggregator.hear_settled(turn, certificate) | is_wanted
+                };
+                let is_wanted = self.aggregators.iter_mut().fold(false, hear);
+                let is_from_ward =
+                    matches!(from, Address::Relay(_)) && certificate.batch.chains().count() > 1;
+                let is_concerned = self.hear_certificate(turn, from, certificate, is_from_ward);
+                // The ward sends a certificate to one spot only once, for all of its payers there.
+                if is_wanted || is_concerned && is_from_ward {
+                    self.aggregators[0].announce(turn, certificate, None);
                 }
+                mattered |= is_wanted || is_concerned;
             }
-            Message::Missed { payer, seq } => {
-                for purse in &mut self.purses {
-                    purse.till.hear_missed(turn, from, *payer, *seq, &self.bustle);
-                    purse.deliveries.hear_missed(turn, from, *payer, *seq);
-                }
-            }
-            Message::WantReceipt { payer, seq, payee } => {
-                for purse in self.purses.iter_mut().filter(|purse| purse.member == *payee && !purse.is_guest)
-                {
-                    purse.till.hear_want_receipt(turn, from, *payer, *seq);
-                    mattered = true;
-                }
-            }
-            Message::Departed { ticket, queue } => {
-                self.bustle.hear_departure(turn.now, *ticket);
-                self.bustle.hear_queue(turn, *queue);
-            }
-            Message::Delayed { queue } => self.bustle.hear_queue(turn, *queue),
             _ => {}
         }
         if mattered {
@@ -185,56 +181,84 @@ impl Wallet {
         mattered
     }
 
-    fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
-        let is_news = self.bustle.hear_return(turn.now, Ticket::of(&certificate.batch));
-        let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
-        let hear =
-            |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
-        let mattered = self.purses.iter_mut().fold(false, hear);
-        // Its clerk has gone home with it, and its payers are waiting here.
-        let is_sent_back =
-            is_news && from.handset().is_some() && certificate.batch.orders.len() >= MARKET_ORDERS;
-        if mattered
-            && is_sent_back
-            && turn.carrier.is_in_crowd()
-            && heard.is_genuine(turn)
-            && let Some(clerk) = self.clerks.first_mut()
-        {
-            clerk.call_out(turn.now, certificate.clone());
+    /// Makes a certificate of this handset's own making known to its payers and payees.
+    fn publish(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate, is_from_market: bool) {
+        let (is_at_market, is_shared) = (turn.carrier.is_at_market(), certificate.batch.chains().count() > 1);
+        let congestion = self.pacing.congestion(turn.now, certificate.batch.ward);
+        let payee = certificate.certified().find_map(|(_, order)| Some(order.payment()?.0));
+        if let Some(payee) = payee.filter(|_| is_from_market && is_shared && !is_at_market) {
+            let to = Address::Handset(turn.charter.member(payee).handset);
+            turn.send(
+                to,
+                Class::Expedited,
+                &Message::Certified { certificate: certificate.clone(), congestion },
+            );
+        } else if is_at_market || is_shared {
+            self.aggregators[0].announce(turn, certificate, congestion);
+        }
+        self.hear_certificate(
+            turn,
+            if is_at_market { Address::Broadcast(Channel::Trade) } else { from },
+            certificate,
+            is_at_market,
+        );
+    }
+
+    fn hear_certificate(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        certificate: &Certificate,
+        is_announced: bool,
+    ) -> bool {
+        let is_announced =
+            is_announced && (turn.carrier.is_at_market() || !matches!(from, Address::Broadcast(_)));
+        let heard = Heard { certificate, from, is_announced, is_genuine: OnceCell::new() };
+        let mut mattered = false;
+        for purse in &mut self.purses {
+            let is_paid = purse.till.hear_certificate(turn, &heard);
+            if is_paid && turn.carrier.is_at_market() {
+                self.sold_at = Some(turn.now);
+            }
+            mattered |= purse.hear_certificate(turn, &heard) | is_paid;
         }
         mattered
     }
 
+    /// A broadcast of this wallet's has gone on the air.
+    pub fn handle_sent(&mut self, turn: &mut Turn, key: Key) {
+        self.aggregators.iter_mut().for_each(|aggregator| aggregator.handle_sent(turn.now, key));
+    }
+
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let is_stallholder =
-            !turn.is_narrow() && self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
-        self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);
-        // A handset that has just started cannot afford to be clerk.
-        let needed = if self.bustle.is_thronged(turn) { MARKET_CLERKS_RESERVE } else { CLERKS_RESERVE };
-        let is_reluctant = self.must_listen || turn.carrier.reserve() < needed;
-        for clerk in &mut self.clerks {
-            let ward = clerk.ward;
+        let now = turn.now;
+        self.sold_at.take_if(|at| now.since(*at) > STALL_MEMORY || !turn.carrier.is_at_market());
+        for aggregator in &mut self.aggregators {
+            let ward = aggregator.ward;
+            Self::pass_leases(turn, aggregator, &mut self.purses);
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
                 #[cfg(feature = "lying")]
                 if self.never_reads_first {
                     purse.account.must_read_first = false;
                 }
-                purse.advance(turn, &self.bustle);
-                if clerk.is_gathering(turn.now, purse.member) {
-                    purse.lengthen_order(turn);
-                }
+                purse.advance(turn, &self.pacing);
                 if let Some(handover) = purse.handover.take() {
-                    clerk.take(turn, handover, is_reluctant, &mut self.bustle);
-                } else if purse.attempt.is_none() || purse.hold.is_some() {
-                    clerk.withdraw(purse.member);
+                    aggregator.take(turn, handover, &self.pacing, self.sold_at.is_some());
+                } else if purse.attempt.as_ref().is_none_or(|attempt| attempt.is_unlocking()) {
+                    aggregator.withdraw(turn, purse.member);
                 }
             }
-            clerk.handle_timeout(turn, &mut self.bustle);
-            for assurance in clerk.assurances.drain(..) {
-                if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == assurance.payer) {
-                    purse.hear_assurance(turn, &assurance, &self.bustle);
-                }
-            }
+            aggregator.handle_timeout(turn, &mut self.pacing);
+            Self::pass_leases(turn, aggregator, &mut self.purses);
+        }
+    }
+
+    fn pass_leases(turn: &mut Turn, aggregator: &mut Aggregator, purses: &mut [Purse]) {
+        for lease in aggregator.leases.drain(..) {
+            purses
+                .iter_mut()
+                .filter(|it| it.member == lease.payer)
+                .for_each(|it| it.hear_lease(turn, lease.until));
         }
     }
 
@@ -245,29 +269,17 @@ impl Wallet {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.purses.iter().filter_map(Purse::due).chain(self.clerks.iter().filter_map(Clerk::due)).min()
+        let aggregators = self.aggregators.iter().filter_map(Aggregator::due);
+        self.purses.iter().filter_map(Purse::due).chain(aggregators).min()
     }
 
-    /// The ward's room in which the handset should be listening, if any.
-    pub fn room(&self) -> Option<WardId> {
-        let gathering = self.clerks.iter().find(|clerk| clerk.is_in_room()).map(|clerk| clerk.ward);
-        gathering.or_else(|| {
-            self.purses.iter().find_map(|purse| purse.deliveries.attendance.room(self.must_listen))
-        })
-    }
-
-    /// Whether it goes into a room only to hand an order over, and had better be on the common channel.
-    pub fn is_visiting(&self) -> bool {
-        self.must_listen && !self.clerks.iter().any(Clerk::is_at_desk)
-    }
-
-    /// Whether a certificate may be called out for it at any moment.
-    pub fn is_trading(&self) -> bool {
-        self.must_listen || self.purses.iter().any(|purse| purse.attempt.is_some())
-    }
-
-    pub fn is_rush(&self, now: Time) -> bool {
-        self.bustle.is_rush(now)
+    /// Where the handset has to listen, if anywhere. It has one receiver.
+    pub fn channel(&self) -> Option<Channel> {
+        let rendezvous = self.aggregators.iter().find(|it| it.is_on_rendezvous());
+        let is_trading = self.sold_at.is_some()
+            || self.purses.iter().any(Purse::awaits_broadcast)
+            || self.aggregators.iter().any(Aggregator::awaits_reply);
+        rendezvous.map(|it| Channel::Rendezvous(it.ward)).or(is_trading.then_some(Channel::Trade))
     }
 
     pub fn balance(&self, member: MemberId) -> Option<i128> {

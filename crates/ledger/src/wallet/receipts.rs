@@ -1,35 +1,31 @@
 //! A payee's word to each payer that it holds their certificate.
+//!
+//! At a market the receipts go out together on the trade channel. A busy stall sends longer lists less often, as
+//! its airtime allows, so a backlog makes each receipt cheaper.
 
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Urgency};
+use harrow_charter::{Address, Channel, Charter, Class, MemberId};
 
-use super::bustle::FULL_ORDERS;
 use super::links::Links;
-use super::{narrow, reading};
-use crate::message::{Message, Nonce, Paid};
-use crate::papers::{Batch, Order};
+use crate::message::{Message, Nonce, Paid, Subject};
+use crate::papers::Order;
 use crate::turn::{Turn, earliest};
 
-/// A certificate may be shown several times over, and one receipt answers them all.
-const REPEAT_GAP: Duration = Duration::from_secs(5);
 /// So many fit a frame.
-const RECEIPTS_MAX: usize = 28;
-/// A busy stallholder needs all its airtime to read out each receipt once. With less than this in hand it does no more.
-const AMPLE_RESERVE: Duration = Duration::from_secs(11);
-
-/// In a rush half the payers miss their reading. So whoever asks is answered aloud, with a *round-up* of the stall's other
-/// receipts from the rush. Each is in so many of those, within so long.
-const ROUND_UPS: u8 = 3;
-const ROUND_UP_MEMORY: Duration = Duration::from_secs(900);
-const OF_THE_RUSH_MAX: usize = 256;
-
-pub fn has_ample_airtime(turn: &Turn) -> bool {
-    turn.carrier.reserve() >= AMPLE_RESERVE
-}
+const LIST_MAX: usize = 28;
+/// A list repeats up to this many receipts of the lists just before it, for payers who missed those.
+const REPEATS_MAX: usize = 3;
+const REPEAT_MEMORY: Duration = Duration::from_secs(20);
+/// One certificate prompts many stalls at once. They wait for its second announcement, and then each takes the slot
+/// of its place in the batch.
+const FIRST_SLOT: Duration = Duration::from_millis(1800);
+const SLOT: Duration = Duration::from_millis(110);
+/// And this share of the time that it needs to earn back the airtime that it has spent.
+const DEBT_SHARE: f32 = 0.012;
 
 /// What a payee sends to say that they hold an order's certificate. Which of the two it is acknowledges the sale link,
 /// at no cost in bytes.
@@ -52,95 +48,66 @@ impl ReceiptTags {
     }
 }
 
-/// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
-/// a frame of its own at each of twenty hops would cost as much as the certificate. So it does behind a backlog.
-pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: Address) -> Urgency {
-    let is_queued =
-        turn.is_narrow() && turn.is_queueing() || turn.is_backlogged() && !turn.carrier.is_in_crowd();
-    let is_near =
-        matches!(asker, Address::InEarshot(_)) || turn.charter.share_market(payer, payee) && !is_queued;
-    if is_near { Urgency::Payment } else { Urgency::Text }
-}
-
 #[derive(Default)]
 pub struct Receipts {
-    /// When each that goes to one address was owed, and whether it has been sent.
-    addressed: BTreeMap<(Order, Address), (Time, bool)>,
-    /// By when, where, and whether it can be left out for want of airtime.
-    to_read_out: BTreeMap<(Time, Address, bool), Vec<Order>>,
-    /// In how many round-ups each has been, and when it came.
-    of_the_rush: VecDeque<(u8, Time, Order)>,
+    addressed: BTreeSet<(Order, Address, Class)>,
+    /// Those to be broadcast, and when the next list goes.
+    unlisted: Vec<Order>,
+    list_due: Option<Time>,
+    /// The latest that were, newest first.
+    listed: VecDeque<(Time, Order, Paid)>,
 }
 
 impl Receipts {
-    pub fn send(&mut self, now: Time, order: Order, to: Address) {
-        self.addressed.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < REPEAT_GAP);
-        self.addressed.entry((order, to)).or_insert((now, false));
-    }
-
-    /// For a payer who has asked.
-    pub fn answer(&mut self, now: Time, order: Order, to: Address) {
-        self.forget_rush(now);
-        self.of_the_rush.retain(|&(.., other)| other != order);
-        if self.of_the_rush.is_empty() || !matches!(to, Address::InEarshot(_)) {
-            return self.send(now, order, to);
-        }
-        self.of_the_rush.make_contiguous().sort();
-        let round_up = self.to_read_out.entry((now, Address::Nearby, false)).or_default();
-        round_up.push(order);
-        for (times, _, other) in self.of_the_rush.iter_mut().take(RECEIPTS_MAX - 1) {
-            *times += 1;
-            round_up.push(*other);
-        }
-    }
-
-    fn forget_rush(&mut self, now: Time) {
-        self.of_the_rush.retain(|&(times, at, _)| times < ROUND_UPS && now.since(at) < ROUND_UP_MEMORY);
-    }
-
-    /// For the order at this place of a batch whose certificate has just been called out.
-    pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) {
-        if let Some((payee, _)) = batch.orders[place].payment().filter(|_| narrow::is_throng(turn)) {
-            for at in narrow::readings(turn.now, payee) {
-                self.to_read_out.entry((at, Address::Nearby, false)).or_default().push(batch.orders[place]);
-            }
-            return;
-        }
-        self.forget_rush(turn.now);
-        if (is_rush || batch.orders.len() >= FULL_ORDERS) && self.of_the_rush.len() < OF_THE_RUSH_MAX {
-            self.of_the_rush.push_back((0, turn.now, batch.orders[place]));
-        }
-        let room = Address::Room(reading::room_for(batch, turn.charter));
-        for (at, is_again) in reading::turns(turn.now, batch, place, is_rush).zip([false, true]) {
-            self.to_read_out.entry((at, room, is_again)).or_default().push(batch.orders[place]);
+    /// An answer to a broadcast is broadcast too. Any other travels in the class that its question did.
+    pub fn owe(&mut self, turn: &mut Turn, order: Order, to: Address, place: Option<usize>) {
+        if !matches!(to, Address::Broadcast(_)) {
+            self.addressed.insert((order, to, turn.class));
+        } else if !self.unlisted.contains(&order) {
+            self.unlisted.push(order);
+            let wait = place.map_or(Duration::ZERO, |place| FIRST_SLOT + SLOT * place as u32)
+                + turn.carrier.airtime_debt().mul_f32(DEBT_SHARE);
+            self.list_due.get_or_insert(turn.now + wait);
         }
     }
 
     pub fn due(&self) -> Option<Time> {
-        let unsent = self.addressed.values().filter(|(_, is_sent)| !is_sent);
-        earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, ..)| at)])
+        earliest([(!self.addressed.is_empty()).then_some(Time::ZERO), self.list_due])
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, links: &Links) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, payee: MemberId, secret: &Secret, links: &Links) {
         let (now, charter) = (turn.now, turn.charter);
-        let tag = |order: &Order| {
+        let paid = |order: &Order| {
             let tags = ReceiptTags::of(order, secret, order.payer, charter);
-            if links.holds(order) { tags.with_link } else { tags.without_link }
+            Paid {
+                payer: order.payer,
+                tag: if links.holds(order) { tags.with_link } else { tags.without_link },
+            }
         };
-        for ((order, to), (_, is_sent)) in self.addressed.iter_mut().filter(|(_, (_, is_sent))| !is_sent) {
-            let payee = order.payment().map_or(order.payer, |(payee, _)| payee);
-            let urgency = urgency_of_answer(turn, order.payer, payee, *to);
-            turn.send(*to, urgency, &Message::Receipt { tag: tag(order) });
-            *is_sent = true;
+        for (order, to, class) in core::mem::take(&mut self.addressed) {
+            turn.send(to, class, &Message::Receipt { tag: paid(&order).tag });
         }
-        for ((_, room, is_again), orders) in self.to_read_out.extract_if(.., |(at, ..), _| *at <= now) {
-            if is_again && !has_ample_airtime(turn) {
-                continue;
-            }
-            for orders in orders.chunks(RECEIPTS_MAX) {
-                let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
-                turn.send(room, Urgency::Payment, &Message::Receipts { paid });
-            }
+        if self.list_due.take_if(|due| *due <= now).is_none() {
+            return;
         }
+        // The last list has not found the channel clear yet, so this one takes its place and its receipts.
+        let key = Subject::Receipts(payee).key();
+        let unsent_at = self.listed.front().map(|&(at, ..)| at).filter(|_| turn.is_queued(key));
+        self.listed.retain(|(at, order, _)| {
+            !self.unlisted.contains(order) && (Some(*at) == unsent_at || now.since(*at) < REPEAT_MEMORY)
+        });
+        let unsent = self
+            .listed
+            .iter_mut()
+            .filter(|(at, ..)| Some(*at) == unsent_at)
+            .map(|(at, ..)| *at = now)
+            .count();
+        let fresh = self.unlisted.len().min(LIST_MAX.saturating_sub(unsent));
+        self.unlisted.drain(..fresh).for_each(|order| self.listed.push_front((now, order, paid(&order))));
+        self.listed.truncate((fresh + unsent + REPEATS_MAX).min(LIST_MAX));
+        self.list_due = (!self.unlisted.is_empty()).then(|| turn.after_about(FIRST_SLOT));
+        let paid = self.listed.iter().map(|&(.., paid)| paid).collect();
+        turn.send(Address::Broadcast(Channel::Trade), Class::Standard, &Message::Receipts { paid }).key =
+            Some(key);
     }
 }

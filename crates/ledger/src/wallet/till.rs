@@ -9,16 +9,15 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
+use harrow_charter::{Address, Channel, Class, MemberId, SEATS, WardId};
 use rand::Rng;
 
 use super::Heard;
 use super::archive::{ARCHIVES, WantsStatement};
-use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
-use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
+use super::receipts::Receipts;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, SaleLink, Statement, Wire};
 use crate::rules::Seq;
@@ -29,12 +28,9 @@ const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
-/// How often a question that no payment waits for is asked as a text.
+/// How often a question that no payment waits for is asked as bulk, and the load below which it is hurried after that.
 const PATIENT_TRIES: u32 = 2;
-/// How often a question that no payment waits for is put off because relays are queueing.
-const PUT_OFFS_MAX: u32 = 30;
-/// A member who was paid this lately is taken to have more customers coming.
-const TRADING_MEMORY: Duration = Duration::from_secs(3600);
+const HURRY_LOAD_MAX: f32 = 0.5;
 
 pub struct Till {
     member: MemberId,
@@ -44,7 +40,6 @@ pub struct Till {
     pub links: Links,
     pub started_at: Time,
     receipts: Receipts,
-    paid_at: Option<Time>,
 }
 
 impl Till {
@@ -76,15 +71,7 @@ impl Till {
             drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
         }
         let (links, started_at) = (Links::load(member, disk)?, turn.now);
-        Ok(Self {
-            member,
-            is_guest,
-            drawers,
-            links,
-            started_at,
-            receipts: Receipts::default(),
-            paid_at: None,
-        })
+        Ok(Self { member, is_guest, drawers, links, started_at, receipts: Receipts::default() })
     }
 
     pub fn takings(&self) -> impl Iterator<Item = &Taking> {
@@ -105,10 +92,6 @@ impl Till {
 
     pub fn is_certain(&self) -> bool {
         self.is_guest || self.drawers.iter().all(|drawer| drawer.question.is_none())
-    }
-
-    pub fn is_trading(&self, now: Time) -> bool {
-        self.paid_at.is_some_and(|at| now.since(at) < TRADING_MEMORY)
     }
 
     /// Certificates go to the member's own handset, so a guest's upper bound is good for one request only.
@@ -144,7 +127,7 @@ impl Till {
     }
 
     /// Stores whatever the certificate pays this member. Says whether it pays them anything.
-    pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
+    pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard) -> bool {
         let (certificate, member) = (heard.certificate, self.member);
         let mut is_paid = false;
         for (place, order) in certificate.batch.orders.iter().enumerate() {
@@ -174,7 +157,7 @@ impl Till {
                 let is_recovered = certified_at < self.started_at;
                 self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at, is_recovered });
             }
-            self.owe_receipt(turn, place, heard, is_new, bustle);
+            self.owe_receipt(turn, place, heard, is_new);
             is_paid = true;
         }
         is_paid
@@ -190,14 +173,6 @@ impl Till {
         }
     }
 
-    /// For a link that has come after its certificate. A busy stall needs its airtime for receipts, and is asked later.
-    pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
-        let is_late = self.links.holds(order) && self.held(order.payer, order.seq).is_some();
-        if is_late && matches!(from, Address::InEarshot(_)) && has_ample_airtime(turn) {
-            self.receipts.send(turn.now, *order, from);
-        }
-    }
-
     fn certified_order(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Order> {
         let held = self.held(payer, seq)?;
         let certificate = Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?;
@@ -206,44 +181,32 @@ impl Till {
 
     /// Sends a receipt again, or says that the certificate never came.
     pub fn hear_want_receipt(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
-        let member = turn.charter.member(payer);
-        let home =
-            if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
+        let handset = turn.charter.member(payer).handset;
+        // Only a guest's own question says where it is. An answer to anyone else goes to the payer's handset.
+        let to = match from {
+            Address::Broadcast(_) => Address::Broadcast(Channel::Trade),
+            Address::Guest { .. } => from,
+            _ if from.handset() == Some(handset) => from,
+            _ => Address::Handset(handset),
+        };
         match self.certified_order(turn, payer, seq) {
-            Some(order) if order.is_from_guest() && matches!(from, Address::Guest { .. }) => {
-                self.receipts.send(turn.now, order, from)
-            }
-            Some(order) => self.receipts.answer(turn.now, order, home),
-            None => {
-                // A guest's certificate may be on no other device.
-                let to = if matches!(from, Address::Guest { .. }) { from } else { home };
-                turn.send(
-                    to,
-                    urgency_of_answer(turn, payer, self.member, to),
-                    &Message::Missed { payer, seq },
-                )
-            }
+            Some(order) => self.receipts.owe(turn, order, to, None),
+            None => _ = turn.send(to, turn.class.min(Class::Standard), &Message::Missed { payer, seq }),
         }
     }
 
-    /// Shows a payer nearby the certificate of a payment that they made to this member.
-    pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
-        // The clerk answers too, unless it is in a room.
-        if bustle.is_rush(turn.now) && turn.dice.random()
-            || bustle.is_thronged(turn) && !has_ample_airtime(turn)
-        {
-            return;
-        }
-        let member = turn.charter.member(payer);
-        let held = self.drawers[member.ward.index()]
-            .held
-            .get(&(payer, seq))
-            .filter(|_| from == Address::Handset(member.handset));
-        if let Some(certificate) =
-            held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok())
-        {
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare: None });
-        }
+    /// Shows a payer nearby the certificate of a payment that they made to this member. Says whether it did.
+    pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) -> bool {
+        let held = self.held(payer, seq).filter(|_| matches!(from, Address::Broadcast(_)));
+        let certificate =
+            held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok());
+        let Some(certificate) = certificate else { return false };
+        turn.send(
+            Address::Broadcast(Channel::Trade),
+            Class::Standard,
+            &Message::Certified { certificate, congestion: None },
+        );
+        true
     }
 
     fn store(&mut self, turn: &mut Turn, ward: WardId, held: Held) {
@@ -263,23 +226,21 @@ impl Till {
         if drawer.archive_old(turn, self.member, &mut self.links) == Err(WantsStatement) {
             drawer.doubt(turn, FIRST_ASK);
         }
-        self.paid_at = Some(turn.now);
     }
 
-    fn owe_receipt(&mut self, turn: &mut Turn, place: usize, heard: &Heard, is_new: bool, bustle: &Bustle) {
+    fn owe_receipt(&mut self, turn: &mut Turn, place: usize, heard: &Heard, is_new: bool) {
         let order = heard.certificate.batch.orders[place];
         let home = Address::Handset(turn.charter.member(order.payer).handset);
-        match heard.from {
-            Address::Guest { .. } if order.is_from_guest() => self.receipts.send(turn.now, order, heard.from),
-            from if from.handset() == home.handset() => self.receipts.send(turn.now, order, from),
+        let to = match heard.from {
+            Address::Guest { .. } if order.is_from_guest() => heard.from,
+            from if from.handset() == home.handset() => from,
             // Nobody can tell where a guest is until it shows the certificate itself. And one payer that lacks
             // its receipt must not set all the payees of its batch sending theirs again.
-            _ if order.is_from_guest() || !is_new => {}
-            from if from == Address::Nearby || bustle.is_called_out(turn, heard.certificate) => {
-                self.receipts.read_out(turn, &heard.certificate.batch, place, bustle.is_rush(turn.now))
-            }
-            _ => self.receipts.send(turn.now, order, home),
-        }
+            _ if order.is_from_guest() || !is_new => return,
+            Address::Broadcast(_) if heard.is_announced => Address::Broadcast(Channel::Trade),
+            _ => return,
+        };
+        self.receipts.owe(turn, order, to, Some(place));
     }
 
     /// Says whether the statement answers a question of this till's.
@@ -312,42 +273,27 @@ impl Till {
 
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let now = turn.now;
-        self.receipts.handle_timeout(turn, secret, &self.links);
+        self.receipts.handle_timeout(turn, self.member, secret, &self.links);
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;
             };
-            // It would only lie in a queue, beside the same one from last time.
             let is_first = question.tries + drawer.inexact == 0;
-            let is_busy = if is_first { turn.is_queueing() } else { turn.is_backlogged() };
-            if !question.is_urgent && is_busy && question.put_offs < PUT_OFFS_MAX {
-                // It waits out a market, however long.
-                let put_offs = question.put_offs + u32::from(!turn.carrier.is_in_crowd());
-                let due = turn.after_about(FIRST_ASK * 2);
-                drawer.question = Some(Question { due, put_offs, ..question });
-                continue;
-            }
             question.held.get_or_insert_with(|| drawer.sum(|_| true));
             let Question { challenge, is_urgent, tries, .. } = question;
             // The nearest seat may be the trouble, so later tries go to one picked by chance.
             let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
             let to = if is_first { Address::Ward(ward) } else { Address::Relay(any_seat) };
-            let again = if is_urgent { ASK_AGAIN_URGENTLY } else { ASK_AGAIN };
-            // A draft that travels as a text can wait for hours on a dead seat. An urgent one is sent round it.
-            let is_urgent = is_urgent || tries >= PATIENT_TRIES && !turn.is_queueing();
-            let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
+            // A draft that can wait may wait for hours on a dead seat. An urgent one is sent round it.
+            let is_urgent = is_urgent || tries >= PATIENT_TRIES && turn.carrier.load() < HURRY_LOAD_MAX;
+            let class = if is_urgent { Class::Expedited } else { Class::Bulk };
             turn.send(
                 to,
-                urgency,
+                class,
                 &Message::AskStatement { ward, member: self.member, challenge: Nonce(challenge), is_urgent },
             );
-            let queued =
-                turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)).min(ASK_AGAIN_URGENTLY.longest);
-            // An urgent question is answered in minutes or not at all, so its wait does not grow to an hour.
-            let longest = if is_urgent { ASK_AGAIN_URGENTLY.longest } else { ASK_AGAIN.longest };
-            let wait = again.after(tries).min(longest).max(queued);
-            let due = turn.after_about(wait);
-            drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, ..question });
+            let due = turn.overdue_at(to, class, tries + 1);
+            drawer.question = Some(Question { due, tries: tries + 1, ..question });
         }
     }
 

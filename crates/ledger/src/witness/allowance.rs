@@ -44,7 +44,7 @@ impl Witness {
     pub(super) fn draw_on_payer(&mut self, turn: &Turn, message: &Message) -> bool {
         let (charter, verifier) = (turn.charter, turn.verifier);
         let payer = match message {
-            Message::Submit { submission } => (submission.batch.orders.iter())
+            Message::Submit { submission, .. } => (submission.batch.orders.iter())
                 .find(|order| self.books.admits(order, &[], submission.is_under_way(), charter).is_ok())
                 .filter(|_| submission.is_genuine(charter, verifier))
                 .map(|order| order.payer),

@@ -5,10 +5,9 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::{QUORUM, Urgency, WardId};
+use harrow_charter::{Class, QUORUM, WardId};
 
 use super::Witness;
-use super::lobby::Aside;
 use crate::message::{Message, Trip};
 use crate::papers::{ClosedBooks, Closing, DAY, Reference, Seat, Stamp};
 use crate::turn::Turn;
@@ -21,7 +20,7 @@ const SEAT_GAP: Duration = Duration::from_secs(1800);
 /// A closing costs about twenty frames, so it must save an emptied witness more than that.
 const DROPPED_MIN: usize = 24;
 /// A ward that is busy at night is left to its trade.
-const SCARCITY_MAX: f32 = 0.8;
+const LOAD_MAX: f32 = 0.8;
 
 pub struct Closer {
     due: Time,
@@ -55,16 +54,16 @@ impl Witness {
         self.closer.due = next_try(turn.now, self.seat);
         if let Some(closed) = self.draft_closing(turn)
             && self.books.count_dropped_by(&closed) >= DROPPED_MIN
-            && turn.carrier.scarcity() < SCARCITY_MAX
-            && let Some(trip) = self.begin_trip(turn, Some(Aside::Draft))
+            && turn.carrier.load() < LOAD_MAX
         {
+            let trip = self.begin_trip(turn, false);
             self.review_closing(turn, closed.closing, trip);
         }
     }
 
     /// What this witness would sign today, if anything.
     fn draft_closing(&self, turn: &Turn) -> Option<ClosedBooks> {
-        let until = Closing::latest_at(turn.now);
+        let until = Closing::latest_at(turn.date);
         if !self.is_awake() || until <= self.books.closed_until().unwrap_or_default() {
             return None;
         }
@@ -97,15 +96,13 @@ impl Witness {
         }
     }
 
-    pub(super) fn pass_closing(&mut self, turn: &mut Turn, closing: Closing, trip: Trip) {
+    fn pass_closing(&mut self, turn: &mut Turn, closing: Closing, trip: Trip) {
         let stops = QUORUM.saturating_sub(closing.endorsement.count());
         if stops == 0 {
             self.hear_closing(turn, self.seat, Some(closing));
             self.peers().for_each(|peer| self.tell_closing(turn, peer));
-        } else if stops <= trip.visited.others().count()
-            && let Some(&next) = self.next_stops(turn, trip.visited, stops).first()
-        {
-            turn.send(self.address_of(next), Urgency::Text, &Message::Close { closing, trip });
+        } else if let Some(to) = self.next_stop(turn, trip, stops) {
+            turn.send(to, Class::Standard, &Message::Close { closing, trip });
         }
     }
 }

@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{SEATS, Urgency};
+use harrow_charter::{Class, SEATS};
 
 use super::Witness;
 use crate::message::Message;
@@ -32,7 +32,7 @@ impl Witness {
 
     pub(super) fn tell_closing(&self, turn: &mut Turn, peer: Seat) {
         let closing = self.books.closed().map(|closed| closed.closing.clone());
-        turn.send(self.address_of(peer), Urgency::Text, &Message::Closed { ward: self.ward, closing });
+        turn.send(self.address_of(peer), Class::Standard, &Message::Closed { ward: self.ward, closing });
     }
 
     pub(super) fn hear_closing(&mut self, turn: &mut Turn, peer: Seat, closing: Option<Closing>) {
@@ -78,7 +78,7 @@ impl Witness {
         let (until, page) = (copyist.copying.closing.until, copyist.copying.next_page());
         turn.send(
             self.address_of(peer),
-            Urgency::Text,
+            Class::Standard,
             &Message::WantTotals { ward: self.ward, until, page },
         );
     }
@@ -89,7 +89,7 @@ impl Witness {
                 let mut bytes: Vec<_> = closed.page(page);
                 bytes.iter_mut().filter(|_| self.is_lying()).for_each(|byte| *byte ^= 1);
                 let totals = Message::Totals { ward: self.ward, until, page, bytes };
-                turn.send(self.address_of(peer), Urgency::Text, &totals);
+                turn.send(self.address_of(peer), Class::Standard, &totals);
             }
             _ => self.tell_closing(turn, peer),
         }

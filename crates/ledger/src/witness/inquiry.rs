@@ -1,38 +1,19 @@
 //! The first half of an unlocking round: the key holder's opening goes round all seven seats, and each
 //! promises and reports.
 
-use alloc::vec::Vec;
-
-use harrow_base::Duration;
-use harrow_charter::{Address, QUORUM, SEATS, Urgency};
-use rand::Rng;
-use rand::seq::SliceRandom;
+use harrow_charter::{Address, Class, QUORUM};
 
 use super::Witness;
-use super::lobby::Aside;
 use super::locks::Paper;
 use crate::message::{Message, Trip};
-use crate::papers::{Opening, Reference, Reports, Seats};
+use crate::papers::{Opening, Reports};
 use crate::proposal::Report;
 use crate::rules::Lock;
 use crate::turn::Turn;
 
-/// How often an inquiry that is being tried again leaves two seats out. A split may need all seven.
-const SHORT_CUT_CHANCE: f64 = 0.4;
-/// A copy of an inquiry is dropped as a duplicate only within a window of this length. A device sends the very
-/// same opening until it gets enough reports, which may be when a dead relay has been replaced.
-const DUPLICATE_WINDOW: Duration = Duration::from_secs(300);
-
 impl Witness {
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
-        let Some(mut trip) = self.begin_trip(turn, Some(Aside::Inquiry)) else { return };
-        // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
-        if self.locks.has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
-            let (mut peers, doubtful) = (Vec::from_iter(self.peers()), self.doubtful_seats(turn));
-            peers.shuffle(turn.dice);
-            peers.sort_by_key(|&peer| !doubtful.contains(peer));
-            trip.visited = peers.into_iter().take(SEATS - QUORUM).collect();
-        }
+        let trip = self.begin_trip(turn, self.locks.has_promised(&opening));
         self.inquire(turn, opening, asker, trip, None);
     }
 
@@ -51,9 +32,8 @@ impl Witness {
         let next = self.books.account(payer).next;
         if seq < next && !self.is_lying() {
             let key = self.books.settling(payer, seq).next();
-            return self.tell(turn, asker, key);
+            return self.tell(turn, asker, key.into_iter().collect(), &[]);
         }
-        self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
         let report = if self.is_lying() {
             Some(Report { lock: Lock { promised: round, ..Lock::default() }, opener: opening.opener })
         } else if self.is_awake() {
@@ -78,48 +58,33 @@ impl Witness {
                 turn.charter,
             );
         }
-        let (trip, signatures) =
-            (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.by_seat.len()));
-        let Reference([a, b, c]) = Paper::Opening(opening).reference();
-        let window = (turn.now.as_secs() / DUPLICATE_WINDOW.as_secs()).to_le_bytes();
-        if self.trips.is_ahead(
-            turn.now,
-            Reference([a ^ window[0], b ^ window[1], c ^ window[2]]),
-            trip,
-            signatures,
-        ) {
+        let trip = trip.past(self.seat);
+        if self.trips.is_ahead(turn.now, Paper::Opening(opening).reference(), trip, trip.visited.count()) {
             self.pass_inquiry(turn, opening, asker, trip, reports);
         }
     }
 
+    /// A split may need all seven reports, but five are not kept waiting for a seat that may be off.
     pub(super) fn pass_inquiry(
-        &mut self,
+        &self,
         turn: &mut Turn,
         opening: Opening,
         asker: Address,
         trip: Trip,
         reports: Option<Reports>,
     ) {
-        // A dead seat swallows whatever is sent to it. So doubtful seats come last, and the asker is first sent
-        // the reports of the others.
-        let doubtful = self.doubtful_seats(turn);
-        let likely = doubtful.iter().fold(trip.visited, Seats::with);
-        let next = [likely, trip.visited].into_iter().find_map(|visited| {
-            let stops = self.stops_left(turn, visited);
-            self.next_stops(turn, visited, stops).first().copied().filter(|_| stops > 0)
-        });
-        let is_due = |reports: &&Reports| {
-            next.is_none_or(|it| doubtful.contains(it) && reports.by_seat.len() >= QUORUM)
-        };
-        if let Some(reports) = reports.as_ref().filter(is_due).cloned() {
-            turn.send(asker, Urgency::Payment, &Message::Reported { reports });
+        let has_quorum = reports.as_ref().is_some_and(|reports| reports.by_seat.len() >= QUORUM);
+        // Seats that seem to be down are dear to look for, so that waits until the asker has had to ask again.
+        let is_worth_it =
+            !has_quorum || trip.lap < Trip::RETRY_LAPS || self.ready_peers(turn, trip.visited).count() > 0;
+        let next = self.next_stop(turn, trip, 1).filter(|_| is_worth_it);
+        let is_next_doubtful = self.preferred_peers(turn, trip).count() == 0;
+        if let Some(reports) = reports.clone().filter(|_| next.is_none() || is_next_doubtful && has_quorum) {
+            turn.send(asker, Class::Expedited, &Message::Reported { reports });
         }
         if let Some(next) = next {
-            turn.send(
-                self.address_of(next),
-                Urgency::Payment,
-                &Message::Inquiry { opening, asker, trip, reports },
-            );
+            let inquiry = Message::Inquiry { opening, asker, trip, reports };
+            turn.send(next, Class::Expedited, &inquiry);
         }
     }
 }

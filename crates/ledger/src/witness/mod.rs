@@ -1,56 +1,46 @@
 //! A relay's work in one seat of one ward.
 
-mod absences;
+mod admission;
 pub(crate) mod allowance;
+mod batches;
 pub(crate) mod books;
 mod catch_up;
 mod closing;
 mod copying;
-mod guests;
-mod hearsay;
 mod inquiry;
-mod lobby;
 pub(crate) mod locks;
 mod lying;
-mod means;
 mod nudges;
 pub(crate) mod position;
+mod repair;
 mod statements;
 mod summaries;
-mod supplies;
-mod telling;
 mod terms;
-mod tour;
 mod trips;
+mod voting;
+
+use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, RelayId, SEATS, Urgency, WardId};
+use harrow_charter::{Address, Class, RelayId, SEATS, WardId};
 
-use self::absences::Absences;
 use self::allowance::Allowances;
+use self::batches::Batches;
 use self::books::Books;
 use self::catch_up::CatchUp;
 use self::closing::Closer;
 use self::copying::Copyist;
-use self::guests::Guests;
-use self::hearsay::Hearsay;
-use self::lobby::Lobby;
 use self::locks::{Locks, Paper};
-use self::means::Means;
 use self::nudges::Nudges;
 use self::summaries::Summaries;
-use self::supplies::Supplies;
-use self::telling::Told;
 use self::trips::Trips;
-use crate::message::{LOG_END, Message, Position, Step, is_device};
+use self::voting::Waiting;
+use crate::message::{LOG_END, Message, Position, Token, Trip, is_device};
 use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
 
 use crate::turn::{Turn, earliest};
-
-/// The most records that one request brings back.
-const RECORDS_PER_ANSWER: usize = 3;
 
 pub struct Witness {
     ward: WardId,
@@ -59,14 +49,11 @@ pub struct Witness {
     secret: Secret,
     books: Books,
     locks: Locks,
-    hearsay: Hearsay,
-    supplies: Supplies,
-    told: Told,
-    guests: Guests,
-    lobby: Lobby,
-    means: Means,
+    admission: admission::Admission,
+    batches: Batches,
+    waiting: Vec<Waiting>,
     trips: Trips,
-    absences: Absences,
+    answered: repair::Answered,
     catch_up: CatchUp,
     closer: Closer,
     copyist: Option<Copyist>,
@@ -96,14 +83,11 @@ impl Witness {
             secret,
             books,
             locks,
-            hearsay: Hearsay::default(),
-            supplies: Supplies::default(),
-            told: Told::default(),
-            guests: Guests::default(),
-            lobby: Lobby::default(),
-            means: Means::default(),
-            trips: Trips::new(turn.charter, ward),
-            absences: Absences::default(),
+            admission: Default::default(),
+            batches: Batches::default(),
+            waiting: Vec::new(),
+            trips: Trips::default(),
+            answered: repair::Answered::default(),
             catch_up: CatchUp::new(turn, start),
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
@@ -126,6 +110,11 @@ impl Witness {
     /// Whether it is awake, and waits for nobody to finish anything.
     pub fn is_settled(&self) -> bool {
         self.is_awake() && self.copyist.is_none() && self.nudges.is_empty()
+    }
+
+    /// Has it compare its log with a peer's soon.
+    pub fn check_log(&mut self, turn: &Turn) {
+        self.catch_up.suspect_gap(turn);
     }
 
     pub fn ward(&self) -> WardId {
@@ -159,28 +148,38 @@ impl Witness {
         }
         self.handle_counterpart(turn, from, message);
         if is_device(from) {
-            if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
-                self.handle_member(turn, turn.carrier.locate(from), message.clone());
+            if self.allowances.draw(turn.now, from.handset().map_or(from, Address::Handset))
+                || self.draw_on_payer(turn, message)
+            {
+                match message {
+                    Message::Submit { .. } | Message::Open { .. } | Message::AskStatement { .. } => {
+                        self.request_admission(turn, from, message.clone());
+                    }
+                    _ => self.handle_member(turn, from, message.clone()),
+                }
             } else if let Message::Show { record } = message {
                 self.learn(turn, record.clone());
             }
         } else if let Some(peer) = self.seat_of(from) {
-            self.supplies.hear_peer(message);
             self.handle_peer(turn, peer, message.clone());
         }
     }
 
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
         match message {
-            Message::Submit { submission } => self.begin_tour(turn, submission, from),
+            Message::Submit { submission, retry_lap } => {
+                self.hear_submission(turn, submission, from, retry_lap)
+            }
             Message::Missed { payer, seq } => {
-                let key = self.books.settling(payer, seq).next();
-                self.tell(turn, from, key.filter(|_| seq < self.books.account(payer).next));
+                let key =
+                    self.books.settling(payer, seq).next().filter(|_| seq < self.books.account(payer).next);
+                let key = key.filter(|&key| self.answered.is_first(turn.now, key, from));
+                self.tell(turn, from, key.into_iter().collect(), &[]);
             }
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::WantPaper { payer, seq, round } => {
                 if let Some(submission) = self.locks.paper_behind(payer, seq, round).cloned() {
-                    turn.send(from, Urgency::Payment, &Message::Paper { submission });
+                    turn.send(from, Class::Expedited, &Message::Paper { submission });
                 }
             }
             Message::AskSummary { member, nonce } => self.gather_question(turn, member, from, nonce),
@@ -188,18 +187,21 @@ impl Witness {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
             Message::Show { record } if self.learn(turn, record.clone()) => {
-                turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
+                turn.send(Address::Seats(self.ward), Class::Expedited, &Message::Show { record });
             }
             _ => {}
         }
     }
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
-        self.absences.note_life(peer);
         match message {
-            Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
-            Message::Tour { step, .. } => self.hear_step(turn, peer, step, true),
-            Message::Seal { batch, tally, .. } => self.hear_seal(turn, Some(peer), batch, tally),
+            Message::Batch { submission, aggregator, token } => {
+                if let (true, Some(token)) = (self.hear_batch(turn, submission, aggregator), token) {
+                    self.hear_token(turn, Some(peer), token);
+                }
+            }
+            Message::Token { token, .. } => self.hear_token(turn, Some(peer), token),
+            Message::Votes { batch, tally, .. } => self.hear_tally(turn, batch, tally),
             Message::Show { record } => _ = self.learn(turn, record),
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.inquire(turn, opening, asker, trip, reports);
@@ -211,14 +213,8 @@ impl Witness {
                     statements::Errand { asker, trip, redrafts, is_urgent },
                 );
             }
-            Message::Want { of, want, .. } => {
-                self.guests.hear_want(turn.now, peer);
-                self.hearsay.hear_want(turn, want);
-                if of.contains(self.seat) {
-                    self.supply(turn, peer, of, want);
-                }
-            }
-            Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
+            Message::Want { want, .. } => self.supply(turn, peer, &want),
+            Message::Submit { submission, .. } => self.hear_paper(turn, Paper::Submission(submission)),
             Message::Open { opening } => self.hear_paper(turn, Paper::Opening(opening)),
             Message::Close { closing, trip } => self.review_closing(turn, closing, trip),
             Message::Closed { closing, .. } => self.hear_closing(turn, peer, closing),
@@ -239,17 +235,24 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
-        let peer = self.seat_of(from).inspect(|&peer| self.absences.note_life(peer));
+        let peer = self.seat_of(from);
         match message.clone() {
-            Message::Submit { submission } if is_device(from) => {
-                _ = self.hear_batch(turn, submission, turn.carrier.locate(from))
+            Message::Submit { submission, .. } if is_device(from) => {
+                _ = self.hear_batch(turn, submission, from)
             }
-            Message::Tour { step, .. } => _ = peer.inspect(|&peer| self.hear_step(turn, peer, step, false)),
-            Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
-            Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
+            Message::Token { token, .. } if peer.is_some() => self.overhear_token(turn, peer, &token),
+            Message::Batch { submission, aggregator, token } => {
+                self.hear_batch(turn, submission, aggregator);
+                token
+                    .iter()
+                    .filter(|_| peer.is_some())
+                    .for_each(|token| self.overhear_token(turn, peer, token));
+            }
+            Message::Votes { batch, tally, .. } => self.hear_tally(turn, batch, tally),
+            Message::Certified { certificate, .. } => _ = self.learn(turn, Record::Certificate(certificate)),
             // Evidence on its way to another ward is not for this log, though it may concern a member here.
             Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
-            Message::Submit { submission } if peer.is_some() => {
+            Message::Submit { submission, .. } if peer.is_some() => {
                 self.hear_paper(turn, Paper::Submission(submission))
             }
             Message::Open { opening } if peer.is_some() => self.hear_paper(turn, Paper::Opening(opening)),
@@ -260,32 +263,35 @@ impl Witness {
         }
     }
 
-    /// A message of this witness's own that could not be sent on its way to `to`. A tour goes on without that seat.
+    /// A message of this witness's own that no seat took. It goes on to any seats that it was not offered to, or else back as it is.
     pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
-        let Some(peer) = self.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
-        match message.clone() {
-            // One that was given up on long ago has gone on already.
-            Message::Tour { step, .. } if self.guests.take_back(step.batch, peer) => {
-                self.absences.note_silence(turn.now, peer);
-                self.pass_tour(turn, Step { trip: step.trip.past(peer), ..step })
+        if !self.is_for_this_ward(turn, message) {
+            return;
+        }
+        let silent = if let Address::AnySeat { seats, .. } = to { seats } else { u8::MAX };
+        let past_them = |trip: Trip| (0..SEATS).filter(|seat| silent >> seat & 1 == 1).fold(trip, Trip::past);
+        match (message.clone(), self.seat_of(to)) {
+            (Message::Token { token, .. } | Message::Batch { token: Some(token), .. }, _) => {
+                let is_first = matches!(message, Message::Batch { .. });
+                self.pass_token(turn, Token { trip: past_them(token.trip), ..token }, is_first);
             }
-            Message::Inquiry { opening, asker, trip, reports } => {
-                self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
+            (Message::Inquiry { opening, asker, trip, reports }, _) => {
+                self.pass_inquiry(turn, opening, asker, past_them(trip), reports);
             }
-            Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
-                let errand = statements::Errand { asker, trip: trip.past(peer), redrafts, is_urgent };
+            (Message::Draft { statement, asker, trip, redrafts, is_urgent }, _) => {
+                let errand = statements::Errand { asker, trip: past_them(trip), redrafts, is_urgent };
                 self.pass_statement(turn, statement, errand);
             }
-            Message::Close { closing, trip } => self.pass_closing(turn, closing, trip.past(peer)),
-            Message::Compare { question, .. } => self.hear_stranded_question(turn, peer, question.of),
+            (Message::Compare { question, .. }, Some(peer)) => {
+                self.hear_stranded_question(turn, peer, question.of)
+            }
             _ => {}
         }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        self.tend_tours(turn);
-        self.ask_for_the_missed(turn);
-        self.send_supplies(turn);
+        self.resume_voting(turn);
+        self.admit(turn);
         self.tend_catch_up(turn);
         self.tend_closing(turn);
         self.tend_copying(turn);
@@ -295,10 +301,8 @@ impl Witness {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
-            self.guests.due(),
-            self.lobby.due(),
-            self.hearsay.due(),
-            self.supplies.due(),
+            self.waiting.iter().map(|waiting| waiting.until).min(),
+            self.admission.due,
             Some(self.catch_up.due()),
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),
@@ -309,9 +313,9 @@ impl Witness {
 
     fn is_for_this_ward(&self, turn: &Turn, message: &Message) -> bool {
         let ward = match message {
-            Message::Submit { submission } | Message::Call { submission, .. } => submission.batch.ward,
-            Message::Tour { ward, .. }
-            | Message::Seal { ward, .. }
+            Message::Submit { submission, .. } | Message::Batch { submission, .. } => submission.batch.ward,
+            Message::Token { ward, .. }
+            | Message::Votes { ward, .. }
             | Message::AskStatement { ward, .. }
             | Message::AskPaid { ward, .. }
             | Message::Paid { ward, .. }
@@ -324,6 +328,7 @@ impl Witness {
             | Message::Awake { ward }
             | Message::Compared { ward, .. } => *ward,
             Message::Draft { statement, .. } => statement.ward,
+            Message::Certified { certificate, .. } => certificate.batch.ward,
             Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
                 turn.charter.member(*payer).ward
             }
@@ -346,29 +351,22 @@ impl Witness {
         if is_known || !record.is_proof(turn.charter, turn.verifier) {
             return false;
         }
-        let batch = match &record {
+        let own = match &record {
             Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
-                Some(certificate.batch.clone())
+                Some(certificate.clone())
             }
             _ => None,
         };
         self.books.enter(key, record, turn.charter, &mut turn.effects.writes);
-        if let Some(batch) = batch {
+        if let Some(Certificate { batch, tally }) = own {
             self.locks.release(&self.books, turn.writes());
-            self.lobby.hear_end(batch.reference());
-            self.hearsay.note_sealed(turn.now, batch.reference(), key);
+            if let Some(known) = self.batches.get_mut(batch.reference()) {
+                known.certified = Some((tally, turn.now));
+            }
             batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         }
         self.note_record(turn, &key);
-        self.resume_tours(turn);
+        self.resume_voting(turn);
         true
-    }
-
-    fn seat_of(&self, address: Address) -> Option<Seat> {
-        (0..SEATS).find(|&seat| seat != self.seat && self.address_of(seat) == address)
-    }
-
-    fn address_of(&self, seat: Seat) -> Address {
-        Address::Relay(self.seats[seat])
     }
 }

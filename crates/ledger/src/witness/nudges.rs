@@ -6,7 +6,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, SEATS, Urgency};
+use harrow_charter::{Address, Class, MemberId, SEATS};
 
 use super::Witness;
 use crate::message::Message;
@@ -16,14 +16,11 @@ use crate::turn::{Backoff, Turn};
 /// The seats take turns, this far apart, so that one nudge is usually all that is sent.
 const SEAT_GAP: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(300 * SEATS as u64, 6 * 3600);
-/// How often a nudge is put off because relays are queueing.
-const PUT_OFFS_MAX: u32 = 12;
 
 struct Watch {
     seq: Seq,
     due: Time,
     sent: u32,
-    put_offs: u32,
 }
 
 #[derive(Default)]
@@ -60,7 +57,7 @@ impl Witness {
         match self.nudges.0.get_mut(&payer).filter(|watch| watch.seq == seq) {
             // Some device of the member's is still at it.
             Some(watch) => watch.due = watch.due.max(due),
-            None => _ = self.nudges.0.insert(payer, Watch { seq, due, sent: 0, put_offs: 0 }),
+            None => _ = self.nudges.0.insert(payer, Watch { seq, due, sent: 0 }),
         }
     }
 
@@ -69,13 +66,12 @@ impl Witness {
         for (&payer, watch) in self.nudges.0.iter_mut().filter(|(_, watch)| watch.due <= now) {
             // The number may only seem open, because this witness missed its certificate.
             self.catch_up.suspect_gap(turn);
-            // Or its batch is in a queue. A nudge is short, but the answer to it is a whole certificate.
-            if !is_awake || turn.is_queueing() && watch.put_offs < PUT_OFFS_MAX {
-                (watch.due, watch.put_offs) = (now + SEAT_GAP * 2, watch.put_offs.saturating_add(1));
+            if !is_awake {
+                watch.due = now + SEAT_GAP * 2;
                 continue;
             }
             let handset = Address::Handset(turn.charter.member(payer).handset);
-            turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
+            turn.send(handset, Class::Bulk, &Message::Nudge { payer, seq: watch.seq });
             watch.due = now + AGAIN.after(watch.sent);
             watch.sent += 1;
         }

@@ -1,21 +1,16 @@
 //! A statement's tour of the ward. A witness that cannot sign the figures widens them until it can, and
 //! the signing starts again.
 
-use harrow_base::Duration;
-use harrow_charter::{Address, MemberId, QUORUM, Urgency};
+use harrow_base::Time;
+use harrow_charter::{Address, Class, MemberId, QUORUM};
 
 use super::Witness;
-use super::lobby::Aside;
 use crate::message::{Message, Trip};
 use crate::papers::{Figures, Record, Reference, Seats, Statement};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
 const REDRAFTS_MAX: u32 = 3;
-/// No longer than a handset waits before it asks again.
-const ERRAND_SPELL: Duration = Duration::from_secs(600);
-/// Behind a backlog, a question that is asked again has most likely been answered, and the answer is in a queue.
-const BACKLOG_SPELL: Duration = Duration::from_secs(4 * 3600);
 /// What a lying witness adds to a member's takings.
 const INFLATION: i128 = 1_000_000;
 
@@ -27,6 +22,12 @@ pub(super) struct Errand {
     pub is_urgent: bool,
 }
 
+/// What a statement's trips are known by.
+fn subject(member: MemberId, challenge: u32) -> Reference {
+    let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
+    Reference([a, b, c])
+}
+
 impl Witness {
     pub(super) fn begin_statement(
         &mut self,
@@ -36,7 +37,7 @@ impl Witness {
         asker: Address,
         is_urgent: bool,
     ) {
-        let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
+        let trip = self.begin_trip(turn, self.trips.was_seen_since(subject(member, challenge), Time::ZERO));
         let mut figures = self.figures(member);
         if self.is_lying() {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
@@ -75,7 +76,6 @@ impl Witness {
 
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
         let Statement { member, challenge, figures: drafted, .. } = statement;
-        self.lobby.hear_of_aside(turn.now, Aside::Draft);
         if self.is_awake() || self.is_lying() {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);
@@ -96,31 +96,25 @@ impl Witness {
             statement.sign(self.seat, &self.secret, turn.charter);
         }
         errand.trip = errand.trip.past(self.seat);
-        let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
-        // Errands that were asked an hour apart can leave their queue together. They count as one lap.
-        let spell = if turn.is_backlogged() { BACKLOG_SPELL } else { ERRAND_SPELL };
-        let spell = (turn.now.as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
-        let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
-        if self.trips.is_ahead(turn.now, Reference([a, b, c]), trip, signatures) {
+        if self.trips.is_ahead(
+            turn.now,
+            subject(member, challenge),
+            errand.trip,
+            signatures * 8 + errand.trip.visited.count(),
+        ) {
             self.pass_statement(turn, statement, errand);
         }
     }
 
-    pub(super) fn pass_statement(&mut self, turn: &mut Turn, statement: Statement, errand: Errand) {
+    pub(super) fn pass_statement(&self, turn: &mut Turn, statement: Statement, errand: Errand) {
         let Errand { asker, trip, redrafts, is_urgent } = errand;
-        let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
-        let stops = QUORUM.saturating_sub(statement.endorsement.count());
-        let may_finish = redrafts <= REDRAFTS_MAX && stops <= self.stops_left(turn, trip.visited);
+        let class = if is_urgent { Class::Expedited } else { Class::Standard };
+        let next = self.next_stop(turn, trip, QUORUM.saturating_sub(statement.endorsement.count()));
         if statement.has_quorum() {
-            turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });
-        } else if let Some(&next) = self.next_stops(turn, trip.visited, stops).first().filter(|_| may_finish)
-        {
-            turn.send(
-                self.address_of(next),
-                urgency,
-                &Message::Draft { statement, asker, trip, redrafts, is_urgent },
-            );
+            turn.send(asker, class, &Message::Show { record: Record::Statement(statement) });
+        } else if let Some(to) = next.filter(|_| redrafts <= REDRAFTS_MAX) {
+            turn.send(to, class, &Message::Draft { statement, asker, trip, redrafts, is_urgent });
         }
     }
 }

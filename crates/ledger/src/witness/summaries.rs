@@ -8,7 +8,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_charter::{Address, Class, MemberId, WardId};
 use rand::Rng;
 
 use super::Witness;
@@ -81,7 +81,7 @@ impl Witness {
         let members: Vec<_> = askers.keys().copied().collect();
         for ward in (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != self.ward) {
             let question = Message::AskPaid { ward, asker: self.ward, nonce, members: members.clone() };
-            turn.send(self.counterpart(turn, ward), Urgency::Errand, &question);
+            turn.send(self.counterpart(turn, ward), Class::Bulk, &question);
         }
         self.summaries.batch =
             Some(Batch { askers, nonce, paid: BTreeMap::new(), until: turn.now + ANSWER_WAIT });
@@ -95,11 +95,7 @@ impl Witness {
                 if self.is_awake() && members.len() <= BATCH_MAX && from == self.counterpart(turn, asker) =>
             {
                 let paid = self.paid(members);
-                turn.send(
-                    from,
-                    Urgency::Errand,
-                    &Message::Paid { ward: asker, payer: self.ward, nonce, paid },
-                );
+                turn.send(from, Class::Bulk, &Message::Paid { ward: asker, payer: self.ward, nonce, paid });
             }
             Message::Paid { payer, nonce, ref paid, .. } if from == self.counterpart(turn, payer) => {
                 self.note_paid(turn, payer, nonce, paid.clone());
@@ -134,7 +130,7 @@ impl Witness {
             let paid = (0..turn.charter.wards.len()).map(of_ward).collect();
             let used = self.books.account(member).next.saturating_add(Seq::from(self.locks.is_open(member)));
             let summary = Summary { used: if self.is_lying() { 0 } else { used }, paid };
-            turn.send(asker, Urgency::Errand, &Message::Summary { member, nonce, summary });
+            turn.send(asker, Class::Bulk, &Message::Summary { member, nonce, summary });
         }
     }
 }

@@ -1,226 +1,96 @@
-//! What the three kinds of round trip through the ward have in common: a batch's tour, an inquiry and a
-//! draft statement. Each goes from seat to seat, and each costs every witness on the way a frame.
+//! Passing something round the ward to collect signatures: votes, reports, a statement or a closing.
+//!
+//! Each seat signs and sends it on by anycast to the seats that it has not been to, so the network picks the next
+//! by its price and its link, and goes round one that is down.
 
-use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::vec::Vec;
+use alloc::collections::VecDeque;
 
-use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
+use harrow_charter::{Address, SEATS};
 use rand::Rng;
 
 use super::Witness;
-use super::lobby::Aside;
-use crate::message::{Step, Trip};
+use crate::message::Trip;
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
 
-const REMEMBERED_MAX: usize = 1024;
-/// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
-const PROBE_GAP: Duration = Duration::from_secs(90);
-/// A seat that is catching up, where relays are queueing, needs its little airtime for that.
-const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
-/// The size of a frame with a sum of votes in it.
-const FRAME_BYTES: usize = 66;
-/// Makes a seat that is catching up, or seems down, the last to be tried.
-const LAST_RESORT: f32 = 1e6;
-/// And one that may be down, dearer than any way round it.
-const SILENT_FACTOR: f32 = 100.0;
-/// What the last witness's frame is worth for each peer that cannot overhear it, and must be told.
-const TELLING_SHARE: f32 = 0.7;
+const TRIPS_MAX: usize = 64;
+/// A trip is known again for this long.
+const TRIP_MEMORY: Duration = Duration::from_secs(120);
 
-/// Two seats that hear each other this often can do without acks.
-const EARSHOT_CHANCE: f32 = 0.7;
-const TAKER_CHANCE_MIN: f32 = 0.55;
-/// A step that the mesh must carry, with acks and perhaps by way of other relays, costs this many times more.
-const DETOUR: f32 = 2.0;
-
-pub struct Trips {
-    /// How far each lap had got when it was last here.
-    progress: BTreeMap<(Reference, u8), (Time, usize)>,
-    probed_at: Time,
-    /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
-    hops: [[f32; SEATS]; SEATS],
-    /// The chance that a frame said aloud by one seat is heard by another.
-    hears: [[f32; SEATS]; SEATS],
-}
+/// How many signatures the latest trips were last known to have.
+#[derive(Default)]
+pub struct Trips(VecDeque<(Reference, u8, usize, Time)>);
 
 impl Trips {
-    pub fn new(charter: &Charter, ward: WardId) -> Self {
-        let seats = charter.ward(ward).seats;
-        let chance = |from: RelayId, to: RelayId, sf| {
-            let link = charter.survey.link(SiteId::from(from), to.into());
-            link.map_or(0.0, |link| link.delivery(sf, charter.band.fading_db))
-        };
-        let hop = |from, to| {
-            let ms = |sf: SpreadingFactor| {
-                let both_ways = chance(from, to, sf) * chance(to, from, sf);
-                1000.0 * sf.time_on_air(FRAME_BYTES).as_secs_f32() / both_ways.max(0.01)
-            };
-            SpreadingFactor::ALL.map(ms).into_iter().fold(f32::MAX, f32::min)
-        };
-        let mut hops = seats.map(|from| seats.map(|to| hop(from, to)));
-        for via in 0..SEATS {
-            for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
-                hops[from][to] = hops[from][to].min(hops[from][via] + hops[via][to]);
-            }
-        }
-        let hears = seats.map(|from| {
-            seats.map(|to| if from == to { 1.0 } else { chance(from, to, SpreadingFactor::Sf7) })
-        });
-        for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
-            hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
-        }
-        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears }
-    }
-
-    pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {
-        self.hears[one][other].min(self.hears[other][one]) >= EARSHOT_CHANCE
-    }
-
-    pub fn in_earshot_of(&self, seat: Seat) -> Seats {
-        (0..SEATS).filter(|&other| other != seat && self.is_in_earshot(seat, other)).collect()
-    }
-
-    /// How many of these seats are better placed than `seat` to answer `asker`, and be heard by the rest doing it.
-    pub fn place_among(&self, asked: Seats, seat: Seat, asker: Seat) -> u32 {
-        let merit = |seat: Seat| self.hears[seat][asker] * self.hears[seat].iter().sum::<f32>();
-        asked.iter().filter(|&other| (merit(other), other) > (merit(seat), seat)).count() as u32
-    }
-
-    /// Whom to name in a step that is said aloud, out of seats in order of preference. None of them, if
-    /// the first is out of earshot.
-    pub fn takers(&self, from: Seat, ranked: &[Seat]) -> Vec<Seat> {
-        let mut takers: Vec<Seat> = Vec::new();
-        for &seat in ranked.iter().skip_while(|_| self.hears[from][ranked[0]] < TAKER_CHANCE_MIN) {
-            // One that would not hear those before it go on would fork the tour.
-            let would_be_silenced = takers.iter().all(|&before| self.hears[before][seat] >= EARSHOT_CHANCE);
-            if self.hears[from][seat] >= TAKER_CHANCE_MIN
-                && would_be_silenced
-                && takers.len() < Step::TAKERS_MAX
-            {
-                takers.push(seat);
-            }
-        }
-        takers
-    }
-
-    /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
-    /// branch that is ahead goes on from here. Left alone, forks multiply just when airtime is shortest.
-    pub fn is_ahead(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
-        let progress = progress_of(trip, signatures);
-        if self.progress.len() >= REMEMBERED_MAX {
-            let oldest = self.progress.iter().min_by_key(|(_, (at, _))| *at).map(|(lap, _)| *lap);
-            oldest.map(|lap| self.progress.remove(&lap));
-        }
-        let is_ahead = self.progress.get(&(subject, trip.lap)).is_none_or(|&(_, best)| progress > best);
+    /// Notes a trip's progress, and says whether no other branch of it has got as far. Two seats can both take
+    /// one packet, and the branch that falls behind is dropped.
+    pub fn is_ahead(&mut self, now: Time, subject: Reference, trip: Trip, progress: usize) -> bool {
+        let is_ahead = self.progress(now, subject, trip).is_none_or(|known| progress > known);
         if is_ahead {
-            self.progress.insert((subject, trip.lap), (now, progress));
+            self.0.retain(|&(other, lap, ..)| (other, lap) != (subject, trip.lap));
+            self.0.truncate(TRIPS_MAX - 1);
+            self.0.push_front((subject, trip.lap, progress, now));
         }
         is_ahead
     }
 
-    /// Notes how far a peer has got, and says whether the lap is known to have got further.
-    pub fn hear_progress(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
-        let best = self.progress.get(&(subject, trip.lap)).map_or(0, |&(_, best)| best);
-        !self.is_ahead(now, subject, trip, signatures) && progress_of(trip, signatures) < best
+    pub fn progress(&self, now: Time, subject: Reference, trip: Trip) -> Option<usize> {
+        let mut recent = self.0.iter().filter(|(.., at)| now.since(*at) < TRIP_MEMORY);
+        recent
+            .find(|&&(other, lap, ..)| (other, lap) == (subject, trip.lap))
+            .map(|&(.., progress, _)| progress)
     }
 
-    /// The cheapest way to visit `stops` more seats from `from` and leave.
-    fn plan(&self, from: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
-        if stops == 0 || free.count() == 0 {
-            let frame_ms = 1000.0 * SpreadingFactor::Sf7.time_on_air(FRAME_BYTES).as_secs_f32();
-            let unheard: f32 = self.hears[from].iter().map(|chance| 1.0 - chance).sum();
-            return prices.leaving[from] + prices.usual * frame_ms * TELLING_SHARE * unheard;
-        }
-        free.iter().map(|next| self.plan_through(from, next, free, stops, prices)).fold(f32::MAX, f32::min)
+    pub fn was_seen_since(&self, subject: Reference, since: Time) -> bool {
+        self.0.iter().any(|&(other, .., at)| other == subject && at >= since)
     }
-
-    fn plan_through(&self, from: Seat, next: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
-        prices.sending[from] * self.hops[from][next] + self.plan(next, free.without(next), stops - 1, prices)
-    }
-}
-
-fn progress_of(trip: Trip, signatures: usize) -> usize {
-    signatures * (SEATS + 1) + trip.visited.count()
-}
-
-/// What a millisecond of each seat's airtime is worth just now.
-struct Prices {
-    sending: [f32; SEATS],
-    usual: f32,
-    /// What it costs to get from each seat back to where the trip began.
-    leaving: [f32; SEATS],
 }
 
 impl Witness {
-    /// A trip that starts here, unless it would most likely be wasted.
-    pub(super) fn begin_trip(&mut self, turn: &mut Turn, aside: Option<Aside>) -> Option<Trip> {
+    pub(super) fn begin_trip(&self, turn: &mut Turn, is_repeated: bool) -> Trip {
+        let laps = if is_repeated { 0..Trip::RETRY_LAPS } else { Trip::RETRY_LAPS..Trip::LAPS };
+        Trip { visited: Seats::default(), lap: turn.dice.random_range(laps) }
+    }
+
+    /// The seats left that are not known to be down or waking.
+    pub(super) fn ready_peers(&self, turn: &Turn, visited: Seats) -> Seats {
         let is_ready = |&seat: &Seat| {
-            if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
+            !turn.carrier.seems_down(self.seats[seat]) && !self.catch_up.is_waking(turn.now, seat)
         };
-        if (0..SEATS).filter(is_ready).count() < QUORUM {
-            let gap = if turn.is_queueing() && !self.is_awake() { WAKING_PROBE_GAP } else { PROBE_GAP };
-            if turn.now.since(self.trips.probed_at) < gap {
-                return None;
-            }
-            self.trips.probed_at = turn.now;
-        }
-        if !self.lets_pass(turn, aside) {
-            return None;
-        }
-        Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })
+        visited.with(self.seat).others().iter().filter(is_ready).collect()
     }
 
-    fn price_of(&self, turn: &Turn, seat: Seat) -> f32 {
-        match turn.carrier.price_of(self.seats[seat]) {
-            None => 2.0 * LAST_RESORT,
-            Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
-            Some(price) if self.absences.is_absent(turn.now, seat) => SILENT_FACTOR * libm::sqrtf(price),
-            // At full strength, prices sent tours a long way round to whichever seat was idlest.
-            Some(price) => libm::sqrtf(price),
-        }
+    /// Those of them that the trip does not avoid.
+    pub(super) fn preferred_peers(&self, turn: &Turn, trip: Trip) -> Seats {
+        Trip::avoided(trip.lap).iter().fold(self.ready_peers(turn, trip.visited), Seats::without)
     }
 
-    /// The seats that have failed to answer, and have not been heard since.
-    pub(super) fn doubtful_seats(&self, turn: &Turn) -> Seats {
-        let is_doubtful = |&seat: &Seat| {
-            self.absences.is_absent(turn.now, seat) || self.price_of(turn, seat) >= LAST_RESORT
-        };
-        self.peers().filter(is_doubtful).collect()
+    /// Where a trip goes next if it needs so many more signatures. What is believed of the others may be out of
+    /// date, so they are tried too if it cannot do without them.
+    pub(super) fn next_stop(&self, turn: &Turn, trip: Trip, needed: usize) -> Option<Address> {
+        let (ready, left) = (self.ready_peers(turn, trip.visited), trip.visited.with(self.seat).others());
+        let seats =
+            [self.preferred_peers(turn, trip), ready].into_iter().find(|it| it.count() > 0).unwrap_or(left);
+        (1..=left.count())
+            .contains(&needed)
+            .then_some(Address::AnySeat { ward: self.ward, seats: seats.bits() })
     }
 
-    /// How many more seats could sign. Where relays are queueing, a trip is not sent on the chance that a
-    /// seat has woken, since it takes the airtime that the seat needs to wake.
-    pub(super) fn stops_left(&self, turn: &Turn, visited: Seats) -> usize {
-        let may_sign = |&seat: &Seat| !turn.is_queueing() || self.price_of(turn, seat) < LAST_RESORT;
-        visited.others().iter().filter(may_sign).count()
-    }
-
-    /// Where a trip may go next, best first, if it has `stops` more to make. A little chance keeps one bad peer from
-    /// standing in the way of every try.
-    pub(super) fn next_stops(&self, turn: &mut Turn, visited: Seats, stops: usize) -> Vec<Seat> {
-        let sending =
-            core::array::from_fn(|seat| self.price_of(turn, seat) * turn.dice.random_range(1.0..1.2));
-        let usual = sending.into_iter().fold(f32::MAX, f32::min);
-        // The seats are in order of their distance from the market, where most trips start.
-        let onward = |seat: Seat| if seat == 0 { 0.0 } else { usual * self.trips.hops[seat][0] / 2.0 };
-        let leaving = core::array::from_fn(|seat| {
-            sending[seat] * self.trips.hops[seat].into_iter().fold(f32::MAX, f32::min) + onward(seat)
-        });
-        let (free, prices) = (visited.with(self.seat).others(), Prices { sending, usual, leaving });
-        let cost =
-            |next| (self.trips.plan_through(self.seat, next, free, stops.max(1), &prices) as u64, next);
-        let ranked: BTreeSet<_> = free.iter().map(cost).collect();
-        ranked.into_iter().map(|(_, seat)| seat).collect()
-    }
-
-    /// The peer that is cheapest to ask for something, leaving some out.
-    pub(super) fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
+    /// The peer that is nearest, leaving some out. A little chance keeps one bad peer from being asked every time.
+    pub(super) fn nearest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
         let cost = |&seat: &Seat| {
-            (self.price_of(turn, seat) * self.trips.hops[seat][self.seat] * turn.dice.random_range(1.0..1.3))
-                as u64
+            let km = turn.charter.survey.km(self.seats[seat].into(), self.seats[self.seat].into());
+            (turn.carrier.seems_down(self.seats[seat]), (1e3 * km * turn.dice.random_range(1.0..1.5)) as u64)
         };
         except.with(self.seat).others().iter().min_by_key(cost)
+    }
+
+    pub(super) fn seat_of(&self, address: Address) -> Option<Seat> {
+        (0..SEATS).find(|&seat| seat != self.seat && self.address_of(seat) == address)
+    }
+
+    pub(super) fn address_of(&self, seat: Seat) -> Address {
+        Address::Relay(self.seats[seat])
     }
 }

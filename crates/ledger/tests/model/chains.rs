@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Address, Charter, QUORUM, RelayId};
+use harrow_charter::{Charter, Class, Congestion, QUORUM};
 use harrow_ledger::audit::{chained_votes, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{
@@ -38,31 +38,7 @@ impl Verifier for Ideal {
     }
 }
 
-impl Carrier for Ideal {
-    fn price_of(&self, _: RelayId) -> Option<f32> {
-        Some(1.0)
-    }
-
-    fn scarcity(&self) -> f32 {
-        0.0
-    }
-
-    fn is_in_crowd(&self) -> bool {
-        false
-    }
-
-    fn reserve(&self) -> Duration {
-        Duration::from_secs(10)
-    }
-
-    fn locate(&self, device: Address) -> Address {
-        device
-    }
-
-    fn piece_bytes(&self) -> usize {
-        180
-    }
-}
+impl Carrier for Ideal {}
 
 fn order(seq: Seq, sum: u64) -> Order {
     Order {
@@ -84,6 +60,7 @@ fn requests(charter: &Charter) -> Vec<Message> {
         |round, orders| Batch { ward: charter.member(ANN).ward, stamp: Stamp::at(NOW), round, orders };
     let submit = |batch, grounds| Message::Submit {
         submission: Submission { batch, signature: Signature::NONE, grounds },
+        retry_lap: None,
     };
     let mut requests = Vec::new();
     for (first, end) in (0..=NUMBERS).tuple_combinations() {
@@ -99,8 +76,9 @@ fn requests(charter: &Charter) -> Vec<Message> {
         requests
             .extend([CHEESE, EGGS].map(|sum| submit(batch(1, vec![order(seq, sum)]), Some(grounds.clone()))));
         let opening = Opening { payer: ANN, seq, round: 1, opener: 0, signature: Signature::NONE };
+        // The witness under test is in seat 0, and is not among the signers.
         let tally =
-            Tally { votes: (0..QUORUM).map(|seat| (seat, BTreeMap::new())).collect(), ..Tally::default() };
+            Tally { votes: (1..=QUORUM).map(|seat| (seat, BTreeMap::new())).collect(), ..Tally::default() };
         let certificate = Certificate { batch: batch(0, vec![order(seq, CHEESE)]), tally };
         requests
             .extend([Message::Open { opening }, Message::Show { record: Record::Certificate(certificate) }]);
@@ -119,8 +97,17 @@ struct State {
 impl State {
     fn ask(&mut self, request: &Message, charter: &Charter) -> Vec<Message> {
         let (mut effects, dice) = (Effects::default(), &mut Dice::seed_from_u64(0));
-        let turn =
-            &mut Turn { now: NOW, charter, verifier: &Ideal, carrier: &Ideal, dice, effects: &mut effects };
+        let turn = &mut Turn {
+            now: NOW,
+            date: NOW,
+            class: Class::Expedited,
+            congestion: Congestion(0),
+            charter,
+            verifier: &Ideal,
+            carrier: &Ideal,
+            dice,
+            effects: &mut effects,
+        };
         let (ward, secret) = (charter.member(ANN).ward, relay_secret(charter.witnesses(ANN)[0]));
         let mut witness = Witness::new(turn, ward, 0, secret, &self.disk, Start::Founding).unwrap();
         witness.handle_message(turn, handset(ANN), request);
@@ -135,10 +122,10 @@ impl State {
         let mut next = self.clone();
         for answer in next.ask(request, charter) {
             match (request, answer) {
-                (Message::Submit { submission }, Message::Tour { step, .. }) => {
-                    next.note_votes(&submission.batch, &step.tally)
+                (Message::Submit { submission, .. }, Message::Batch { token: Some(token), .. }) => {
+                    next.note_votes(&submission.batch, &token.tally)
                 }
-                (Message::Submit { submission }, Message::Seal { tally, .. }) => {
+                (Message::Submit { submission, .. }, Message::Votes { tally, .. }) => {
                     next.note_votes(&submission.batch, &tally)
                 }
                 (_, Message::Inquiry { reports: Some(reports), .. }) => next.check_report(&reports, charter),

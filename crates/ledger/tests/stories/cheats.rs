@@ -1,4 +1,4 @@
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, Channel, MemberId};
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Record, Stamp, Submission, Tally};
 use harrow_ledger::rules::Objection;
@@ -19,7 +19,7 @@ pub fn submission(exchange: &Exchange, order: Order, signer: MemberId) -> Submis
 pub fn submit_everywhere(exchange: &mut Exchange, order: Order, signer: MemberId) {
     for witness in exchange.witnesses(order.payer) {
         let submission = submission(exchange, order, signer);
-        exchange.say(handset(signer), witness, Message::Submit { submission });
+        exchange.submit(handset(signer), witness, submission);
         exchange.wait_s(10);
     }
 }
@@ -30,8 +30,8 @@ fn two_liars_cannot_get_a_second_order_certified_at_one_number() {
     exchange.switch_off(handset(ANN));
     let witnesses = exchange.witnesses(ANN);
     witnesses[..2].iter().for_each(|&liar| exchange.start_lying(liar));
-    // The others must go by their locks alone, so only the last witness of a tour learns how it ended.
-    exchange.lose(|_, _, message| matches!(message, Message::Seal { .. } | Message::Show { .. }));
+    // The others must go by their locks alone, so only the last witness to vote learns how it ended.
+    exchange.lose(|_, _, message| matches!(message, Message::Votes { .. } | Message::Show { .. }));
     submit_everywhere(&mut exchange, order(ANN, 0, BEN, LIMIT), ANN);
     submit_everywhere(&mut exchange, order(ANN, 0, CAT, LIMIT), ANN);
     let audit = exchange.audit();
@@ -112,21 +112,15 @@ fn only_the_payees_own_receipt_completes_a_payment() {
 fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
     let mut exchange = Exchange::new();
     exchange.make_trade_brisk();
-    let (keyed_at, request) = (exchange.now, exchange.pay(ANN, VENDOR, 100));
-    exchange.wait_until_said(|message| matches!(message, Message::Roll { .. }));
-    let room = Address::Room(exchange.charter.member(ANN).ward);
+    let request = exchange.pay(ANN, VENDOR, 100);
+    exchange.wait_until_said(|message| matches!(message, Message::Taken { .. }));
+    let rendezvous = Address::Broadcast(Channel::Rendezvous(exchange.charter.member(ANN).ward));
     for order in [order(BEN, 0, CAT, 100), order(CAT, 0, BEN, LIMIT + 1)] {
-        exchange.say(
-            handset(CAT),
-            room,
-            Message::Offer {
-                order: order.sign(&secret(CAT), &exchange.charter),
-                is_reluctant: false,
-                can_wait_s: 60,
-            },
-        );
+        let order = order.sign(&secret(CAT), &exchange.charter);
+        exchange.say(handset(CAT), rendezvous, Message::Offer { order });
     }
-    exchange.wait_s(50u64.saturating_sub(exchange.now.since(keyed_at).as_secs()));
+    exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
+    exchange.wait_s(5);
     assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Spoiled { .. })));
     assert_eq!(exchange.outcome(request), Some(Completed));
     exchange.settle();
@@ -150,11 +144,11 @@ fn a_member_who_floods_the_ward_is_soon_ignored() {
     let first = exchange.witnesses(ANN)[0];
     for _ in 0..200 {
         let submission = submission(&exchange, order(ANN, 0, BEN, LIMIT + 1), ANN);
-        exchange.say(handset(ANN), first, Message::Submit { submission });
+        exchange.submit(handset(ANN), first, submission);
         exchange.wait_s(5);
     }
     assert!(
-        exchange.said.iter().filter(|(.., message)| matches!(message, Message::Seal { .. })).count() < 40
+        exchange.said.iter().filter(|(.., message)| matches!(message, Message::Votes { .. })).count() < 40
     );
     let request = exchange.pay(BEN, CAT, 100);
     exchange.wait_s(60);
@@ -172,7 +166,7 @@ fn a_chain_is_paid_only_as_far_as_the_money_goes() {
     exchange.switch_off(handset(ANN));
     let submission =
         chain(&exchange, &[order(ANN, 0, BEN, LIMIT - 1), order(ANN, 1, CAT, 2), order(ANN, 2, CAT, 1)]);
-    exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.submit(handset(ANN), exchange.witnesses(ANN)[0], submission);
     exchange.wait_s(30);
     assert_eq!((exchange.audit().payments, exchange.audit().balances[&CAT]), (1, 0));
 }
@@ -182,10 +176,11 @@ fn a_vote_in_a_chain_locks_its_number_once_the_one_before_is_settled() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     let first = order(ANN, 0, BEN, 1);
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() >= 4));
+    exchange.lose(
+        |_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() >= 4),
+    );
     let submission = chain(&exchange, &[first, order(ANN, 1, BEN, 100)]);
-    exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.submit(handset(ANN), exchange.witnesses(ANN)[0], submission);
     exchange.wait_s(30);
     exchange.heal();
     submit_everywhere(&mut exchange, first, ANN);

@@ -1,11 +1,16 @@
 use harrow_base::disk::Disk;
+use harrow_charter::signature::Pairings;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books};
-use harrow_ledger::message::Message;
-use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission};
+use harrow_ledger::message::{Message, Token};
+use harrow_ledger::papers::{
+    Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission, Tally,
+};
+use harrow_ledger::rules::Objection;
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::Waiting;
 
+use crate::cheats::{chain, order, signed_by, submit_everywhere};
 use crate::exchange::*;
 
 const WEEK_S: u64 = 7 * 86_400;
@@ -77,7 +82,7 @@ fn a_batch_that_is_kept_for_one_payers_sake_does_not_pay_the_others_payee_twice(
         Order { payer, seq: 0, deed, mark: None, all_receipted: true }.sign(&secret(payer), &exchange.charter)
     });
     let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
-    exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.submit(GUEST, exchange.witnesses(ANN)[0], submission);
     exchange.wait_s(30);
     for payer in [ANN, CAT] {
         exchange.restart_from(handset(payer), Disk::new());
@@ -118,14 +123,15 @@ fn an_emptied_witness_starts_from_the_totals_with_two_peers_down_and_a_third_lyi
     exchange.wait_s(WEEK_S);
     let witnesses = exchange.witnesses(ANN);
     witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
-    exchange.start_lying(witnesses[1]);
+    // The first peer to answer is asked for the totals, and here that is the furthest.
+    exchange.start_lying(witnesses[4]);
     let said = exchange.said.len();
     exchange.restart_from(witnesses[0], Disk::new());
     exchange.wait_s(900);
     assert!(exchange.is_awake(witnesses[0]));
     assert_eq!(closed(&exchange, witnesses[0]), closed(&exchange, witnesses[2]));
     let is_false_page = |(from, _, message): &(_, _, Message)| {
-        *from == witnesses[1] && matches!(message, Message::Totals { .. })
+        *from == witnesses[4] && matches!(message, Message::Totals { .. })
     };
     assert!(exchange.said[said..].iter().any(is_false_page));
     assert_can_spend(&mut exchange, ANN, LIMIT - 300);
@@ -202,7 +208,7 @@ fn takings_from_another_ward_can_be_spent_once_across_a_closing() {
     exchange.pay(BEN, VENDOR, 50);
     exchange.wait_s(60);
     assert_can_spend(&mut exchange, VENDOR, 150);
-    let is_short = |(.., message): &(_, _, Message)| matches!(message, Message::Seal { tally, .. } if tally.objections_to(0).count() > 0);
+    let is_short = |(.., message): &(_, _, Message)| matches!(message, Message::Votes { tally, .. } if tally.objections_to(0).count() > 0);
     assert!(!exchange.said.iter().any(is_short), "the vendor was turned down once first");
 }
 
@@ -272,7 +278,7 @@ fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
     for (stamp, payments) in [(stamp, 0), (Stamp::at(exchange.now), 1)] {
         let orders = [order.sign(&secret(ANN), &exchange.charter)];
         let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
-        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.submit(GUEST, exchange.witnesses(ANN)[0], submission);
         exchange.wait_s(60);
         assert_eq!(exchange.audit().payments, payments);
     }
@@ -287,8 +293,67 @@ fn a_batch_that_is_stamped_days_ahead_gets_no_vote() {
     for (stamp, payments) in [(Stamp(u32::MAX), 0), (hours_ahead(25), 0), (hours_ahead(23), 1)] {
         let orders = [order.sign(&secret(ANN), &exchange.charter)];
         let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
-        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.submit(GUEST, exchange.witnesses(ANN)[0], submission);
         exchange.wait_s(60);
         assert_eq!(exchange.audit().payments, payments);
     }
+}
+
+#[test]
+fn a_chain_whose_first_order_lost_a_number_that_is_now_closed_cannot_be_used_to_spend_twice() {
+    let mut exchange = Exchange::new();
+    let witnesses @ [first, second, liar, _, _, behind @ ..] = exchange.witnesses(ANN);
+    [ANN, BEN, CAT, DAN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
+    let paused = behind.map(|it| exchange.pause(it));
+    (0..30).for_each(|seq| submit_everywhere(&mut exchange, order(ANN, seq, DAN, 1), ANN));
+    exchange.wait_s(WEEK_S);
+    let open_from = closed(&exchange, first).unwrap().totals.account(ANN).open_from;
+    assert_eq!(open_from, 29);
+
+    // Two seats have heard of every number before 28, and of nothing since.
+    let show = |exchange: &mut Exchange, numbers: std::ops::Range<u32>| {
+        for (seq, seat) in numbers.flat_map(|seq| behind.map(|seat| (seq, seat))) {
+            let record = Record::Certificate(signed_by(exchange, order(ANN, seq, DAN, 1), 5));
+            exchange.say(GUEST, seat, Message::Show { record });
+        }
+        exchange.wait_s(600);
+    };
+    paused.into_iter().for_each(|it| exchange.resume(it));
+    exchange.start_lying(liar);
+    exchange.lose(|from, _, _| matches!(from, Address::Relay(_)));
+    show(&mut exchange, 0..28);
+
+    // Ann takes a chain to each seat herself. Its first order is not what settled number 28.
+    let paid = order(ANN, 30, BEN, 9000);
+    let submission = chain(&exchange, &[order(ANN, 28, DAN, 2), order(ANN, 29, DAN, 1), paid]);
+    let (batch, mut tally) = (submission.batch.clone(), Tally::default());
+    let seat_of = |relay| exchange.charter.witnesses(ANN).iter().position(|&it| Address::Relay(it) == relay);
+    let seats = witnesses.map(|it| seat_of(it).unwrap());
+    for place in [0, 1, 5, 6] {
+        exchange.said.clear();
+        exchange.submit(handset(ANN), witnesses[place], submission.clone());
+        exchange.wait_s(30);
+        let vote = exchange.said.iter().find_map(|(.., message)| match message {
+            Message::Batch { token: Some(Token { tally, .. }), .. } | Message::Votes { tally, .. } => {
+                Some(tally)
+            }
+            _ => None,
+        });
+        let vote = vote.unwrap();
+        tally.votes.extend(vote.votes.clone());
+        tally.signature = tally.signature.plus(&vote.signature).unwrap();
+    }
+    let Address::Relay(relay) = liar else { unreachable!() };
+    let lie = [(0, Objection::Settled), (1, Objection::Settled)].into();
+    tally.sign(&batch, seats[2], lie, &relay_secret(relay), &exchange.charter);
+    let hidden = Certificate { batch, tally };
+    assert!(hidden.is_genuine(&exchange.charter, &Pairings));
+
+    // The two catch up, and let go of the chain. They vote for a rival with the liar and the other two.
+    show(&mut exchange, 28..30);
+    [first, second].into_iter().for_each(|it| exchange.switch_off(it));
+    exchange.heal();
+    submit_everywhere(&mut exchange, order(ANN, 30, CAT, 9000), ANN);
+    assert_eq!(exchange.audit().balances[&CAT], 9000);
+    assert_eq!(hidden.certified().count(), 0, "number 30 has two certificates");
 }

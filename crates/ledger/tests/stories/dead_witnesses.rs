@@ -21,7 +21,7 @@ const HOUR_S: u64 = 3600;
 fn submissions(exchange: &Exchange) -> impl DoubleEndedIterator<Item = &Submission> {
     exchange.said.iter().filter_map(|(from, _, message)| match (from, message) {
         (Address::Relay(_), _) => None,
-        (_, Message::Submit { submission }) => Some(submission),
+        (_, Message::Submit { submission, .. }) => Some(submission),
         _ => None,
     })
 }
@@ -33,7 +33,7 @@ fn deliver_only_to(exchange: &mut Exchange, seats: &[usize]) {
     let vote = (submission.batch.round, submission.batch.orders[0]);
     for witness in seats.iter().map(|&seat| witnesses[seat]) {
         exchange.lose(move |from, to, _| from != handset(DAN) || to != witness);
-        exchange.say(handset(DAN), witness, Message::Submit { submission: submission.clone() });
+        exchange.submit(handset(DAN), witness, submission.clone());
         exchange.wait_s(1);
         assert!(open_votes(&exchange.disks[&witness]).unwrap().contains(&vote));
     }
@@ -67,7 +67,8 @@ fn inquire_without(exchange: &mut Exchange, seats: [usize; 2]) {
     let deaf = seats.map(|seat| exchange.witnesses(ANN)[seat]);
     let paused = deaf.map(|node| exchange.pause(node));
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
-    exchange.wait_until_said(|it| matches!(it, Message::Submit { submission } if submission.batch.round > 0));
+    exchange
+        .wait_until_said(|it| matches!(it, Message::Submit { submission, .. } if submission.batch.round > 0));
     paused.into_iter().for_each(|paused| exchange.resume(paused));
 }
 
@@ -205,7 +206,7 @@ fn five_witnesses_settle_a_chain_for_a_blank_handset() {
     exchange.lose(|_, _, _| true);
     [300, 20, 1000].into_iter().for_each(|sum| _ = exchange.pay(ANN, BEN, sum));
     exchange.wait_until_said(
-        |it| matches!(it, Message::Submit { submission } if submission.batch.orders.len() == 3),
+        |it| matches!(it, Message::Submit { submission, .. } if submission.batch.orders.len() == 3),
     );
     deliver_only_to(&mut exchange, &[0, 1]);
     kill(&mut exchange, &[5, 6]);

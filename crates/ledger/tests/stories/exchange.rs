@@ -1,5 +1,8 @@
 //! Two wards and a few members, joined by a network with no radio in it. A story says which messages are lost.
 
+#[path = "network.rs"]
+mod network;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -9,14 +12,17 @@ use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::{
-    Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
+    Address, Amount, Charter, Class, Congestion, Founding, HandsetId, Link, MemberId, NewMember, Parcel,
+    RelayId, Site, SiteId, Survey,
 };
 use harrow_ledger::audit::{Audit, audit};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::Wire;
+use harrow_ledger::papers::{Submission, Wire};
 use harrow_ledger::wallet::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Wallet};
-use harrow_ledger::{Carrier, Effects, Turn, Witness};
+use harrow_ledger::{Effects, Turn, Witness};
 use rand::{Rng, SeedableRng};
+
+use self::network::{InFlight, Network};
 
 pub const ANN: MemberId = MemberId(0);
 pub const BEN: MemberId = MemberId(1);
@@ -105,38 +111,6 @@ enum Machine {
 
 pub struct Paused(Address, Machine);
 
-/// Prefers low seats, so that a story knows who votes.
-struct Network {
-    reserve: Duration,
-    market: Option<f32>,
-}
-
-impl Carrier for Network {
-    fn price_of(&self, relay: RelayId) -> Option<f32> {
-        Some(f32::from(1u16 << (relay.0 % 14)))
-    }
-
-    fn scarcity(&self) -> f32 {
-        self.market.unwrap_or(0.0)
-    }
-
-    fn is_in_crowd(&self) -> bool {
-        self.market.is_some()
-    }
-
-    fn reserve(&self) -> Duration {
-        self.reserve
-    }
-
-    fn locate(&self, device: Address) -> Address {
-        device
-    }
-
-    fn piece_bytes(&self) -> usize {
-        180
-    }
-}
-
 /// Counts the signatures that are checked.
 #[derive(Default)]
 struct Checks(AtomicUsize);
@@ -153,10 +127,10 @@ type Loss = Box<dyn FnMut(Address, Address, &Message) -> bool>;
 pub struct Exchange {
     pub charter: Charter,
     pub now: Time,
-    /// The airtime that every node has in hand.
-    pub reserve: Duration,
-    /// If everyone is in a crowd, the scarcity of the relays round it.
-    pub market: Option<f32>,
+    /// What every path is said to be like, and what every parcel is marked with.
+    pub congestion: Congestion,
+    /// Whether everyone is at a market.
+    pub is_market: bool,
     /// But for these.
     pub at_home: Vec<Address>,
     pub disks: BTreeMap<Address, Disk>,
@@ -166,7 +140,7 @@ pub struct Exchange {
     /// The charters of those who have missed an amendment.
     stale: BTreeMap<Address, Charter>,
     running: BTreeMap<Address, Machine>,
-    in_flight: VecDeque<(Address, Address, Message)>,
+    in_flight: VecDeque<InFlight>,
     is_lost: Loss,
     checks: Checks,
     dice: Dice,
@@ -182,8 +156,8 @@ impl Exchange {
         let mut exchange = Self {
             charter: charter_with(neighbours),
             now: Time::from_secs(1000),
-            reserve: Duration::from_secs(10),
-            market: None,
+            congestion: Congestion(0),
+            is_market: false,
             at_home: Vec::new(),
             disks: BTreeMap::new(),
             said: Vec::new(),
@@ -202,7 +176,7 @@ impl Exchange {
         exchange
     }
 
-    /// In the order in which a tour prefers them.
+    /// In the order in which anycast prefers them.
     pub fn witnesses(&self, member: MemberId) -> [Address; 7] {
         let mut seats = self.charter.witnesses(member).map(Address::Relay);
         seats.sort();
@@ -242,7 +216,7 @@ impl Exchange {
 
     fn boot(&mut self, node: Address, start: Start) {
         let disk = self.disks.entry(node).or_default().clone();
-        let machine = self.with_turn(node, |turn| match node {
+        let machine = self.with_turn(node, Class::Standard, |turn| match node {
             Address::Relay(relay) => {
                 let ward = [ANN, VENDOR].map(|member| turn.charter.member(member).ward);
                 let seat =
@@ -262,42 +236,45 @@ impl Exchange {
         self.running.insert(node, machine);
     }
 
-    fn with_turn<T>(&mut self, node: Address, act: impl FnOnce(&mut Turn) -> T) -> T {
-        let mut effects = Effects::default();
-        let (now, charter, dice) = (
-            self.now,
-            self.stale.get(&node).unwrap_or(&self.charter),
-            &mut Dice::seed_from_u64(self.dice.random()),
-        );
+    fn with_turn<T>(&mut self, node: Address, class: Class, act: impl FnOnce(&mut Turn) -> T) -> T {
+        let (mut effects, dice) = (Effects::default(), &mut Dice::seed_from_u64(self.dice.random()));
         let result = act(&mut Turn {
-            now,
-            charter,
+            now: self.now,
+            date: self.now,
+            class,
+            congestion: self.congestion,
+            charter: self.stale.get(&node).unwrap_or(&self.charter),
             verifier: &self.checks,
-            carrier: &Network {
-                reserve: self.reserve,
-                market: self.market.filter(|_| !self.at_home.contains(&node)),
-            },
+            carrier: &Network { exchange: self, node },
             dice,
             effects: &mut effects,
         });
         effects.writes.apply_to(self.disks.entry(node).or_default());
         self.notices.extend(effects.notices.into_iter().map(|notice| (node, notice)));
-        for parcel in effects.parcels {
-            self.say(node, parcel.to, Message::from_bytes(&parcel.bytes, &self.charter).unwrap());
-        }
+        effects.cancelled.into_iter().for_each(|key| self.cancel(node, key));
+        effects.parcels.into_iter().for_each(|parcel| self.send(node, parcel));
         result
     }
 
     fn with_machine(&mut self, node: Address, act: impl FnOnce(&mut Machine, &mut Turn)) {
+        self.with_machine_for(node, Class::Standard, act);
+    }
+
+    fn with_machine_for(&mut self, node: Address, class: Class, act: impl FnOnce(&mut Machine, &mut Turn)) {
         if let Some(mut machine) = self.running.remove(&node) {
-            self.with_turn(node, |turn| act(&mut machine, turn));
+            self.with_turn(node, class, |turn| act(&mut machine, turn));
             self.running.insert(node, machine);
         }
     }
 
     pub fn say(&mut self, from: Address, to: Address, message: Message) {
-        self.said.push((from, to, message.clone()));
-        self.in_flight.push_back((from, to, message));
+        let bytes = message.to_bytes(&self.charter);
+        self.send(from, Parcel::new(to, Class::Expedited, message.purpose(), bytes));
+    }
+
+    /// Hands a batch to a witness for the first time.
+    pub fn submit(&mut self, from: Address, to: Address, submission: Submission) {
+        self.say(from, to, Message::Submit { submission, retry_lap: None });
     }
 
     pub fn pay_from(
@@ -325,13 +302,9 @@ impl Exchange {
         self.pay_from(handset(payer), payer, payee, hundredths)
     }
 
-    /// Dan pays until the others have overheard enough to start gathering batches. The last has just left.
+    /// The relays are half used, so payers wait for company.
     pub fn make_trade_brisk(&mut self) {
-        for _ in 0..4 {
-            self.wait_s(11);
-            self.pay(DAN, VENDOR, 1);
-        }
-        self.wait_s(1);
+        self.congestion = Congestion::from_share(0.5);
     }
 
     pub fn release(&mut self, payer: MemberId, request: RequestId) {
@@ -362,8 +335,8 @@ impl Exchange {
     pub fn wait_s(&mut self, seconds: u64) {
         let until = self.now + Duration::from_secs(seconds);
         loop {
-            while let Some((from, to, message)) = self.in_flight.pop_front() {
-                self.deliver(from, to, &message);
+            while let Some(in_flight) = self.in_flight.pop_front() {
+                self.deliver(in_flight);
             }
             let timers = self.running.iter().filter_map(|(node, machine)| Some((machine.due()?, *node)));
             let Some((due, node)) = timers.min().filter(|(due, _)| *due <= until) else { break };
@@ -381,46 +354,6 @@ impl Exchange {
         while !self.said[said..].iter().any(|(.., message)| is_awaited(message)) {
             assert!(self.now < until, "it was never said");
             self.wait_s(1);
-        }
-    }
-
-    fn deliver(&mut self, from: Address, to: Address, message: &Message) {
-        let is_relay = |node: Address| matches!(node, Address::Relay(_));
-        let nodes: Vec<_> = self.running.keys().copied().filter(|&node| node != from).collect();
-        let entry = |ward| {
-            nodes
-                .iter()
-                .copied()
-                .find(|&node| self.charter.ward(ward).seats.map(Address::Relay).contains(&node))
-        };
-        // What is said in earshot is answered there.
-        let sender = match (from, to) {
-            (Address::Handset(handset), Address::InEarshot(_)) => Address::InEarshot(handset),
-            _ => from,
-        };
-        let to = match to {
-            Address::Ward(ward) => entry(ward).unwrap_or(to),
-            Address::Seats(_) => Address::Nearby,
-            Address::HandsetAt { handset, .. } | Address::InEarshot(handset) => Address::Handset(handset),
-            _ => to,
-        };
-        if is_relay(from) && is_relay(to) && !nodes.contains(&to) {
-            return self
-                .with_machine(from, |machine, turn| machine.witness().handle_stranded(turn, to, message));
-        }
-        for node in nodes {
-            if (self.is_lost)(from, node, message) {
-                continue;
-            }
-            let is_named = node == to || to == Address::Nearby && is_relay(node) == is_relay(from);
-            self.with_machine(node, |machine, turn| match machine {
-                Machine::Witness(witness) if is_named => witness.handle_message(turn, from, message),
-                Machine::Witness(witness) => witness.handle_overheard(turn, from, message),
-                Machine::Wallet(wallet) if is_named || wallet.room().map(Address::Room) == Some(to) => {
-                    wallet.handle_message(turn, sender, message);
-                }
-                Machine::Wallet(_) => {}
-            });
         }
     }
 

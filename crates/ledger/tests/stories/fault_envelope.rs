@@ -36,7 +36,7 @@ fn certified_with(liars: usize, admits_split: bool) -> usize {
             admits_split,
         }),
     };
-    exchange.say(handset(ANN), witnesses[0], Message::Submit { submission });
+    exchange.submit(handset(ANN), witnesses[0], submission);
     exchange.wait_s(60);
     let held = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap());
     held.flat_map(|it| it.certified().map(|(_, order)| *order).collect_vec()).unique().count()
@@ -69,10 +69,9 @@ fn is_talked_into(mut exchange: Exchange, claimed: Order, paper: Submission) -> 
         exchange.say(exchange.witnesses(ANN)[0], handset(ANN), message);
     }
     exchange.wait_s(5);
-    exchange
-        .said
-        .iter()
-        .any(|(.., it)| matches!(it, Message::Submit { submission } if submission.batch.orders == [claimed]))
+    exchange.said.iter().any(
+        |(.., it)| matches!(it, Message::Submit { submission, .. } if submission.batch.orders == [claimed]),
+    )
 }
 
 #[test]

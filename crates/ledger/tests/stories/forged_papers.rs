@@ -18,7 +18,7 @@ use crate::exchange::*;
 
 fn submit(exchange: &mut Exchange, signed: SignedOrder) {
     let submission = Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap();
-    exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.submit(handset(ANN), exchange.witnesses(ANN)[0], submission);
     exchange.wait_s(30);
 }
 
@@ -28,7 +28,7 @@ pub fn with_hidden_certificate(first: Order, ahead: &[Order]) -> Exchange {
     let witnesses = exchange.witnesses(ANN);
     exchange.switch_off(handset(ANN));
     exchange.lose(move |_, to, message| {
-        matches!(message, Message::Seal { .. } | Message::Show { .. }) || witnesses[5..].contains(&to)
+        matches!(message, Message::Votes { .. } | Message::Show { .. }) || witnesses[5..].contains(&to)
     });
     let signed = first.sign_with(ahead, &secret(ANN), &exchange.charter);
     submit(&mut exchange, signed);
@@ -90,7 +90,7 @@ fn a_later_round_undoes_no_certificate_on_true_forged_borrowed_or_missing_report
             signature: secret(ANN).sign(&rival.claim(1, admits_split, &charter).message),
             grounds: reports.map(|reports| Grounds { inquiries: vec![reports], admits_split }),
         };
-        exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.submit(handset(ANN), exchange.witnesses(ANN)[0], submission);
         exchange.wait_s(60);
         assert_cat_is_not_paid(&exchange);
     }

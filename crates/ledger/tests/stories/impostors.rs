@@ -21,8 +21,8 @@ fn nobody_can_wake_an_emptied_witness_without_its_peers_locks() {
     // Ann jams each question, and asks it herself as if the witness were awake and needed no locks.
     exchange.lose(|_, _, message| match message {
         Message::Compare { question, .. } => question.is_waking,
-        // The tour stays held up, or it would end the lock.
-        Message::Tour { step, .. } => step.tally.votes.len() == 4,
+        // The token stays held up, or it would end the lock.
+        Message::Token { token, .. } => token.tally.votes.len() == 4,
         _ => false,
     });
     exchange.restart_from(first, Disk::new());
@@ -66,7 +66,7 @@ fn a_flood_in_a_members_name_does_not_stop_them_paying_or_spending_their_takings
 }
 
 #[test]
-fn a_false_certificate_does_not_make_a_clerk_drop_its_batch() {
+fn a_false_certificate_does_not_make_an_aggregator_drop_its_batch() {
     let mut exchange = Exchange::new();
     let request = exchange.pay(ANN, BEN, 100);
     let mut false_one = signed_by(&exchange, order(ANN, 0, BEN, 100), 5);
@@ -87,7 +87,7 @@ fn a_witness_that_swallows_every_inquiry_cannot_keep_an_account_locked() {
     exchange.wait_s(1);
     exchange.lose(move |_, to, message| match message {
         Message::Inquiry { .. } | Message::Open { .. } => to == thief,
-        Message::Submit { submission } => submission.batch.round == 0,
+        Message::Submit { submission, .. } => submission.batch.round == 0,
         _ => false,
     });
     exchange.wait_s(6 * 3600);
@@ -95,7 +95,7 @@ fn a_witness_that_swallows_every_inquiry_cannot_keep_an_account_locked() {
 }
 
 #[test]
-fn an_order_that_a_clerk_had_certified_twice_is_counted_once_by_a_blank_payee() {
+fn an_order_that_an_aggregator_had_certified_twice_is_counted_once_by_a_blank_payee() {
     let mut exchange = Exchange::new();
     [ANN, VENDOR].into_iter().for_each(|member| exchange.switch_off(handset(member)));
     let witnesses = exchange.witnesses(ANN);
@@ -103,19 +103,19 @@ fn an_order_that_a_clerk_had_certified_twice_is_counted_once_by_a_blank_payee() 
     let mut postdated = true_one.clone();
     postdated.batch.stamp = Stamp(true_one.batch.stamp.0 + 1);
 
-    // Only the clerk and the last witness learn how the postdated batch ended, and that witness goes down.
+    // Only the aggregator and the last witness learn how the postdated batch ended, and that witness goes down.
     exchange
-        .lose(move |_, to, message| matches!(message, Message::Seal { .. }) || witnesses[5..].contains(&to));
-    exchange.say(handset(BEN), witnesses[0], Message::Submit { submission: postdated.clone() });
+        .lose(move |_, to, message| matches!(message, Message::Votes { .. }) || witnesses[5..].contains(&to));
+    exchange.submit(handset(BEN), witnesses[0], postdated.clone());
     exchange.wait_s(3);
     let seal = |(from, _, message): &(Address, Address, Message)| match message {
-        Message::Seal { tally, .. } => Some((*from, tally.clone())),
+        Message::Votes { tally, .. } => Some((*from, tally.clone())),
         _ => None,
     };
     let (last, tally) = exchange.said.iter().find_map(seal).unwrap();
     exchange.switch_off(last);
     exchange.heal();
-    exchange.say(handset(BEN), witnesses[0], Message::Submit { submission: true_one });
+    exchange.submit(handset(BEN), witnesses[0], true_one);
     exchange.wait_s(60);
     witnesses.into_iter().filter(|&witness| witness != last).for_each(|witness| exchange.switch_on(witness));
     exchange.wait_s(300);
@@ -155,7 +155,7 @@ fn a_chain_whose_first_order_lost_its_number_gets_no_vote_when_it_is_replayed() 
     // Five locks on the third would look like a certificate, and Ann would be made to finish it.
     let submission = Submission::gather(&[chain], Stamp::at(exchange.now), &exchange.charter).unwrap();
     let witnesses = exchange.witnesses(ANN);
-    exchange.say(handset(CAT), witnesses[0], Message::Submit { submission });
+    exchange.submit(handset(CAT), witnesses[0], submission);
     exchange.wait_s(60);
     assert_eq!(witnesses.map(|it| open_votes(&exchange.disks[&it]).unwrap().len()), [0; 7]);
 }

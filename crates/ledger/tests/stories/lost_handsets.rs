@@ -147,7 +147,7 @@ fn witnesses_split_four_to_three_are_unlocked_and_the_money_is_spent_once() {
     outcomes.sort_by_key(|outcome| *outcome == Refused);
     assert_eq!((outcomes, exchange.balance(ANN)), ([Completed, Refused], -i128::from(LIMIT)));
     assert!(exchange.said.iter().any(|(.., message)| match message {
-        Message::Submit { submission } =>
+        Message::Submit { submission, .. } =>
             submission.grounds.as_ref().is_some_and(|grounds| grounds.admits_split),
         _ => false,
     }));

@@ -11,7 +11,6 @@ mod impostors;
 mod lost_handsets;
 mod market;
 mod market_cheats;
-mod narrow_band;
 mod old_takings;
 mod overload;
 mod paying;

@@ -1,48 +1,38 @@
-//! Clerks, the line and receipts, in a market that is in full swing.
+//! Aggregators, announcements and receipts at a market.
 
-use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::{Address, MemberId, SiteId};
-use harrow_ledger::message::{Message, Queue, Ticket};
-use harrow_ledger::papers::Stamp;
+use harrow_base::RequestId;
+use harrow_charter::{Address, Channel, Congestion, MemberId};
+use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::exchange::*;
 
 /// Someone in the crowd who takes no other part.
 pub const STRANGER: Address = GUEST;
+pub const TRADE: Address = Address::Broadcast(Channel::Trade);
 
-pub fn market(scarcity: f32) -> Exchange {
+/// The vendor has made a first sale, and so listens on the trade channel.
+pub fn market() -> Exchange {
     let mut exchange = Exchange::with_neighbours(20);
-    exchange.market = Some(scarcity);
-    announce(&mut exchange, VENDOR, 8);
-    exchange.wait_s(1);
+    exchange.is_market = true;
+    let request = exchange.pay(DAN, VENDOR, 1);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.said.clear();
     exchange
 }
 
-/// A clerk says that a batch has left for this member's ward.
-pub fn announce(exchange: &mut Exchange, ward_of: MemberId, orders: u8) {
-    let ticket =
-        Ticket { ward: exchange.charter.member(ward_of).ward, stamp: Stamp::at(exchange.now), orders };
-    exchange.say(STRANGER, Address::Nearby, Message::Departed { ticket, queue: Queue::of(0.0) });
+fn is_on_rendezvous(message: &Message) -> bool {
+    matches!(message, Message::Offer { .. } | Message::Taken { .. })
 }
 
-fn is_in_room(message: &Message) -> bool {
-    matches!(message, Message::Offer { .. } | Message::Roll { .. })
-}
-
-/// When each batch left in the next while, from whom, and with how many orders.
-fn departures(exchange: &mut Exchange, seconds: u64) -> Vec<(Time, Address, usize)> {
-    let mut departures = Vec::new();
-    for _ in 0..seconds {
-        let heard = exchange.said.len();
-        exchange.wait_s(1);
-        for (from, _, message) in &exchange.said[heard..] {
-            if let Message::Submit { submission } = message {
-                departures.push((exchange.now, *from, submission.batch.orders.len()));
-            }
-        }
-    }
-    departures
+/// Who has sent each batch, and how many orders it had.
+pub fn batches(exchange: &Exchange) -> Vec<(Address, usize)> {
+    let batch = |(from, _, message): &(Address, Address, Message)| match message {
+        Message::Submit { submission, .. } => Some((*from, submission.batch.orders.len())),
+        _ => None,
+    };
+    exchange.said.iter().filter_map(batch).collect()
 }
 
 pub fn pay_in_turn(exchange: &mut Exchange, payers: &[MemberId], pause_s: u64) -> Vec<RequestId> {
@@ -59,129 +49,116 @@ pub fn are_completed(exchange: &Exchange, requests: &[RequestId]) -> bool {
 }
 
 #[test]
-fn batches_that_are_ready_together_leave_a_gap_apart_in_the_order_that_they_came() {
-    // At this scarcity the gap is 15 s. The line is told in quarters of a gap, rounded down.
-    let mut exchange = market(1.35);
-    exchange.lose(|_, _, message| is_in_room(message));
-    let payers = [CAT, ANN, DAN, BEN];
-    let requests = pay_in_turn(&mut exchange, &payers, 1);
-    let left = departures(&mut exchange, 200);
-    assert_eq!(Vec::from_iter(left.iter().map(|&(_, clerk, _)| clerk)), payers.map(handset));
-    assert!(
-        left.windows(2).all(|pair| (11..=16).contains(&pair[1].0.since(pair[0].0).as_secs())),
-        "{left:?}"
-    );
-    assert!(are_completed(&exchange, &requests));
+fn a_batch_waits_longer_when_the_relays_are_busier_and_less_when_it_has_more_orders() {
+    let wait = |share: f32, payers: &[MemberId]| {
+        let mut exchange = Exchange::new();
+        (exchange.is_market, exchange.congestion) = (true, Congestion::from_share(share));
+        let began = exchange.now;
+        pay_in_turn(&mut exchange, payers, 1);
+        while batches(&exchange).is_empty() {
+            exchange.wait_s(1);
+        }
+        exchange.now.since(began)
+    };
+    assert!(wait(0.0, &[ANN]) < wait(0.8, &[ANN]));
+    assert!(wait(0.8, &[ANN, BEN, CAT]) < wait(0.8, &[ANN]));
 }
 
 #[test]
-fn two_clerks_who_find_each_other_in_one_room_send_one_batch() {
-    let mut exchange = market(0.0);
-    exchange.lose(|_, _, message| is_in_room(message));
-    let mut requests = pay_in_turn(&mut exchange, &[ANN, BEN], 10);
-    let has_called = |clerk| {
-        exchange
-            .said
-            .iter()
-            .any(|(from, _, it)| *from == handset(clerk) && matches!(it, Message::Roll { .. }))
+fn two_aggregators_who_find_each_other_on_one_channel_send_one_batch() {
+    let mut exchange = market();
+    exchange.lose(|_, _, message| is_on_rendezvous(message));
+    let mut requests = pay_in_turn(&mut exchange, &[ANN, BEN], 4);
+    let has_acked = |payer| {
+        exchange.said.iter().any(|it| it.0 == handset(payer) && matches!(it.2, Message::Taken { .. }))
     };
-    assert!(has_called(ANN) && has_called(BEN));
+    assert!(has_acked(ANN) && has_acked(BEN));
 
     exchange.heal();
     requests.push(exchange.pay(CAT, VENDOR, 100));
-    let left = departures(&mut exchange, 200);
-    assert!(matches!(left[..], [(_, _, 3)]), "{left:?}");
+    exchange.wait_s(200);
+    assert!(matches!(batches(&exchange)[..], [(_, 3)]), "{:?}", batches(&exchange));
     assert!(are_completed(&exchange, &requests));
 }
 
 #[test]
-fn a_stallholder_reads_its_receipts_out_together_in_a_room() {
-    let mut exchange = market(0.0);
-    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 5);
-    exchange.wait_until_said(|message| matches!(message, Message::Cry { .. }));
+fn a_stall_broadcasts_its_receipts_in_one_list() {
+    let mut exchange = market();
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 3);
+    exchange.wait_until_said(|message| matches!(message, Message::Certified { .. }));
     exchange.wait_s(5);
     assert!(are_completed(&exchange, &requests));
     exchange.wait_s(600);
     for (_, to, message) in &exchange.said {
         if let Message::Receipts { paid } = message {
-            assert!(matches!(to, Address::Room(_)) && paid.len() == 3);
+            assert!(*to == TRADE && paid.len() == 3);
         }
         assert!(!matches!(message, Message::Receipt { .. } | Message::WantReceipt { .. }));
     }
 }
 
 #[test]
-fn a_payer_who_misses_the_reading_asks_the_stallholder_and_troubles_no_relay() {
-    let mut exchange = market(0.0);
+fn a_payer_who_misses_the_list_asks_the_stall_and_troubles_no_relay() {
+    let mut exchange = market();
     exchange.lose(|_, to, message| to == handset(BEN) && matches!(message, Message::Receipts { .. }));
-    let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 5);
-    exchange.wait_until_said(|message| matches!(message, Message::Cry { .. }));
-    exchange.wait_s(5);
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 3);
+    exchange.wait_until_said(|message| matches!(message, Message::Receipts { .. }));
     assert_eq!((exchange.outcome(requests[0]), exchange.outcome(requests[1])), (Some(Completed), None));
 
-    exchange.wait_s(20);
+    exchange.heal();
+    exchange.wait_s(60);
     assert!(are_completed(&exchange, &requests));
     let mut questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::WantReceipt { .. }));
-    assert!(matches!((questions.next(), questions.next()), (Some((_, Address::InEarshot(_), _)), None)));
+    assert!(matches!((questions.next(), questions.next()), (Some((_, TRADE, _)), None)));
 }
 
 #[test]
-fn a_round_up_for_one_payer_who_missed_a_rushs_reading_answers_the_others_too() {
-    let mut exchange = market(0.0);
-    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 5);
-    while exchange.takings(VENDOR).is_empty() {
-        (40..50).for_each(|orders| announce(&mut exchange, VENDOR, orders));
-        exchange.wait_s(30);
-    }
-    // Nobody hears the reading, and only Ann is heard to ask.
-    let mut has_asked = false;
-    exchange.lose(move |from, _, message| {
-        let is_question = matches!(message, Message::WantReceipt { .. });
-        has_asked |= is_question && from == handset(ANN);
-        is_question && from != handset(ANN) || matches!(message, Message::Receipts { .. }) && !has_asked
+fn a_payer_who_misses_the_certificate_gets_it_from_the_stall() {
+    let mut exchange = market();
+    exchange.lose(|from, to, message| {
+        (from, to) == (handset(ANN), handset(BEN)) && matches!(message, Message::Certified { .. })
     });
-    exchange.wait_s(600);
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 3);
+    exchange.wait_s(120);
     assert!(are_completed(&exchange, &requests));
+    assert_eq!(batches(&exchange), [(handset(ANN), 2)]);
 }
 
 #[test]
-fn a_clerk_who_has_gone_home_sends_the_certificate_back_and_a_payee_calls_it_out() {
-    let mut exchange = market(0.0);
-    exchange.charter.wards.iter_mut().for_each(|ward| ward.market = Some(SiteId(0)));
+fn an_aggregator_who_has_gone_home_sends_the_certificate_back_and_a_payee_announces_it() {
+    let mut exchange = market();
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 3);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
+    exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
     exchange.at_home.push(handset(ANN));
-    // Ann gathers the batch, and after that the square does not hear her.
-    exchange.lose(|from, _, message| {
-        let is_aloud =
-            matches!(message, Message::Departed { .. } | Message::Delayed { .. } | Message::Cry { .. });
-        from == handset(ANN) && is_aloud
-    });
-    let mut requests = pay_in_turn(&mut exchange, &[ANN; 3], 3);
-    requests.extend(pay_in_turn(&mut exchange, &[BEN; 3], 1));
-    exchange.wait_until_said(|message| matches!(message, Message::Seal { .. }));
+    exchange.heal();
+    exchange.wait_until_said(|message| matches!(message, Message::Votes { .. }));
     exchange.wait_s(10);
-    assert!(are_completed(&exchange, &requests[3..]));
-    let has_called =
-        |(from, _, it): &(_, _, _)| *from == handset(VENDOR) && matches!(it, Message::Cry { .. });
-    assert!(exchange.said.iter().any(has_called));
-}
-
-/// In a rush Ann's batch is lost on its way. How long she waits before sending it again.
-fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
-    let mut exchange = market(0.0);
-    (40..64).for_each(|orders| announce(&mut exchange, VENDOR, orders));
-    exchange.lose(|from, _, message| {
-        is_in_room(message) || from == handset(ANN) && matches!(message, Message::Submit { .. })
-    });
-    exchange.wait_s(1);
-    pay_in_turn(&mut exchange, &[ANN], 16);
-    pay_in_turn(&mut exchange, later_payers, 0);
-    let mut left = departures(&mut exchange, 200);
-    left.retain(|&(_, clerk, _)| clerk == handset(ANN));
-    left[1].0.since(left[0].0)
+    assert!(are_completed(&exchange, &requests[1..]));
+    let has_announced =
+        |(from, _, it): &(_, _, _)| *from == handset(VENDOR) && matches!(it, Message::Certified { .. });
+    assert!(exchange.said.iter().any(has_announced));
 }
 
 #[test]
-fn a_batch_is_sent_again_as_soon_as_a_later_one_has_come_back() {
-    let (alone, overtaken) = (wait_for_lost_batch(&[]), wait_for_lost_batch(&[BEN]));
-    assert!(overtaken + Duration::from_secs(8) < alone, "{alone:?}, {overtaken:?}");
+fn a_lost_batch_is_sent_again_by_its_aggregator_while_its_payers_say_nothing() {
+    let mut exchange = market();
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 3);
+    exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
+    exchange.said.clear();
+    exchange.heal();
+    exchange.wait_s(200);
+    assert!(are_completed(&exchange, &requests));
+    assert_eq!(batches(&exchange), [(handset(ANN), 3)]);
+    assert!(exchange.said.iter().all(|(from, ..)| ![BEN, CAT].map(handset).contains(from)));
+}
+
+#[test]
+fn the_payers_of_an_aggregator_that_dies_are_paid_once_its_lease_is_over() {
+    let mut exchange = market();
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 3);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(300);
+    assert!(are_completed(&exchange, &requests[1..]));
 }

@@ -67,7 +67,7 @@ fn a_taking_that_was_never_receipted_is_still_taken_in_after_later_ones_are_old(
     let holds_first = |it: &Certificate| it.order_of(ANN, 0).is_some();
     exchange.lose(move |_, to, message| {
         to == handset(VENDOR)
-            && matches!(message, Message::Show { record: Record::Certificate(it) } | Message::Cry { certificate: it, .. } if holds_first(it))
+            && matches!(message, Message::Show { record: Record::Certificate(it) } | Message::Certified { certificate: it, .. } if holds_first(it))
     });
     exchange.switch_on(handset(VENDOR));
     sell(&mut exchange, 210);

@@ -1,47 +1,41 @@
-//! A market on a wide band whose line is too long, or is said to be. Payments are held on their handsets.
+//! A market whose relays have no airtime to spare. Payments wait on the handsets, where waiting is free.
 
 use harrow_base::RequestId;
-use harrow_charter::MemberId;
-use harrow_ledger::message::{Message, Queue};
-use harrow_ledger::wallet::Outcome::{Completed, Released};
-use harrow_ledger::wallet::Waiting;
+use harrow_charter::{Congestion, MemberId};
+use harrow_ledger::wallet::Outcome::Released;
 
 use crate::exchange::*;
-use crate::market::{announce, are_completed, pay_in_turn};
-use crate::narrow_band::{count, keep_line};
+use crate::market::{are_completed, batches, pay_in_turn};
 
-/// At this scarcity batches leave 21 s apart.
-const SCARCE: f32 = 1.45;
-
-/// They pay behind the longest line that can be told of, and nobody says a word for ten minutes.
-fn held(payers: &[MemberId]) -> (Exchange, Vec<RequestId>) {
+/// They pay, and for three minutes nothing is asked of the relays.
+fn waiting(payers: &[MemberId]) -> (Exchange, Vec<RequestId>) {
     let mut exchange = Exchange::new();
-    exchange.market = Some(SCARCE);
-    announce(&mut exchange, VENDOR, 8);
-    keep_line(&mut exchange, Queue::GAPS_MAX, 1);
-    exchange.said.clear();
+    (exchange.is_market, exchange.congestion) = (true, Congestion::MAX);
     let requests = pay_in_turn(&mut exchange, payers, 1);
-    keep_line(&mut exchange, Queue::GAPS_MAX, 10);
-    assert_eq!(count(&exchange, |message| !matches!(message, Message::Delayed { .. })), 0);
+    exchange.wait_s(180);
+    assert_eq!(batches(&exchange), []);
     (exchange, requests)
 }
 
+fn go_home(exchange: &mut Exchange) {
+    (exchange.is_market, exchange.congestion) = (false, Congestion(0));
+}
+
 #[test]
-fn a_long_line_holds_payments_on_a_wide_band_and_all_are_paid_once_in_the_end() {
-    let (mut exchange, requests) = held(&[ANN, BEN, ANN, CAT, DAN]);
-    let waits: Vec<_> = exchange.payments(ANN).iter().map(|payment| payment.waiting).collect();
-    assert_eq!(waits, [Some(Waiting::Market), Some(Waiting::InLine)]);
+fn payments_wait_for_one_batch_and_all_are_paid_once_in_the_end() {
+    let (mut exchange, requests) = waiting(&[ANN, BEN, ANN, CAT, DAN]);
     exchange.wait_s(2400);
     assert!(are_completed(&exchange, &requests));
+    assert!(matches!(batches(&exchange)[..], [(_, 4), (_, 1)]), "Ann's second payment follows her first");
     exchange.settle();
     assert_eq!(exchange.balance(VENDOR), 500);
 }
 
 #[test]
-fn a_held_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
-    let (mut exchange, requests) = held(&[ANN]);
+fn a_waiting_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
+    let (mut exchange, requests) = waiting(&[ANN]);
     let backup = exchange.disks[&handset(ANN)].clone();
-    exchange.market = None;
+    go_home(&mut exchange);
     for _ in 0..2 {
         exchange.restart_from(handset(ANN), backup.clone());
         exchange.wait_s(600);
@@ -52,23 +46,20 @@ fn a_held_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
 }
 
 #[test]
-fn a_release_does_not_wait_behind_an_earlier_payment_that_is_held() {
-    let (mut exchange, requests) = held(&[ANN, ANN]);
-    exchange.market = None;
-    exchange.wait_s(60);
-    exchange.release(ANN, requests[1]);
-    exchange.wait_s(600);
-    assert_eq!(exchange.outcome(requests[1]), Some(Released));
+fn one_who_goes_home_can_release_a_waiting_payment_at_once() {
+    let (mut exchange, requests) = waiting(&[ANN]);
+    go_home(&mut exchange);
+    exchange.release(ANN, requests[0]);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(requests[0]), Some(Released));
     exchange.settle();
-    assert_eq!(exchange.outcome(requests[0]), Some(Completed));
 }
 
 #[test]
-fn a_forged_line_holds_a_payment_that_is_taken_home_for_an_hour_and_a_half_at_most() {
-    let (mut exchange, requests) = held(&[ANN]);
-    exchange.market = None;
-    exchange.wait_s(3000);
-    assert!(exchange.takings(VENDOR).is_empty());
+fn payments_that_are_taken_home_while_they_wait_are_paid_there() {
+    let (mut exchange, requests) = waiting(&[ANN, BEN]);
+    go_home(&mut exchange);
     exchange.wait_s(2400);
     assert!(are_completed(&exchange, &requests));
+    exchange.settle();
 }

@@ -24,7 +24,7 @@ fn when_trade_is_brisk_neighbours_share_one_certificate() {
     exchange.wait_s(120);
     assert!(requests.iter().all(|&request| exchange.outcome(request) == Some(Completed)));
     let takings = exchange.takings(VENDOR);
-    assert!(takings[5..].iter().all(|taking| taking.certificate == takings[4].certificate));
+    assert!(takings.iter().all(|taking| taking.certificate == takings[0].certificate));
     exchange.settle();
 }
 
@@ -114,13 +114,13 @@ fn a_payment_stays_pending_until_the_payee_has_it() {
     assert_eq!((exchange.outcome(first), exchange.takings(BEN).len()), (Some(Completed), 1));
 }
 
-/// The tour reaches only so many witnesses, and its seal nobody.
+/// The token reaches only so many witnesses, and its votes nobody.
 fn release_after(votes: usize) -> Exchange {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
     exchange.lose(move |_, to, message| match message {
-        Message::Tour { step, .. } => step.tally.votes.len() >= votes || !witnesses[..votes].contains(&to),
-        _ => matches!(message, Message::Seal { .. }),
+        Message::Token { token, .. } => token.tally.votes.len() >= votes || !witnesses[..votes].contains(&to),
+        _ => matches!(message, Message::Votes { .. }),
     });
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(5);
@@ -167,17 +167,6 @@ fn a_payment_keyed_in_behind_one_that_is_stuck_can_be_released_for_a_while() {
         let outcomes = (exchange.outcome(first), exchange.outcome(second));
         assert_eq!(outcomes, (Some(Completed), Some(Released)), "after {stuck_s} s");
     }
-}
-
-#[test]
-fn payments_keyed_in_while_the_first_waits_for_its_batch_go_with_it() {
-    let mut exchange = Exchange::new();
-    exchange.make_trade_brisk();
-    let requests = [LIMIT / 2, LIMIT / 2, 1].map(|sum| exchange.pay(ANN, BEN, sum));
-    exchange.settle();
-    assert_eq!(requests.map(|request| exchange.outcome(request)), [Completed, Completed, Refused].map(Some));
-    let takings = exchange.takings(BEN);
-    assert_eq!(takings[0].certificate, takings[1].certificate);
 }
 
 #[test]

@@ -67,7 +67,7 @@ fn a_payment_beyond_the_disks_funds_is_refused_on_three_summaries_and_until_then
 #[test]
 fn in_a_market_such_a_payment_first_waits_and_costs_the_relays_nothing() {
     let mut exchange = after_trade();
-    exchange.market = Some(0.0);
+    exchange.is_market = true;
     exchange.switch_on(handset(ANN));
     let request = exchange.pay(ANN, BEN, LIMIT + 731);
     exchange.wait_s(3600);
@@ -84,7 +84,7 @@ fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
     exchange.wait_s(60);
     assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Completed), 1));
 
-    exchange.market = Some(0.0);
+    exchange.is_market = true;
     exchange.wait_s(SUMMARIES_S);
     assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskSummary { .. })));
 }

@@ -1,4 +1,3 @@
-use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, chained_votes, open_votes};
@@ -13,8 +12,9 @@ use crate::exchange::*;
 pub fn with_an_open_vote() -> (Exchange, Address) {
     let mut exchange = Exchange::new();
     let first = exchange.witnesses(ANN)[0];
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.lose(
+        |_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() == 4),
+    );
     exchange.pay(ANN, BEN, 100);
     exchange.switch_off(handset(ANN));
     exchange.wait_s(5);
@@ -62,10 +62,11 @@ fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
 }
 
 #[test]
-fn a_ward_comes_back_after_all_seven_lost_power_in_mid_tour() {
+fn a_ward_comes_back_after_all_seven_lost_power_in_mid_vote() {
     let mut exchange = Exchange::new();
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 3));
+    exchange.lose(
+        |_, _, message| matches!(message, Message::Token { token, .. } if token.tally.votes.len() == 3),
+    );
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(1);
     let witnesses = exchange.witnesses(ANN);
@@ -81,7 +82,7 @@ fn a_ward_comes_back_after_all_seven_lost_power_in_mid_tour() {
 #[test]
 fn witnesses_that_overhear_nothing_are_fed_what_they_lack() {
     let mut exchange = Exchange::new();
-    exchange.lose(|_, to, message| matches!(message, Message::Seal { .. }) && to != handset(ANN));
+    exchange.lose(|_, to, message| matches!(message, Message::Votes { .. }) && to != handset(ANN));
     let requests = [(); 3].map(|()| exchange.pay(ANN, BEN, 100));
     exchange.wait_s(120);
     assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed); 3]);
@@ -154,71 +155,48 @@ fn a_witness_that_missed_more_than_any_sketch_can_tell_gets_it_all() {
 }
 
 #[test]
-fn a_ward_that_has_next_to_no_airtime_begins_no_tour_while_one_is_held_up_and_loses_no_batch() {
-    let mut exchange = Exchange::new();
-    exchange.reserve = Duration::from_secs(1);
-    let first = exchange.witnesses(ANN)[0];
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() == 3));
-    for payer in [ANN, BEN, CAT] {
-        let submission = submission(&exchange, order(payer, 0, VENDOR, 100), payer);
-        exchange.say(handset(payer), first, Message::Submit { submission });
-        exchange.wait_s(60);
-    }
-    let has_voted = |exchange: &Exchange| open_votes(&exchange.disks[&first]).unwrap().len();
-    assert_eq!(has_voted(&exchange), 1);
-
-    exchange.heal();
-    exchange.wait_s(600);
-    assert!(certificates(&exchange.disks[&first]).unwrap().len() >= 2);
-}
-
-#[test]
-fn a_ward_that_is_short_of_airtime_rests_after_a_lone_order_and_still_comes_to_the_next() {
-    let mut exchange = Exchange::new();
-    (exchange.reserve, exchange.market) = (Duration::from_secs(2), Some(1.3));
-    let first = exchange.witnesses(ANN)[0];
-    for payer in [ANN, BEN] {
-        exchange.switch_off(handset(payer));
-        let submission = submission(&exchange, order(payer, 0, VENDOR, 100), payer);
-        exchange.say(handset(payer), first, Message::Submit { submission });
-    }
-    let sealed = |exchange: &Exchange| certificates(&exchange.disks[&first]).unwrap().len();
-    exchange.wait_s(180);
-    assert_eq!(sealed(&exchange), 1);
-    exchange.wait_s(300);
-    assert_eq!(sealed(&exchange), 2);
-}
-
-#[test]
-fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
+fn voting_goes_on_without_two_seats_that_are_down_though_nobody_says_so() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
-    let submission = submission(&exchange, order(ANN, 0, BEN, 100), ANN);
-    exchange.say(handset(ANN), witnesses[0], Message::Submit { submission });
-    exchange.lose(move |from, to, message| {
-        let is_aloud = matches!(message, Message::Tour { step, .. } if !step.takers.is_empty());
-        is_aloud || [from, to].iter().any(|it| witnesses[3..5].contains(it))
-    });
+    witnesses[3..5].iter().for_each(|&witness| exchange.switch_off(witness));
+    exchange.submit(handset(ANN), witnesses[0], submission(&exchange, order(ANN, 0, BEN, 100), ANN));
     exchange.wait_s(300);
     assert_eq!(certificates(&exchange.disks[&witnesses[0]]).unwrap().len(), 1);
 }
 
 #[test]
-fn a_tour_goes_on_when_a_seat_that_cannot_get_the_batch_hands_it_back() {
+fn voting_goes_on_when_a_seat_that_cannot_get_the_batch_passes_the_token_on() {
     let mut exchange = Exchange::new();
     let [first, _, _, deaf, ..] = exchange.witnesses(ANN);
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
-    let submission = submission(&exchange, order(ANN, 0, BEN, 100), ANN);
-    exchange.say(handset(ANN), first, Message::Submit { submission });
-    exchange.lose(move |_, to, message| match message {
-        Message::Tour { step, .. } => !step.takers.is_empty(),
-        _ => to == deaf,
-    });
+    exchange.submit(handset(ANN), first, submission(&exchange, order(ANN, 0, BEN, 100), ANN));
+    exchange.lose(move |_, to, message| to == deaf && !matches!(message, Message::Token { .. }));
     exchange.wait_s(300);
-    assert!(exchange.said.iter().any(|(from, _, it)| *from == deaf && matches!(it, Message::Tour { .. })));
+    assert!(exchange.said.iter().any(|(from, _, it)| *from == deaf && matches!(it, Message::Token { .. })));
     assert_eq!(certificates(&exchange.disks[&first]).unwrap().len(), 1);
+}
+
+#[test]
+fn a_witness_that_swallows_every_token_cannot_stop_a_payment() {
+    for place in 1..7 {
+        let mut exchange = Exchange::new();
+        let thief = exchange.witnesses(ANN)[place];
+        exchange.lose(move |_, to, message| to == thief && matches!(message, Message::Token { .. }));
+        let request = exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), Some(Completed), "seat {place}");
+    }
+}
+
+#[test]
+fn nor_can_the_nearest_witness_by_swallowing_every_batch() {
+    let mut exchange = Exchange::new();
+    let thief = exchange.witnesses(ANN)[0];
+    exchange.lose(move |_, to, _| to == thief);
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 #[test]
@@ -230,14 +208,14 @@ fn a_waking_witness_does_not_even_repeat_the_votes_for_a_chain_that_are_on_its_d
     let is_voted_for = |exchange: &mut Exchange| {
         let submission = Submission::gather(&[chain], Stamp::at(exchange.now), &exchange.charter).unwrap();
         let (heard, batch) = (exchange.said.len(), submission.batch.reference());
-        exchange.say(GUEST, first, Message::Submit { submission });
+        exchange.submit(GUEST, first, submission);
         exchange.wait_s(60);
         exchange.said[heard..].iter().any(|(.., message)| {
-            matches!(message, Message::Tour { step, .. } if step.batch == batch && step.tally.votes.contains_key(&seat))
+            matches!(message, Message::Token { token, .. } if token.batch == batch && token.tally.votes.contains_key(&seat))
         })
     };
     exchange.switch_off(handset(ANN));
-    exchange.lose(|_, _, message| matches!(message, Message::Tour { .. } | Message::Compared { .. }));
+    exchange.lose(|_, _, message| matches!(message, Message::Token { .. } | Message::Compared { .. }));
     assert!(is_voted_for(&mut exchange));
 
     exchange.switch_on(first);

@@ -9,7 +9,7 @@ use harrow_ledger::wallet::Outcome::Completed;
 use harrow_ledger::wallet::{PaidFor, Purchase};
 
 use crate::exchange::*;
-use crate::market::{announce, market};
+use crate::market::market;
 
 fn anns_order(seq: u32) -> Order {
     let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
@@ -69,11 +69,11 @@ fn a_link_opens_only_for_its_payee_beside_its_own_order_and_unaltered() {
 }
 
 #[test]
-fn a_link_with_no_note_takes_seven_bytes_and_its_whole_message_thirteen() {
+fn a_link_with_no_note_takes_seven_bytes_and_its_whole_message_twelve() {
     let (charter, order) = (charter(), anns_order(20));
     let link = SaleLink::make(&order, &memo(u16::MAX, ""), &secret(ANN), &charter).unwrap();
     assert_eq!(link.to_bytes(&charter).len(), 7);
-    assert_eq!(Message::Link { order, link, wants_receipt: false }.to_bytes(&charter).len(), 13);
+    assert_eq!(Message::Link { order, link, wants_receipt: false }.to_bytes(&charter).len(), 12);
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn a_restored_payers_old_certificate_is_not_tied_to_the_new_sale_of_a_blank_till
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.restart_from(handset(ANN), backup);
 
-    let is_new_order = |message: &Message| matches!(message, Message::Submit { submission } if submission.batch.orders[0].seq == 2);
+    let is_new_order = |message: &Message| matches!(message, Message::Submit { submission, .. } if submission.batch.orders[0].seq == 2);
     exchange.lose(move |_, _, message| is_new_order(message));
     buy(&mut exchange, handset(ANN), 3);
     exchange.wait_s(900);
@@ -189,9 +189,9 @@ fn a_payer_cannot_fill_a_tills_disk_with_orders_that_are_never_paid() {
 }
 
 #[test]
-fn at_a_market_a_missing_link_is_said_again_in_earshot_and_goes_by_relays_only_afterwards() {
+fn at_a_market_a_missing_link_is_broadcast_again_and_goes_by_relays_only_afterwards() {
     for lost in [2, usize::MAX] {
-        let (mut exchange, mut links_said) = (market(0.0), 0);
+        let (mut exchange, mut links_said) = (market(), 0);
         exchange.lose(move |_, to, message| {
             to == handset(VENDOR) && is_link(message) && {
                 links_said += 1;
@@ -199,14 +199,11 @@ fn at_a_market_a_missing_link_is_said_again_in_earshot_and_goes_by_relays_only_a
             }
         });
         let request = buy(&mut exchange, handset(ANN), 7);
-        for _ in 0..40 {
-            announce(&mut exchange, VENDOR, 8);
-            exchange.wait_s(30);
-        }
+        exchange.wait_s(180);
         assert_eq!(exchange.outcome(request), Some(Completed));
         assert_eq!(links(&mut exchange).len(), usize::from(lost == 2));
-        assert!(exchange.said.iter().all(|(_, to, it)| !is_link(it) || matches!(to, Address::InEarshot(_))));
-        exchange.market = None;
+        assert!(exchange.said.iter().all(|(_, to, it)| !is_link(it) || matches!(to, Address::Broadcast(_))));
+        exchange.is_market = false;
         exchange.heal();
         exchange.wait_s(4 * 3600);
         assert_eq!(links(&mut exchange), [(0, 7, true)]);

@@ -6,7 +6,6 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward};
 use harrow_charter::{Address, Charter, HandsetId};
 use harrow_ledger::audit::{certificates, open_votes};
-use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 
@@ -54,7 +53,7 @@ fn submission(exchange: &Exchange, order: Order, key: &Secret) -> Submission {
 /// As a cheat would, to every witness in turn.
 fn press(exchange: &mut Exchange, order: Order, key: &Secret) {
     for witness in exchange.witnesses(ANN) {
-        exchange.say(GUEST, witness, Message::Submit { submission: submission(exchange, order, key) });
+        exchange.submit(GUEST, witness, submission(exchange, order, key));
         exchange.wait_s(10);
     }
 }
@@ -302,7 +301,7 @@ fn a_wiped_witness_takes_up_a_curbed_payment_that_three_peers_voted_for() {
         exchange.lose(|from, _, _| from != GUEST);
         for voter in voters {
             let submission = submission(&exchange, pays_ben(0, 800), &secret(ANN));
-            exchange.say(GUEST, witnesses[voter], Message::Submit { submission });
+            exchange.submit(GUEST, witnesses[voter], submission);
         }
         exchange.wait_s(3600);
         amend(&mut exchange, freeze(true), &[]);

@@ -1,35 +1,36 @@
-//! A witness that lacks something asks all in earshot, and one answer does for them all.
+//! A witness that lacks something asks the peer that passed it the token, and only once a vote needs it.
 
-use harrow_charter::Address;
-use harrow_ledger::audit::certificates;
-use harrow_ledger::message::{Message, Want};
-use harrow_ledger::papers::{Reference, Seats};
+use harrow_ledger::message::Message;
+use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::exchange::*;
 
-/// Two witnesses have missed a payment, and one of them asks. Who answers, while `deaf` does not hear the question.
-fn answerers(deaf: Option<Address>) -> Vec<Address> {
+/// One of the first five seats misses some of Ann's first payment. Returns what it is sent for her second.
+fn supplied(is_missed: fn(&Message) -> bool) -> Vec<Message> {
     let mut exchange = Exchange::new();
-    let [.., other, asker] = exchange.witnesses(ANN);
-    exchange.lose(move |_, to, _| to == asker || to == other);
+    let [_, before, asker, ..] = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, message| to == asker && is_missed(message));
     exchange.pay(ANN, BEN, 100);
-    exchange.wait_s(5);
-    let held =
-        |exchange: &Exchange| [asker, other].map(|it| certificates(&exchange.disks[&it]).unwrap().len());
-    assert_eq!(held(&exchange), [0, 0]);
+    exchange.wait_s(15);
 
     exchange.said.clear();
-    exchange.lose(move |_, to, message| Some(to) == deaf && matches!(message, Message::Want { .. }));
-    let (ward, want) = (exchange.charter.member(ANN).ward, Want::Account(ANN, 0, Reference([0; 3])));
-    exchange.say(asker, Address::Nearby, Message::Want { ward, of: Seats::default().others(), want });
-    exchange.wait_s(20);
-    assert_eq!(held(&exchange), [1, 1]);
-    exchange.said.iter().filter(|(.., it)| matches!(it, Message::Show { .. })).map(|it| it.0).collect()
+    exchange.heal();
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(1);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    let questions: Vec<_> = exchange.said.iter().filter(|it| matches!(it.2, Message::Want { .. })).collect();
+    assert!(matches!(questions[..], [&(from, to, _)] if (from, to) == (asker, before)), "{questions:?}");
+    exchange.said.into_iter().filter(|&(_, to, _)| to == asker).map(|(.., message)| message).collect()
 }
 
 #[test]
-fn one_peer_supplies_what_two_have_missed_and_the_next_does_if_that_one_did_not_hear() {
-    let first = answerers(None);
-    let next = answerers(first.first().copied());
-    assert!(first.len() == 1 && next.len() == 1 && first != next, "{first:?}, {next:?}");
+fn a_witness_that_missed_a_whole_payment_is_sent_its_certificate() {
+    let sent = supplied(|message| !matches!(message, Message::Token { .. }));
+    assert!(matches!(sent[..], [Message::Show { .. }]), "{sent:?}");
+}
+
+#[test]
+fn a_witness_that_missed_only_the_votes_is_sent_only_those() {
+    let sent = supplied(|message| matches!(message, Message::Votes { .. }));
+    assert!(matches!(sent[..], [Message::Votes { .. }]), "{sent:?}");
 }

@@ -4,9 +4,9 @@ use alloc::sync::Arc;
 
 use harrow_base::Time;
 use harrow_charter::{Address, Charter};
-use harrow_mesh::{Event, Port};
+use harrow_network::{Event, Port};
 use harrow_steward::Load;
-use harrow_steward::message::Message;
+use harrow_steward::message::{Message, Question};
 
 use super::Relay;
 use crate::chassis::is_due;
@@ -25,7 +25,7 @@ impl Relay {
     /// Says whether the event was the steward's business.
     pub(super) fn hear_of_steward(&mut self, now: Time, event: &Event) -> bool {
         let Some(crier) = &mut self.crier else { return false };
-        let (Event::Arrived { port: Port::Ledger, from, bytes } | Event::Overheard { from, bytes, .. }) =
+        let (Event::Arrived { port: Port::Payments, from, bytes, .. } | Event::Overheard { from, bytes, .. }) =
             event
         else {
             return false;
@@ -35,15 +35,24 @@ impl Relay {
             self.chassis.with_turn(now, |turn| crier.handle_overheard(turn, *from, &message));
             return true;
         }
-        let (spent, queued) = self.chassis.mesh.load(now);
+        if let Message::Question { question: Question::Books { .. }, .. } = message {
+            self.chassis.with_turn(now, |turn| self.witnesses.iter_mut().for_each(|it| it.check_log(turn)));
+        }
+        let (spent, queued) = self.chassis.network.usage(now);
         let load = Load {
             airtime_left_percent: (100.0 * (1.0 - spent)) as u8,
             queued: queued.try_into().unwrap_or(u16::MAX),
             battery_percent: self.battery_percent,
         };
-        let amended = self
-            .chassis
-            .with_turn(now, |turn| crier.handle_message(turn, *from, message, &self.witnesses, load));
+        let amended = self.chassis.with_turn(now, |turn| {
+            crier.handle_message(
+                turn,
+                from.handset().map_or(*from, Address::Handset),
+                message,
+                &self.witnesses,
+                load,
+            )
+        });
         if let Some(charter) = amended {
             self.chassis.adopt(charter);
             self.retire_if_replaced();
@@ -69,7 +78,7 @@ impl Relay {
         self.heed_failures(now, None);
         if let Some(crier) = self.crier.as_mut().filter(|crier| is_due(crier.poll_timeout(), now)) {
             for parcel in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses)) {
-                self.chassis.mesh.cry(now, Port::Ledger, &parcel);
+                self.chassis.network.send(now, Port::Payments, parcel);
             }
         }
     }

@@ -223,6 +223,9 @@ impl<'a> Storm<'a> {
             self.drawer.add(turn - 10.0, Verb::Release { id: id.clone() });
         } else {
             self.rival(number, request, turn, &after);
+            // The payer's own retry would mostly settle the number before the rival has signed.
+            let member = self.drawer.draft.members.iter().find(|row| row.member == *payer);
+            self.pause(member.expect("payments name members").handset.clone(), &after);
         }
     }
 

@@ -8,7 +8,7 @@
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, MemberId, RelayId, SEATS, Urgency, WardId};
+use harrow_charter::{Charter, Class, MemberId, RelayId, SEATS, WardId};
 use harrow_ledger::{Backoff, NetPosition, Turn};
 
 use super::Asker;
@@ -89,7 +89,7 @@ impl Departures {
         let due = self.0.iter_mut().filter(|(_, poll)| poll.due <= now && poll.agreed().is_none());
         for (&(member, since, ward), poll) in due {
             for relay in turn.charter.ward(ward).seats.into_iter().filter(|&relay| poll.should_ask(relay)) {
-                asker.ask(turn, relay, Question::Position { member, since, ward }, Urgency::Text);
+                asker.ask(turn, relay, Question::Position { member, since, ward }, Class::Standard);
             }
             (poll.due, poll.tries) = (after_patience(turn, AGAIN.after(poll.tries)), poll.tries + 1);
         }

@@ -14,7 +14,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Membership, NewRelay};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, QUORUM, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{Address, Charter, Class, HandsetId, MemberId, QUORUM, RelayId, SiteId, WardId};
 use harrow_ledger::Turn;
 
 use self::auditor::Auditor;
@@ -84,10 +84,10 @@ struct Asker {
 
 impl Asker {
     /// Returns the question's serial. Whatever answers a later one is no older.
-    fn ask(&mut self, turn: &mut Turn, relay: RelayId, question: Question, urgency: Urgency) -> u64 {
+    fn ask(&mut self, turn: &mut Turn, relay: RelayId, question: Question, class: Class) -> u64 {
         self.serial = (self.serial + 1).max(turn.now.as_micros() / SERIAL_MICROS);
         let tag = question.tag(&self.secret, &turn.charter.relay(relay).key, self.serial);
-        Message::Question { serial: self.serial, question, tag }.send(turn, Address::Relay(relay), urgency);
+        Message::Question { serial: self.serial, question, tag }.send(turn, Address::Relay(relay), class);
         self.serial
     }
 }
@@ -285,7 +285,7 @@ impl Desk {
         if let Some(next) =
             turn.charter.amendments().get(edition as usize).filter(|_| self.reports.is_overdue(relay))
         {
-            Message::Amendment(next.clone()).send(turn, to, Urgency::Payment);
+            Message::Amendment(next.clone()).send(turn, to, Class::Expedited);
         } else if edition > turn.charter.edition() {
             reader.gossip.hear_edition(turn, to, edition, false);
         }

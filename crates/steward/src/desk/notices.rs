@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, RelayId, SEATS, SiteId, Urgency};
+use harrow_charter::{Address, Class, RelayId, SEATS, SiteId};
 use harrow_ledger::{Backoff, Turn};
 
 use super::{TaskError, own_relay, own_ward};
@@ -81,7 +81,7 @@ impl Notices {
             let stand_in =
                 own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats[*tries as usize % SEATS]);
             let to = stand_in.filter(|_| notice.village.is_none() && *tries % 2 == 1).unwrap_or(relay);
-            Message::Notice(notice.clone()).send(turn, Address::Relay(to), Urgency::Text);
+            Message::Notice(notice.clone()).send(turn, Address::Relay(to), Class::Standard);
             (*due, *tries) = (after_patience(turn, AGAIN.after(*tries)), *tries + 1);
         }
     }

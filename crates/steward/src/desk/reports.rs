@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change};
-use harrow_charter::{Charter, QUORUM, RelayId, Urgency};
+use harrow_charter::{Charter, Class, QUORUM, RelayId};
 use harrow_ledger::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +129,7 @@ impl Reports {
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
         let now = turn.now;
         for (relay, round) in (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, round)| round.due <= now) {
-            let serial = asker.ask(turn, relay, Question::Report, Urgency::Text);
+            let serial = asker.ask(turn, relay, Question::Report, Class::Standard);
             round.since.get_or_insert(serial);
             (round.due, round.tries) = (after_patience(turn, AGAIN.after(round.tries)), round.tries + 1);
         }

@@ -3,7 +3,7 @@
 //! Each wait grows with the ward, so that the load on the witnesses is bounded however many handsets start at once.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency, WardId};
+use harrow_charter::{Address, Class, SEATS, WardId};
 use rand::Rng;
 
 use super::{FENCE_DELAY, Purse};
@@ -22,7 +22,7 @@ const FUNDS_WAIT: Duration = Duration::from_secs(30);
 /// The least time that a witness is given to answer.
 const ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// Nothing unprompted is asked for once the relays in earshot have spent this share of their airtime.
-const IDLE_SCARCITY_MAX: f32 = 0.5;
+const IDLE_LOAD_MAX: f32 = 0.5;
 /// But some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
 const PUT_OFFS_MAX: u32 = 30;
 
@@ -38,7 +38,7 @@ pub(super) struct Check {
 }
 
 fn is_idle(turn: &Turn) -> bool {
-    !turn.carrier.is_in_crowd() && turn.carrier.scarcity() < IDLE_SCARCITY_MAX
+    !turn.carrier.hears_market() && turn.carrier.load() < IDLE_LOAD_MAX
 }
 
 fn spread(turn: &Turn, ward: WardId, each: Duration) -> Duration {
@@ -101,11 +101,7 @@ impl Purse {
         } else {
             let question = Message::AskSummary { member: self.member, nonce: check.nonce };
             for seat in check.freshness.next_to_ask() {
-                turn.send(
-                    Address::Relay(turn.charter.ward(self.ward).seats[seat]),
-                    Urgency::Errand,
-                    &question,
-                );
+                turn.send(Address::Relay(turn.charter.ward(self.ward).seats[seat]), Class::Bulk, &question);
             }
             check.ask_at = turn.after_about(ANSWER_WAIT + spread / 2);
         }

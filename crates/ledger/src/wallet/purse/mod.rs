@@ -24,23 +24,22 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Amount, MemberId, Urgency, WardId};
+use harrow_charter::{Address, Amount, Class, MemberId, WardId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::checking::Check;
-use super::admission::Hold;
-use super::attempt::{Attempt, ask_nearby};
-use super::bustle::Bustle;
-use super::clerk::Handover;
+use super::aggregator::Handover;
+use super::attempt::Attempt;
 use super::client::{Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
+use super::pacing::Pacing;
 use super::payments::{Keyed, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, Statement};
+use crate::papers::{Certificate, Order, Record, SignedOrder, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
@@ -50,8 +49,6 @@ const ACCOUNTS: Table<MemberId, Account> = Table::new(0x21);
 const LINE_MAX: usize = 8192;
 /// A fence waits this long in case a payment comes, which does as well.
 const FENCE_DELAY: Duration = Duration::from_secs(90);
-/// A device that has just started earns its first frame in about this long, and meanwhile hears whether it is at a market.
-const FIRST_LISTEN: Duration = Duration::from_secs(35);
 /// A nudge is not authenticated, so it is heeded only this often.
 const NUDGE_GAP: Duration = Duration::from_secs(240);
 
@@ -89,10 +86,12 @@ pub struct Purse {
     pub(super) account: Account,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
-    /// What is ready for the handset's clerk to take.
+    /// What is ready for the handset's aggregator to take.
     pub(super) handover: Option<Handover>,
     telling: telling::Telling,
     pub(super) deliveries: Deliveries,
+    /// Receipts that came before the certificate did.
+    early_receipts: Vec<Nonce>,
     pub till: Till,
     pub(super) evidence: Evidence,
     /// A blank device asks its ward where to resume, rather than walk from the first number.
@@ -109,10 +108,6 @@ pub struct Purse {
     nudged_at: Option<Time>,
     /// The account made payments before this that the device has no record of.
     forgotten_before: Time,
-    /// It orders nothing before this.
-    pub(super) listens_until: Time,
-    /// The next payment waits for the market to have room for it.
-    pub(super) hold: Option<Hold>,
 }
 
 impl Purse {
@@ -148,6 +143,7 @@ impl Purse {
             payments,
             attempt: None,
             handover: None,
+            early_receipts: Vec::new(),
             deliveries: Deliveries::load(turn, member, &secret, disk)?,
             till,
             evidence: Evidence::default(),
@@ -160,8 +156,6 @@ impl Purse {
             nudged_at: None,
             forgotten_before: refunds::load_forgotten_before(member, disk)?,
             telling: telling::Telling::default(),
-            listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
-            hold: None,
         })
     }
 
@@ -209,29 +203,26 @@ impl Purse {
     }
 
     /// Does whatever is due.
-    pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        self.review_hold(turn, bustle);
+    pub fn advance(&mut self, turn: &mut Turn, pacing: &Pacing) {
         self.tend_check(turn);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
             }
-        } else if self.account.signed.is_none() && self.hold.is_none() {
+        } else if self.account.signed.is_none() {
             self.sign_next(turn);
         }
         self.release_if_curbed(turn);
-        if self.hold.is_none() {
-            self.tend_attempt(turn, bustle);
-        }
-        self.telling.handle_timeout(turn, self.account.next, bustle.is_thronged(turn));
-        self.deliveries.handle_timeout(turn, bustle);
+        self.tend_attempt(turn, pacing);
+        self.telling.handle_timeout(turn, self.account.next);
+        self.deliveries.handle_timeout(turn);
         self.till.handle_timeout(turn, &self.secret);
     }
 
     pub fn due(&self) -> Option<Time> {
         let is_free =
             !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
-        let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
+        let attempt = self.attempt.as_ref().map(Attempt::due).filter(|&due| due < Time::NEVER);
         earliest([
             self.fence_at.filter(|_| is_free),
             self.check.as_ref().map(Check::due),
@@ -240,6 +231,11 @@ impl Purse {
             self.deliveries.due(),
             self.till.due(),
         ])
+    }
+
+    /// Whether a certificate or a receipt may be broadcast for it at any moment.
+    pub(super) fn awaits_broadcast(&self) -> bool {
+        self.attempt.as_ref().is_some_and(Attempt::awaits_broadcast) || self.deliveries.awaits_broadcast()
     }
 
     /// Takings go to the member's own handset, so a guest's balance never is.
@@ -258,6 +254,9 @@ impl Purse {
 
     /// Says whether the message was for this member.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        if let (Message::Link { order, wants_receipt, .. }, Address::Broadcast(_)) = (message, from) {
+            self.deliveries.overhear_link(order, *wants_receipt);
+        }
         match message {
             Message::Receipt { tag } => self.hear_receipt(turn, *tag),
             Message::Receipts { paid } if paid.iter().any(|it| it.payer == self.member) => {
@@ -270,10 +269,15 @@ impl Purse {
                 self.till.hear_link(turn, &self.secret, order, link);
                 if *wants_receipt {
                     self.till.hear_want_receipt(turn, from, order.payer, order.seq);
-                } else {
-                    self.till.acknowledge_link(turn, from, order);
                 }
             }
+            Message::WantReceipt { payer, seq, payee } if *payee == self.member && !self.is_guest => {
+                self.till.hear_want_receipt(turn, from, *payer, *seq);
+            }
+            Message::Missed { payer, seq } if *payer == self.member => {
+                self.deliveries.hear_missed(turn, from, *payer, *seq)
+            }
+            Message::Missed { payer, seq } => return self.till.hear_missed(turn, from, *payer, *seq),
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
             Message::Summary { member, nonce, summary } if *member == self.member => {
@@ -288,7 +292,7 @@ impl Purse {
         true
     }
 
-    fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) {
+    pub(super) fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) {
         let is_for = |order: &Order| {
             order.payment().is_some_and(|(payee, _)| {
                 ReceiptTags::of(order, &self.secret, payee, turn.charter).contains(tag)
@@ -298,7 +302,12 @@ impl Purse {
             Some(Some(request)) => self.payments.move_to(turn, request, Stage::Done(Outcome::Completed)),
             Some(None) => {}
             // The payee has heard the certificate, and this handset has missed it.
-            None => self.account.signed.filter(is_for).iter().for_each(|order| ask_nearby(turn, order)),
+            None if self.account.signed.iter().chain(&self.account.ahead).any(is_for) => {
+                self.early_receipts.truncate(SignedOrder::AHEAD_MAX);
+                self.early_receipts.insert(0, tag);
+                self.attempt.iter_mut().for_each(|attempt| attempt.expect_announcement(turn));
+            }
+            None => {}
         }
     }
 
@@ -339,13 +348,8 @@ impl Purse {
 
     pub(super) fn show_last(&self, turn: &mut Turn, to: Address) {
         if let Some(certificate) = self.account.last.clone() {
-            turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate) });
+            turn.send(to, Class::Expedited, &Message::Show { record: Record::Certificate(certificate) });
         }
-    }
-
-    /// Whether the device is most likely still behind, and only signs to be told the next certificate.
-    pub(super) fn is_walking(&self) -> bool {
-        self.account.last_was_foreign
     }
 
     pub(super) fn save(&self, turn: &mut Turn) {
@@ -360,7 +364,6 @@ impl Purse {
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
-                Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),
                 Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {
                     (None, Some(Waiting::Unlocking))
                 }

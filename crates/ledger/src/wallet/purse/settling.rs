@@ -6,19 +6,13 @@ use super::{Account, FENCE_DELAY, Purse};
 use crate::papers::{Certificate, Deed, Order, Reason};
 use crate::turn::Turn;
 use crate::wallet::Heard;
-use crate::wallet::bustle::Bustle;
+use crate::wallet::attempt::Attempt;
 use crate::wallet::client::Outcome;
 use crate::wallet::payments::{Keyed, Stage};
 
 impl Purse {
     /// Says whether the certificate concerned this member.
-    pub(in crate::wallet) fn hear_certificate(
-        &mut self,
-        turn: &mut Turn,
-        heard: &Heard,
-        bustle: &Bustle,
-    ) -> bool {
-        let is_paid = self.till.hear_certificate(turn, heard, bustle);
+    pub(in crate::wallet) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard) -> bool {
         let (certificate, mut is_payer) = (heard.certificate, false);
         while let Some((place, order)) =
             certificate.order_of(self.member, self.account.next).filter(|_| !self.is_blank)
@@ -30,9 +24,12 @@ impl Purse {
             } else if !heard.is_genuine(turn) {
                 break;
             }
-            self.settle(turn, *order, certificate, bustle);
+            self.settle(turn, *order, certificate, heard.is_announced);
         }
-        is_paid || is_payer
+        for tag in if is_payer { core::mem::take(&mut self.early_receipts) } else { [].into() } {
+            self.hear_receipt(turn, tag);
+        }
+        is_payer
     }
 
     /// The request that a certified order stands for, if it is one that this device knows.
@@ -54,7 +51,7 @@ impl Purse {
         }
     }
 
-    fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, bustle: &Bustle) {
+    fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, was_announced: bool) {
         let known =
             self.request_for(&order).map(|(request, keyed)| (request, keyed.place >= self.first_fresh));
         self.note_heeded(turn, &order);
@@ -74,7 +71,7 @@ impl Purse {
         if order.payment().is_some() && (request.is_some() || !self.is_guest) {
             let known =
                 request.and_then(|request| Some((request, self.payments.get(request)?.purchase.memo())));
-            self.deliveries.add(turn, &self.secret, order, certificate.clone(), known, bustle);
+            self.deliveries.add(turn, &self.secret, order, certificate.clone(), known, was_announced);
         }
         if order.payment().is_some() && request.is_none() && !order.is_from_guest() {
             self.note_forgotten_payment(turn);
@@ -98,7 +95,16 @@ impl Purse {
         let must_read_first = last_was_foreign || self.account.must_read_first && !is_fresh;
         self.account =
             Account { next, spent, last_was_foreign, must_read_first, last, signed, ahead, round: 0 };
-        self.attempt = None;
+        self.attempt = signed.map(|_| Attempt::following(turn.now, self.attempt.take()));
+        turn.cancel(crate::message::Subject::Number(self.member).key());
+        turn.cancel(
+            crate::message::Subject::Missed(
+                self.member,
+                order.seq,
+                harrow_charter::Address::Broadcast(harrow_charter::Channel::Trade),
+            )
+            .key(),
+        );
         self.evidence.trust();
         self.save(turn);
     }

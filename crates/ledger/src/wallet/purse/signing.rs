@@ -7,13 +7,15 @@ use super::Purse;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::attempt::Attempt;
 use crate::wallet::client::{Notice, Purchase};
 use crate::wallet::payments::Keyed;
 
 /// Behind a payment that is stuck, the next is often the same one again. For this long it is left unsigned, and so can
 /// surely be released.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
+
+/// A link that has not left by then is left to the delivery.
+const LINK_DEADLINE: Duration = Duration::from_secs(30);
 
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn) {
@@ -52,7 +54,7 @@ impl Purse {
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
     pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
         let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
-        let is_stuck = self.attempt.as_ref().is_some_and(Attempt::is_repeated);
+        let is_stuck = self.attempt.as_ref().is_some_and(|attempt| attempt.is_stuck(turn.now));
         let may_be_regretted =
             |keyed: &Keyed, now: Time| is_stuck && now.since(keyed.keyed_at) < SECOND_THOUGHTS;
         while self.account.ahead.len() < SignedOrder::AHEAD_MAX {

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, Urgency};
+use harrow_charter::{Address, Channel, Class};
 
 use crate::message::Message;
 use crate::papers::{Order, SaleLink};
@@ -35,9 +35,9 @@ impl Telling {
     }
 
     /// `next` is the first number that is not settled. A crowded market has no channel to spare for repeats.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, next: Seq, is_thronged: bool) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, next: Seq) {
         let now = turn.now;
-        self.0.retain(|it| it.order.seq >= next && it.sendings < SENDINGS && !is_thronged);
+        self.0.retain(|it| it.order.seq >= next && it.sendings < SENDINGS && !turn.carrier.is_at_market());
         self.0.iter_mut().filter(|it| it.due <= now).for_each(|it| it.send(turn));
     }
 }
@@ -46,7 +46,11 @@ impl Pending {
     fn send(&mut self, turn: &mut Turn) {
         if let Some((payee, _)) = self.order.payment() {
             let message = Message::Link { order: self.order, link: self.link.clone(), wants_receipt: false };
-            turn.send(Address::InEarshot(turn.charter.member(payee).handset), Urgency::Payment, &message);
+            let (to, class) = match turn.carrier.is_at_market() {
+                true => (Address::Broadcast(Channel::Trade), Class::Bulk),
+                false => (Address::Handset(turn.charter.member(payee).handset), Class::Standard),
+            };
+            turn.send(to, class, &message).deadline = Some(AGAIN.after(self.sendings));
         }
         (self.due, self.sendings) = (turn.now + AGAIN.after(self.sendings), self.sendings + 1);
     }

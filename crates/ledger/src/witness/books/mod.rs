@@ -167,6 +167,11 @@ impl Books {
         self.settled.get(&(payer, seq)).map(|(order, _)| order)
     }
 
+    /// Whether the order's number is behind the account's next, and the books are not yet closed on it.
+    pub fn can_show_settled(&self, order: &Order) -> bool {
+        (self.open_from(order.payer)..self.account(order.payer).next).contains(&order.seq)
+    }
+
     /// Those that the books have not been closed on, by payer and number.
     pub fn settled_orders(&self) -> impl Iterator<Item = &Order> {
         self.settled.values().map(|(order, _)| order)

@@ -5,7 +5,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::Urgency;
+use harrow_charter::Class;
 
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{BRISK_RECORDS, FETCH_MAX, sketch};
@@ -42,7 +42,7 @@ impl Witness {
         let Holding { salt, from, until, ref sketch } = question.holding;
         let gist = (question.is_waking, salt, from, until, sketch.len());
         let answered = &mut self.catch_up.answered[peer];
-        if answered.is_some_and(|(it, at)| it == gist && turn.now.since(at) < turn.allow_for_queues(ECHO)) {
+        if answered.is_some_and(|(it, at)| it == gist && turn.now.since(at) < ECHO) {
             return;
         }
         *answered = Some((gist, turn.now));
@@ -51,8 +51,8 @@ impl Witness {
         }
         let lacks = if self.is_lying() { Some(Lacks::default()) } else { self.lacks(question) };
         let tag = self.answer_tag(turn, peer, self.seat, question, &lacks);
-        let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
-        turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });
+        let class = if question.is_waking { Class::Expedited } else { Class::Standard };
+        turn.send(self.address_of(peer), class, &Message::Compared { ward: self.ward, lacks, tag });
     }
 
     fn lacks(&self, question: &Question) -> Option<Lacks> {
@@ -116,15 +116,15 @@ impl Witness {
         let supplied = &mut self.catch_up.supplied[peer];
         *supplied = supplied.saturating_add(records.len());
         let is_brisk = is_waking && (records.is_empty() || *supplied <= BRISK_RECORDS);
-        let urgency = if is_brisk { Urgency::Payment } else { Urgency::Text };
-        messages.iter().for_each(|message| turn.send(self.address_of(peer), urgency, message));
+        let class = if is_brisk { Class::Expedited } else { Class::Standard };
+        messages.iter().for_each(|message| _ = turn.send(self.address_of(peer), class, message));
     }
 
     /// The paper behind a lock, or the certificate that has ended it since it was listed.
     fn show_paper(&self, name: Reference, ended: &BTreeMap<Reference, RecordKey>) -> Option<Message> {
         match self.locks.papers().values().find(|paper| paper.names().contains(&name)).cloned() {
             Some(Paper::Opening(opening)) => Some(Message::Open { opening }),
-            Some(Paper::Submission(submission)) => Some(Message::Submit { submission }),
+            Some(Paper::Submission(submission)) => Some(Message::Submit { submission, retry_lap: None }),
             None => Some(Message::Show { record: self.books.record(ended.get(&name)?)?.clone() }),
         }
     }

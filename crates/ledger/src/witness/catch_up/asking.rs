@@ -4,14 +4,14 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, QUORUM, Urgency};
+use harrow_charter::{Address, Class, QUORUM};
 use rand::Rng;
 
 use super::comparison::Comparison;
 use super::{BRISK_RECORDS, FETCH_MAX, sketch};
 use crate::message::{Lacks, Message, Nonce, Question};
 use crate::papers::{RecordKey, Seat, Seats};
-use crate::turn::{Backoff, Turn};
+use crate::turn::Turn;
 use crate::witness::Witness;
 
 const PEERS_NEEDED: usize = QUORUM - 1;
@@ -19,9 +19,6 @@ const PEERS_NEEDED: usize = QUORUM - 1;
 const QUESTIONS_KEPT: usize = 16;
 /// Where locks differ by more, a peer lists all of its own.
 const LOCKS_SKETCH_LENGTH: usize = 10;
-const BRISK_WAIT: Backoff = Backoff::secs(30, 240);
-const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
-const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
 /// From the answer of the furthest peer to giving up on those that were to overhear the question.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
 /// A peer that keeps answering and gives nothing is passed over for another.
@@ -56,7 +53,7 @@ impl Witness {
         let (salt, is_waking) = (Nonce(turn.dice.random()), !self.is_awake());
         let mut peers: Vec<_> = self.peers().collect();
         if !is_waking {
-            peers.retain(|&peer| turn.carrier.price_of(self.seats[peer]).is_some());
+            peers.retain(|&peer| !turn.carrier.seems_down(self.seats[peer]));
             peers = peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
         }
         self.catch_up.comparisons =
@@ -70,7 +67,7 @@ impl Witness {
         if peers.is_empty() {
             if !self.is_awake() {
                 self.take_peers_locks(turn);
-                turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Awake { ward: self.ward });
+                turn.send(Address::Seats(self.ward), Class::Expedited, &Message::Awake { ward: self.ward });
             }
             return self.catch_up.end(turn);
         }
@@ -107,7 +104,7 @@ impl Witness {
             needed = left.count();
         }
         let mut peers = Vec::new();
-        while let Some(peer) = self.cheapest_peer(turn, left.others()) {
+        while let Some(peer) = self.nearest_peer(turn, left.others()) {
             peers.push(peer);
             left = left.without(peer);
         }
@@ -119,7 +116,7 @@ impl Witness {
         peers
     }
 
-    /// The question goes to the furthest, and the others overhear it on its way.
+    /// The question goes to the furthest, with a multicast copy for the others.
     fn ask(&mut self, turn: &mut Turn, furthest: Seat, of: Seats) {
         let (address, state) = (self.address_of(furthest), &mut self.catch_up);
         let Some(holding) = state.comparisons[&furthest].next_question(&self.books) else { return };
@@ -129,16 +126,13 @@ impl Witness {
         let question = Question { is_waking: state.is_waking, of, holding, locks: locks.unwrap_or_default() };
         state.asked.push_front((question.clone(), furthest));
         state.asked.truncate(QUESTIONS_KEPT);
-        let urgency = if state.is_waking { Urgency::Payment } else { Urgency::Text };
-        let until = wait_until(turn, urgency, state.comparisons[&furthest].silences);
+        let class = if state.is_waking { Class::Expedited } else { Class::Bulk };
+        let until = wait_until(turn, address, class, state.comparisons[&furthest].silences);
         for (_, comparison) in state.comparisons.iter_mut().filter(|(peer, _)| of.contains(**peer)) {
             comparison.awaited_until = Some(until);
         }
-        turn.send(
-            address,
-            urgency,
-            &Message::Compare { ward: self.ward, closed: self.books.closed_until(), question },
-        );
+        let message = Message::Compare { ward: self.ward, closed: self.books.closed_until(), question };
+        turn.send(address, class, &message).copy_to = (of.count() > 1).then_some(self.ward);
     }
 
     fn fetch(&mut self, turn: &mut Turn, peer: Seat) {
@@ -150,17 +144,11 @@ impl Witness {
             comparison.papers.iter().take(FETCH_MAX).filter(|_| records.is_empty()).copied().collect();
         state.fetched += records.len();
         let is_brisk = state.is_waking && (records.is_empty() || state.fetched <= BRISK_RECORDS);
-        let urgency = if is_brisk { Urgency::Payment } else { Urgency::Text };
-        // The mesh carries only one of each, so to ask for it again costs little.
-        let again = turn.allow_for_queues(BRISK_WAIT.after(comparison.silences));
-        comparison.awaited_until = Some(if is_brisk {
-            turn.after_about(again)
-        } else {
-            wait_until(turn, urgency, comparison.silences)
-        });
+        let class = if is_brisk { Class::Expedited } else { Class::Standard };
+        comparison.awaited_until = Some(wait_until(turn, address, class, comparison.silences));
         state.fetching = Some((peer, [&records[..], &papers].concat()));
         let (is_waking, salt) = (state.is_waking, comparison.salt);
-        turn.send(address, urgency, &Message::Fetch { ward: self.ward, is_waking, salt, records, papers });
+        turn.send(address, class, &Message::Fetch { ward: self.ward, is_waking, salt, records, papers });
     }
 
     pub(in crate::witness) fn hear_compared(
@@ -189,7 +177,7 @@ impl Witness {
         }
         (comparison.awaited_until, comparison.fruitless) = (None, comparison.fruitless + 1);
         comparison.silences += u32::from(comparison.fruitless > FRUITLESS_MAX);
-        if peer == furthest && !is_slow(turn) {
+        if peer == furthest {
             question.of.iter().for_each(|other| state.hurry(other, turn.now + STRAGGLER_WAIT));
         }
         self.take_stock(turn, Seats::default().with(peer));
@@ -226,7 +214,7 @@ impl Witness {
             && !state.is_waking(turn.now, peer)
             && state.comparisons.get(&peer).is_some_and(|it| it.silences > 0)
         {
-            state.hurry(peer, turn.now + turn.allow_for_queues(BRISK_WAIT.first));
+            state.hurry(peer, turn.now + STRAGGLER_WAIT * 3);
         }
         state.note_waking(turn, peer, is_waking);
     }
@@ -238,15 +226,7 @@ impl Witness {
     }
 }
 
-fn is_slow(turn: &Turn) -> bool {
-    turn.is_queueing() || turn.is_dry()
-}
-
-fn wait_until(turn: &mut Turn, urgency: Urgency, silences: u32) -> Time {
-    let wait = match urgency {
-        Urgency::Payment if is_slow(turn) => QUEUED_WAIT.after(silences),
-        Urgency::Payment => BRISK_WAIT.after(silences),
-        _ => turn.allow_for_queues(PATIENT_WAIT.after(silences)),
-    };
-    turn.after_about(wait)
+/// A peer that has only just started has to earn its airtime first, and so may this witness.
+fn wait_until(turn: &mut Turn, peer: Address, class: Class, silences: u32) -> Time {
+    turn.overdue_at(peer, class, (silences + 1).min(4)) + turn.carrier.airtime_debt() / 30
 }

@@ -94,15 +94,14 @@ impl CatchUp {
     /// Brings the next routine comparison forward.
     pub fn suspect_gap(&mut self, turn: &Turn) {
         if self.comparisons.is_empty() {
-            self.next_at = self.next_at.min(
-                turn.now.max(self.last_began + turn.allow_for_queues(SUSPICION_GAP.after(self.in_vain))),
-            );
+            self.next_at =
+                self.next_at.min(turn.now.max(self.last_began + SUSPICION_GAP.after(self.in_vain)));
         }
     }
 
     pub fn note_waking(&mut self, turn: &Turn, peer: Seat, is_waking: bool) {
         if is_waking {
-            self.peers_waking_until[peer] = turn.now + turn.allow_for_queues(WAKING_MEMORY);
+            self.peers_waking_until[peer] = turn.now + WAKING_MEMORY;
         } else {
             (self.peers_waking_until[peer], self.supplied[peer]) = (Time::ZERO, 0);
         }

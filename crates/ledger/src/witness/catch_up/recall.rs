@@ -43,7 +43,9 @@ impl Witness {
             return Seats::default();
         }
         let room = PAPERS_MAX.saturating_sub(state.papers.len());
-        for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)).take(room) {
+        for submission in
+            owed.into_iter().filter_map(|name| Some(&self.batches.get(name)?.submission)).take(room)
+        {
             state.papers.insert(submission.batch.reference(), Paper::Submission(submission.clone()));
         }
         let mut known: BTreeSet<_> = self.ended_locks().into_keys().collect();

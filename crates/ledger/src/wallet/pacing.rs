@@ -1,0 +1,65 @@
+//! The batch interval: the one controller of how much payments ask of the relays.
+//!
+//! A batch costs the relays about the same whatever its size. So congestion sets a *patience*, which is how long a
+//! lone order waits for company, and a batch leaves when the root of the sum of its orders' squared waits reaches
+//! that. The more orders there are, the sooner that is, and the less each costs. A quiet day, a rush, a storm and a
+//! narrow band are points on this one curve.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, Congestion, WardId};
+
+use crate::params::{
+    CONGESTION_GAIN, CONGESTION_MEMORY, MARKET_PATIENCE_MIN, PATIENCE_AT_HALF, PATIENCE_MAX, PATIENCE_POWER,
+};
+use crate::turn::Turn;
+
+/// The congestion that each ward's latest replies were marked with, as a moving average.
+#[derive(Default)]
+pub struct Pacing(BTreeMap<WardId, (f32, Time)>);
+
+impl Pacing {
+    pub fn note_reply(&mut self, now: Time, ward: WardId, mark: Congestion) {
+        let (level, at) = self.0.entry(ward).or_insert((mark.share(), now));
+        let kept = (1.0 - CONGESTION_GAIN) * freshness(now, *at);
+        (*level, *at) = (*level * kept + mark.share() * (1.0 - kept), now);
+    }
+
+    /// The average, for telling others.
+    pub fn congestion(&self, now: Time, ward: WardId) -> Option<Congestion> {
+        self.0.get(&ward).map(|&(level, at)| Congestion::from_share(level * freshness(now, at)))
+    }
+
+    /// Another aggregator's average, which has taken in all the replies that this handset missed.
+    pub fn adopt(&mut self, now: Time, ward: WardId, congestion: Congestion) {
+        self.0.insert(ward, (congestion.share(), now));
+    }
+
+    pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
+        // As the replies' marks grow old, what the relays nearby say of themselves takes over.
+        let (marked, fresh) =
+            self.0.get(&ward).map_or((0.0, 0.0), |&(level, at)| (level, freshness(turn.now, at)));
+        let reported = turn.carrier.path(Address::Ward(ward)).congestion.share();
+        let congestion = marked * fresh + reported * (1.0 - fresh);
+        let patience =
+            PATIENCE_AT_HALF.mul_f32(libm::powf(2.0 * congestion, PATIENCE_POWER)).min(PATIENCE_MAX);
+        if turn.carrier.is_at_market() { patience.max(MARKET_PATIENCE_MIN) } else { patience }
+    }
+}
+
+fn freshness(now: Time, at: Time) -> f32 {
+    libm::expf(-now.since(at).div_duration_f32(CONGESTION_MEMORY))
+}
+
+/// When a batch whose orders came at these times leaves, if no more come.
+pub fn departure(now: Time, arrivals: impl Iterator<Item = Time>, patience: Duration) -> Time {
+    let waits = arrivals.map(|at| now.since(at).as_secs_f32());
+    let (count, sum, squares) =
+        waits.fold((0.0, 0.0, 0.0), |(n, sum, squares), it| (n + 1.0, sum + it, squares + it * it));
+    let left = patience.as_secs_f32() * patience.as_secs_f32() - squares;
+    if left <= 0.0 || count == 0.0 {
+        return now;
+    }
+    now + Duration::from_secs_f32(((libm::sqrtf(sum * sum + count * left) - sum) / count).max(0.0))
+}

@@ -1,9 +1,0 @@
-mod by_hand;
-mod duty;
-mod echo;
-mod faults;
-mod market;
-mod market_day;
-mod stories;
-mod valley;
-mod wire;
