@@ -89,7 +89,7 @@ impl Purse {
     pub(super) fn tend_check(&mut self, turn: &mut Turn) {
         let Some(check) = self.check.as_mut().filter(|check| check.due() <= turn.now) else { return };
         let spread = spread(turn, self.ward, ASK_SPREAD);
-        let is_in_crowd = turn.carrier.is_in_crowd();
+        let is_in_crowd = turn.carrier.is_at_market();
         if !is_idle(turn) && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
             check.put_offs += u32::from(!is_in_crowd);
             check.ask_at = within(turn, spread);
