@@ -30,3 +30,5 @@ pub enum Start {
     /// Any other start. The disk may be current, old or empty, and the node cannot tell which.
     Restart,
 }
+#[rustfmt::skip] pub mod probe; // PROBE
+pub use probe::{count, knob}; // PROBE

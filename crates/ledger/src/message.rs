@@ -36,6 +36,7 @@ macro_rules! messages {
             /// The number of each kind.
             pub const NUMBERS: &[u64] = &[$($number),*];
 
+            pub fn name(&self) -> &'static str { match self { $(Self::$name { .. } => stringify!($name),)* } } // PROBE
             pub fn purpose(&self) -> Purpose {
                 match self {
                     // An order is waiting for it.

@@ -17,6 +17,7 @@ mod fragments;
 mod link;
 mod next_hop;
 mod params;
+#[rustfmt::skip] mod probe; // PROBE
 mod queue;
 mod receive;
 mod retry;

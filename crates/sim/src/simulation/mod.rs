@@ -61,6 +61,7 @@ enum Source {
 
 impl<'a, W: Watcher> Simulation<'a, W> {
     pub fn new(scenario: &'a Scenario, mischief: Mischief, watcher: W) -> Self {
+        harrow_base::probe::start(); // PROBE
         let mut dice = Dice::seed_from_u64(scenario.seed);
         let mut medium = Medium::new(&scenario.terrain, scenario.charter.band, scenario.seed);
         for id in scenario.node_ids() {
@@ -114,6 +115,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         let until = (self.now + STRIDE).min(self.scenario.end);
         while let Some((due, source)) = self.next_due().filter(|&(due, _)| due <= until) {
             self.now = due;
+            harrow_base::probe::NOW.store(due.as_micros(), Relaxed); // PROBE
             self.meters_now.store(due.as_micros(), Relaxed);
             match source {
                 Source::Medium => self.poll_medium(),
@@ -124,6 +126,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             }
         }
         self.now = until;
+        harrow_base::probe::stride(until.as_secs()); // PROBE
         until < self.scenario.end && !self.is_over()
     }
 
@@ -141,6 +144,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
 
     /// Ends a record with an audit and a look at every handset's balances.
     fn close(&mut self, mut record: Record) -> Run {
+        harrow_base::probe::finish(); // PROBE
         record.history.push((self.now, self.audit()));
         let scenario = self.scenario;
         for (member, _) in scenario.charter.directory() {
