@@ -53,6 +53,7 @@ use crate::route::paths::{Request, Router};
 use crate::route::view::View;
 use crate::transmit::Radio;
 use crate::upkeep::Upkeep;
+pub use crate::wire::Opened;
 use crate::wire::{Ack, End, Load, Packet};
 
 /// Whose parcel it is.

@@ -12,7 +12,7 @@ use crate::link::{channels, election};
 use crate::params::{CANDIDATE_SLOT, FORWARDING_PACE_MAX, HOLD_MAX, REST_MAX};
 use crate::queue::{Held, PACKETS_MAX, Way};
 use crate::route::repeaters::COPIES;
-use crate::wire::{Ack, AckId, End, Entry, Frame, Packet, Speaker};
+use crate::wire::{Ack, AckId, End, Entry, Opened, Packet, Speaker};
 use crate::{Event, Network, Port, Role};
 
 /// The last candidate repeats an earlier one's ack if the sender would hear it less often than this.
@@ -65,11 +65,20 @@ pub enum CrowdDuty {
 impl Network {
     /// `false` means that there is nothing new to poll for.
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        let Ok(frame) = Frame::open(heard.bytes, &self.atlas) else { return false };
+        let atlas = self.atlas.clone();
+        self.handle_opened(now, heard, &Opened::new(heard.bytes, &atlas))
+    }
+
+    /// The same, where the bytes that were heard have been opened already.
+    pub fn handle_opened(&mut self, now: Time, heard: Heard, opened: &Opened) -> bool {
+        if !core::ptr::eq(opened.atlas, &*self.atlas) {
+            return self.handle_frame(now, heard);
+        }
+        let Some(frame) = &opened.frame else { return false };
         if self.is_relay() && frame.site == self.site {
             return false;
         }
-        let mut is_stirred = self.learn_from(now, &frame, &heard) || self.election.is_running();
+        let mut is_stirred = self.learn_from(now, frame, &heard) || self.election.is_running();
         if self.election.is_running() {
             self.election
                 .note_frame(now, now - self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len()));
@@ -83,8 +92,8 @@ impl Network {
         for &ack in &frame.acks {
             is_stirred |= self.hear_ack(now, frame.site, ack);
         }
-        for entry in frame.entries {
-            is_stirred |= self.hear_entry(now, from, entry, heard.tuning);
+        for (entry, &id) in frame.entries.iter().zip(&opened.ids) {
+            is_stirred |= self.hear_entry(now, from, entry, id, heard.tuning);
         }
         is_stirred
     }
@@ -92,9 +101,8 @@ impl Network {
     fn hear_ack(&mut self, now: Time, speaker: SiteId, ack: Ack) -> bool {
         // An ack's name is short, and other packets share it by chance. So it counts only while one may be on its way,
         // and only from a node that was asked. A handset may be wrong about its spot, so any crowd stands for another.
-        let (atlas, own) = (self.atlas.clone(), self.site);
-        let is_speaker =
-            |&site: &SiteId| site == speaker || !atlas.is_relay(site) && !atlas.is_relay(speaker);
+        let (relays, own) = (self.atlas.charter().relays.len(), self.site);
+        let is_speaker = |&site: &SiteId| site == speaker || site.min(speaker).index() >= relays;
         let is_released = self.release(now, speaker, |held, is_goal| {
             let is_candidate =
                 held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
@@ -160,22 +168,22 @@ impl Network {
         true
     }
 
-    fn hear_entry(&mut self, now: Time, from: Sender, entry: Entry, tuning: Tuning) -> bool {
+    fn hear_entry(&mut self, now: Time, from: Sender, entry: &Entry, id: u64, tuning: Tuning) -> bool {
         let Entry { packet, candidates, repeaters } = entry;
-        let mut is_stirred = self.learn_place(now, from.site, &packet);
-        let is_recipient = self.is_recipient(&packet, &candidates);
+        let mut is_stirred = self.learn_place(now, from.site, packet);
+        let is_recipient = self.is_recipient(packet, candidates);
         let rank = candidates.iter().position(|&site| site == self.site);
-        let is_seeking = self.knows_better(now, from.site, &packet, &candidates);
+        let is_seeking = self.knows_better(now, from.site, packet, candidates);
         let is_repeater = repeaters.contains(&self.site);
         let may_concern = is_recipient || rank.is_some() || is_seeking || is_repeater || self.is_relay();
-        if !may_concern && self.queue.0.is_empty() {
+        if !may_concern && self.queue.0.iter().all(|held| held.id != id) {
             return is_stirred;
         }
         if packet.destination == End::Anyone {
-            return self.hear_broadcast(from, &packet, tuning);
+            return self.hear_broadcast(from, packet, tuning);
         }
         let is_last = rank == Some(candidates.len().wrapping_sub(1));
-        let arrival = Arrival { id: packet.id(), packet, from, is_last };
+        let arrival = Arrival { id, packet: packet.clone(), from, is_last };
         if is_repeater {
             let id = arrival.ack_id().for_repeater();
             is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone()));
@@ -197,7 +205,7 @@ impl Network {
             }
             // Nobody at the recipient's home has known where they went, and this relay does.
             None if self.is_relay()
-                && candidates == [from.site]
+                && *candidates == [from.site]
                 && arrival.packet.detours >= SEARCH_DETOURS
                 && self.better_place(now, &arrival.packet).is_some() =>
             {

@@ -13,7 +13,7 @@ use harrow_charter::{Address, Class, Congestion, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
-use harrow_network::{Event, Port, Role};
+use harrow_network::{Event, Opened, Port, Role};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
@@ -214,6 +214,10 @@ impl Handset {
 impl Node for Handset {
     fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
         self.chassis.network.handle_frame(now, heard)
+    }
+
+    fn handle_opened(&mut self, now: Time, heard: Heard, opened: &Opened) -> bool {
+        self.chassis.network.handle_opened(now, heard, opened)
     }
 
     fn handle_answer(&mut self, now: Time, answer: Answer) {

@@ -26,7 +26,7 @@ pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
     LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, mark_as_restored, open_account,
 };
-pub use harrow_network::Atlas;
+pub use harrow_network::{Atlas, Opened};
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;
 
@@ -55,6 +55,10 @@ pub enum Output {
 pub trait Node {
     /// `false` means that the frame changed nothing, so the driver need not poll.
     fn handle_frame(&mut self, now: Time, heard: Heard) -> bool;
+    /// The same, for a driver of many nodes, which opens a frame once for all that hear it.
+    fn handle_opened(&mut self, now: Time, heard: Heard, _opened: &Opened) -> bool {
+        self.handle_frame(now, heard)
+    }
     fn handle_answer(&mut self, now: Time, answer: Answer);
     fn handle_timeout(&mut self, now: Time);
     fn poll_output(&mut self, now: Time) -> Option<Output>;

@@ -13,7 +13,7 @@ use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
-use harrow_network::{Event, Port, Role};
+use harrow_network::{Event, Opened, Port, Role};
 use harrow_steward::Crier;
 
 use crate::chassis::{Chassis, is_due};
@@ -114,6 +114,10 @@ impl Relay {
 impl Node for Relay {
     fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
         self.chassis.network.handle_frame(now, heard)
+    }
+
+    fn handle_opened(&mut self, now: Time, heard: Heard, opened: &Opened) -> bool {
+        self.chassis.network.handle_opened(now, heard, opened)
     }
 
     fn handle_answer(&mut self, now: Time, answer: Answer) {

@@ -1,6 +1,7 @@
 //! Every node in one process, on virtual time. Nodes share nothing but the frames that the medium delivers,
 //! and one seed always gives one record.
 
+mod alarms;
 mod legs;
 pub mod mischief;
 mod run;

@@ -9,7 +9,7 @@ use harrow_base::radio::Heard;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, RelayId};
-use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Relay, Request, latest_charter};
+use harrow_node::{Atlas, Boot, Handset, Node, Opened, Output, Owner, Relay, Request, latest_charter};
 use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 use rand::Rng;
 
@@ -95,7 +95,7 @@ pub struct Station {
     pub waiting: VecDeque<Request>,
     /// When the machine wants waking.
     pub due: Option<Time>,
-    /// Its earliest entry among the simulation's alarms. Any others are stale.
+    /// Its entry among the simulation's alarms, which may be earlier.
     pub alarm: Option<Time>,
     /// How many times in a row it has asked to be woken at once.
     spins: u32,
@@ -137,9 +137,9 @@ impl Station {
     }
 
     /// Hands it a frame, and says whether that leaves the simulation anything to do.
-    pub fn hear(&mut self, now: Time, heard: Heard) -> bool {
+    pub fn hear(&mut self, now: Time, heard: Heard, opened: &Opened) -> bool {
         let clock = self.clock(now);
-        if !self.running().is_some_and(|machine| machine.node().handle_frame(clock, heard)) {
+        if !self.running().is_some_and(|machine| machine.node().handle_opened(clock, heard, opened)) {
             return false;
         }
         self.poll(now);

@@ -196,7 +196,14 @@ impl Witness {
             return;
         };
         objections.values().for_each(|o| harrow_base::count("objection", *o as u32, 0.0)); // PROBE
-        harrow_base::trace!("voted w{} {:?} seat {} votes {} {:?}", self.ward.0, submission.batch.reference(), self.seat, tally.votes.len(), objections); // PROBE
+        harrow_base::trace!(
+            "voted w{} {:?} seat {} votes {} {:?}",
+            self.ward.0,
+            submission.batch.reference(),
+            self.seat,
+            tally.votes.len(),
+            objections
+        ); // PROBE
         tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
         submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
     }

@@ -2,6 +2,7 @@
 //! `parse` side by side. `docs/network.md` lists them.
 
 mod frame;
+mod opened;
 mod packet;
 mod report;
 mod seal;
@@ -9,6 +10,7 @@ mod seal;
 pub use frame::{Ack, AckId, Entry, Frame, Speaker, VERSION};
 use harrow_base::bits::{Malformed, Reader, Writer, width};
 use harrow_charter::{Charter, SiteId};
+pub use opened::Opened;
 pub use packet::{End, Fragment, Packet};
 pub use report::{Load, Report, WeakLink};
 pub use seal::{FrameKey, TAG_BYTES};

@@ -5,6 +5,7 @@
 use harrow_air::Reception;
 use harrow_base::Time;
 use harrow_base::radio::{Frame, Heard};
+use harrow_node::{Atlas, Opened};
 use harrow_scenario::NodeId;
 
 use crate::station::Station;
@@ -13,8 +14,14 @@ use crate::station::Station;
 const SHARE_MIN: usize = 24;
 
 /// The nodes that have something to follow up. `receptions` are in the order of their radios, one for each.
-pub fn hear(stations: &mut [Station], now: Time, frame: &Frame, receptions: &[Reception]) -> Vec<NodeId> {
-    let hearing = Hearing { now, frame };
+pub fn hear(
+    stations: &mut [Station],
+    atlas: &Atlas,
+    now: Time,
+    frame: &Frame,
+    receptions: &[Reception],
+) -> Vec<NodeId> {
+    let hearing = Hearing { now, frame, opened: Opened::new(&frame.bytes, atlas) };
     if rayon::current_thread_index().is_some() && rayon::current_num_threads() > 1 {
         hearing.share_out(stations, 0, receptions)
     } else {
@@ -25,6 +32,7 @@ pub fn hear(stations: &mut [Station], now: Time, frame: &Frame, receptions: &[Re
 struct Hearing<'a> {
     now: Time,
     frame: &'a Frame,
+    opened: Opened<'a>,
 }
 
 /// In both methods `first` is the number of the first of `stations`.
@@ -45,7 +53,11 @@ impl Hearing<'_> {
     fn in_turn(&self, stations: &mut [Station], first: usize, receptions: &[Reception]) -> Vec<NodeId> {
         let Frame { bytes, tuning, .. } = self.frame;
         let is_stirred = |&&Reception { radio, snr_db }: &&Reception| {
-            stations[radio.index() - first].hear(self.now, Heard { bytes, tuning: *tuning, snr_db })
+            stations[radio.index() - first].hear(
+                self.now,
+                Heard { bytes, tuning: *tuning, snr_db },
+                &self.opened,
+            )
         };
         receptions.iter().filter(is_stirred).map(|reception| NodeId(reception.radio.0)).collect()
     }

@@ -1,6 +1,5 @@
 //! The driver's side of the bargain with a node: hand it what happens, and carry out what it asks.
 
-use std::cmp::Reverse;
 use std::mem;
 
 use harrow_air::{Event, RadioId, Reception};
@@ -44,7 +43,7 @@ impl<W: Watcher> Simulation<'_, W> {
         for &Reception { radio, snr_db } in receptions.iter() {
             self.watcher.watch(self.now, Some(NodeId(radio.0)), Happening::Heard { sender, frame, snr_db });
         }
-        for id in crowd::hear(&mut self.stations, self.now, frame, receptions) {
+        for id in crowd::hear(&mut self.stations, &self.atlas, self.now, frame, receptions) {
             self.follow_up(id);
         }
     }
@@ -60,11 +59,10 @@ impl<W: Watcher> Simulation<'_, W> {
     }
 
     pub(super) fn ring_alarm(&mut self) {
-        let Some(Reverse((at, id))) = self.alarms.pop() else { return };
+        let Some((at, id)) = self.alarms.first() else { return };
         let station = &mut self.stations[id.index()];
-        if station.alarm.take_if(|alarm| *alarm == at).is_none() {
-            return;
-        }
+        station.alarm = None;
+        self.alarms.set(id, None);
         if station.due.is_some_and(|due| due > at) {
             return self.set_alarm(id);
         }
@@ -137,7 +135,7 @@ impl<W: Watcher> Simulation<'_, W> {
         let station = &mut self.stations[id.index()];
         if let Some(due) = station.new_alarm() {
             station.alarm = Some(due);
-            self.alarms.push(Reverse((due, id)));
+            self.alarms.set(id, Some(due));
         }
     }
 }

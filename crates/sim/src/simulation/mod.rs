@@ -5,8 +5,7 @@ mod drive;
 mod play;
 mod steward;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,6 +16,7 @@ use harrow_base::{Dice, Duration, Start, Time};
 use harrow_scenario::{NodeId, Part, Record, Scenario, Seen};
 use rand::SeedableRng;
 
+use crate::alarms::Alarms;
 use crate::mischief::Mischief;
 use crate::run::Troubles;
 use crate::station::{Machine, Station};
@@ -39,7 +39,7 @@ pub struct Simulation<'a, W> {
     pranks_played: usize,
     medium: Medium,
     stations: Vec<Station>,
-    alarms: BinaryHeap<Reverse<(Time, NodeId)>>,
+    alarms: Alarms,
     echoes: BTreeMap<Time, (NodeId, Frame, Vec<Reception>)>,
     atlas: Arc<harrow_node::Atlas>,
     verifier: Arc<Memo>,
@@ -85,7 +85,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             pranks_played: 0,
             medium,
             stations,
-            alarms: BinaryHeap::new(),
+            alarms: Alarms::new(scenario.node_ids().count()),
             echoes: BTreeMap::new(),
             atlas: Arc::new(harrow_node::Atlas::new(founding)),
             verifier,
@@ -172,7 +172,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             (self.mischief.pranks.get(self.pranks_played).map(|&(at, ..)| at), Source::Prank),
             (self.scenario.events.get(self.events_played).map(|event| event.at), Source::Scenario),
             (self.echoes.first_key_value().map(|(&at, _)| at), Source::Echo),
-            (self.alarms.peek().map(|&Reverse((at, _))| at), Source::Alarm),
+            (self.alarms.first().map(|(at, _)| at), Source::Alarm),
         ]
         .into_iter()
         .filter_map(|(due, source)| Some((due?, source)))

@@ -147,8 +147,18 @@ impl Aggregator {
                     ward: self.ward,
                     seats: Trip::avoided(lap).others().bits(),
                 });
-                harrow_base::count(if sendings > 0 { "batch resent" } else { "batch sent" }, self.ward.0.into(), submission.batch.orders.len() as f64); // PROBE
-                harrow_base::trace!("submit w{} {:?} n{} sendings {}", self.ward.0, reference, submission.batch.orders.len(), sendings); // PROBE
+                harrow_base::count(
+                    if sendings > 0 { "batch resent" } else { "batch sent" },
+                    self.ward.0.into(),
+                    submission.batch.orders.len() as f64,
+                ); // PROBE
+                harrow_base::trace!(
+                    "submit w{} {:?} n{} sendings {}",
+                    self.ward.0,
+                    reference,
+                    submission.batch.orders.len(),
+                    sendings
+                ); // PROBE
                 turn.send(entry, Class::Expedited, &Message::Submit { submission, retry_lap });
                 // Large batches take longer, and so do relays that have been marking their replies.
                 let slack = pacing
@@ -189,7 +199,13 @@ impl Aggregator {
         let batch = self.batches.remove(place);
         harrow_base::count("round trip", self.ward.0.into(), turn.now.since(batch.ready_at).as_secs_f64()); // PROBE
         harrow_base::count("mark", self.ward.0.into(), turn.congestion.share().into()); // PROBE
-        harrow_base::trace!("reply w{} {:?} rtt {:.1} c{}", self.ward.0, batch.reference, turn.now.since(batch.ready_at).as_secs_f64(), turn.congestion.0); // PROBE
+        harrow_base::trace!(
+            "reply w{} {:?} rtt {:.1} c{}",
+            self.ward.0,
+            batch.reference,
+            turn.now.since(batch.ready_at).as_secs_f64(),
+            turn.congestion.0
+        ); // PROBE
         turn.cancel(Subject::Batch(reference).key());
         self.lease_all(&batch, turn.now);
         Some((certificate, batch.is_from_market))
