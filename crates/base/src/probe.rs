@@ -45,3 +45,15 @@ pub fn finish() {
 macro_rules! trace {
     ($($arg:tt)*) => { if $crate::probe::TRACE.load(core::sync::atomic::Ordering::Relaxed) { $crate::probe::std::print!("{:.2} ", $crate::probe::NOW.load(core::sync::atomic::Ordering::Relaxed) as f64 / 1e6); $crate::probe::std::println!($($arg)*) } };
 }
+static LABELS: std::sync::Mutex<BTreeMap<alloc::vec::Vec<u8>, &'static str>> = std::sync::Mutex::new(BTreeMap::new());
+pub static CAUSE: std::sync::Mutex<&'static str> = std::sync::Mutex::new("");
+pub fn is_on() -> bool { IS_COUNTING.load(Relaxed) || TRACE.load(Relaxed) }
+pub fn label(bytes: &[u8], label: impl FnOnce(&str) -> alloc::string::String) {
+    if !is_on() { return; }
+    let label: &'static str = label(*CAUSE.lock().unwrap()).leak();
+    let mut labels = LABELS.lock().unwrap();
+    for count in 1..=bytes.len().div_ceil(150) {
+        bytes.chunks(bytes.len().div_ceil(count)).for_each(|part| _ = labels.insert(part.into(), label));
+    }
+}
+pub fn label_of(payload: &[u8]) -> &'static str { if is_on() { LABELS.lock().unwrap().get(payload).copied().unwrap_or("L other") } else { "" } }

@@ -85,11 +85,8 @@ impl Turn<'_> {
     /// Returns the parcel, so that the caller can give it a deadline or a key.
     pub(crate) fn send(&mut self, to: Address, class: Class, message: &Message) -> &mut Parcel {
         let parcel = Parcel::new(to, class, message.purpose(), message.to_bytes(self.charter));
-        harrow_base::count(
-            message.name(),
-            class as u32 + 10 * u32::from(matches!(to, Address::Broadcast(_))),
-            parcel.bytes.len() as f64,
-        ); // PROBE
+        harrow_base::count(message.name(), class as u32 + 10 * u32::from(matches!(to, Address::Broadcast(_))), parcel.bytes.len() as f64); // PROBE
+        harrow_base::probe::label(&parcel.bytes, |cause| alloc::format!("L {}<{cause}", if let Message::Show { record: crate::papers::Record::Statement(_) } = message { "Statement" } else { message.name() })); // PROBE
         self.effects.parcels.push_mut(Parcel { key: message.key(to), ..parcel })
     }
 

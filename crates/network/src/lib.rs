@@ -173,6 +173,7 @@ impl Network {
         }
     }
 
+    pub fn who(&self) -> alloc::string::String { alloc::format!("{}@{}", match self.role { Role::Relay(r) => alloc::format!("r{}", r.0), Role::Handset { id, .. } => alloc::format!("h{}", id.0), Role::Guest(m) => alloc::format!("g{}", m.0) }, self.site.0) } // PROBE
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

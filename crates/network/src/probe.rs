@@ -32,9 +32,10 @@ pub fn sent(net: &Network, frame: &Frame, packets: &[(usize, Option<Route>)], tu
                 (_, _, false) => "R pay",
                 (_, _, true) => "R pay retry",
             };
+            count(harrow_base::probe::label_of(&p.payload), p.class as u32, share);
             count(name, p.class as u32 * 100 + kind, share);
         }
         let label = || format!("{}{}{}", &format!("{:?}", p.port)[..1], &format!("{:?}", p.class)[..1], kind);
-        trace!("TX {} {:.3} ch{} sf{} {} try{} {:06x} len{} d{} c{} via{:?} {:?}->{:?}", who(), share, tuning.channel, tuning.sf as u8, label(), held.tries, held.id >> 40, p.payload.len(), p.detours, p.congestion.0, route.as_ref().map_or(Vec::new(), |r| r.candidates.iter().map(|s| s.0).collect()), p.source, p.destination);
+        trace!("TX {} {:.3} ch{} sf{} {} try{} {:06x} len{} d{} c{} via{:?} {:?}->{:?}", who(), share, tuning.channel, tuning.sf as u8, label(), held.tries, held.id >> 40, p.payload.len(), p.detours, p.congestion.0, route.as_ref().map_or(Vec::new(), |r| r.candidates.iter().map(|s| s.0).collect()), p.source, (p.destination, harrow_base::probe::label_of(&p.payload)));
     }
 }

@@ -156,6 +156,7 @@ impl Handset {
     }
 
     fn receive(&mut self, now: Time, port: Port, from: Address, marks: (Class, Congestion), bytes: &[u8]) {
+        harrow_base::trace!("GOT {} {:?} {}", self.chassis.network.who(), from, self.chassis.describe(port, bytes)); // PROBE
         match port {
             Port::Location => {}
             Port::Texts => {

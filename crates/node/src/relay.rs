@@ -71,9 +71,11 @@ impl Relay {
         let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) else {
             return self.chassis.verifier.note_unreadable();
         };
+        if harrow_base::probe::is_on() { *harrow_base::probe::CAUSE.lock().unwrap() = message.name(); } // PROBE
         self.chassis.with_turn_for(now, marks, |turn| {
             self.witnesses.iter_mut().for_each(|witness| tell(witness, turn, &message))
         });
+        if harrow_base::probe::is_on() { *harrow_base::probe::CAUSE.lock().unwrap() = ""; } // PROBE
     }
 
     fn drain_events(&mut self, now: Time) {
@@ -81,6 +83,7 @@ impl Relay {
             match event {
                 _ if self.hear_of_steward(now, &event) => {}
                 Event::Arrived { port: Port::Payments, from, class, congestion, bytes } => {
+                    harrow_base::trace!("GOT {} {:?} {}", self.chassis.network.who(), from, self.chassis.describe(Port::Payments, &bytes)); // PROBE
                     self.tell_witnesses(now, (class, congestion), &bytes, |witness, turn, message| {
                         witness.handle_message(turn, from, message)
                     });
