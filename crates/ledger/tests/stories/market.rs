@@ -102,11 +102,13 @@ fn a_payer_who_misses_the_list_asks_the_stall_and_troubles_no_relay() {
     let mut exchange = market();
     exchange.lose(|_, to, message| to == handset(BEN) && matches!(message, Message::Receipts { .. }));
     let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 3);
-    exchange.wait_until_said(|message| matches!(message, Message::Receipts { .. }));
+    exchange.wait_until_said(|message| matches!(message, Message::Certified { .. }));
+    exchange.wait_s(5);
     assert_eq!((exchange.outcome(requests[0]), exchange.outcome(requests[1])), (Some(Completed), None));
 
+    // At a market the answer is a list too.
     exchange.heal();
-    exchange.wait_s(60);
+    exchange.wait_s(20);
     assert!(are_completed(&exchange, &requests));
     let mut questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::WantReceipt { .. }));
     assert!(matches!((questions.next(), questions.next()), (Some((_, TRADE, _)), None)));

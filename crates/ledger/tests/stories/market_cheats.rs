@@ -107,12 +107,12 @@ fn so_is_one_that_acks_everybody_else() {
 }
 
 #[test]
-fn forged_renewals_and_pauses_hold_an_order_for_two_hours_at_most() {
+fn forged_renewals_and_pauses_hold_an_order_for_an_hour_and_a_half_at_most() {
     let mut exchange = market();
     let (request, ward) = (exchange.pay(ANN, VENDOR, 100), exchange.charter.member(ANN).ward);
     let renewal =
         Renewal { ward, lease_s: u32::MAX, pause_s: u32::MAX, waited_s: u32::MAX, payers: vec![ANN] };
-    for _ in 0..7200 {
+    for _ in 0..5400 {
         for channel in [TRADE, rendezvous(&exchange)] {
             exchange.say(STRANGER, channel, Message::Delayed { renewal: renewal.clone() });
         }

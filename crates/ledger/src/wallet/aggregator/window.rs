@@ -60,7 +60,7 @@ impl Aggregator {
 
     /// When a batch that has been ready since `ready_at` may leave, if that is not now.
     pub(super) fn held_until(&self, turn: &mut Turn, ready_at: Time) -> Option<Time> {
-        let is_held = turn.now < self.paused_until && turn.now.since(ready_at) < LEASE_MAX * 2;
+        let is_held = turn.now < self.paused_until && turn.now.since(ready_at) < LEASE_MAX;
         is_held.then(|| turn_to_leave(turn, self.paused_until, ready_at))
     }
 }
