@@ -47,7 +47,7 @@ macro_rules! trace {
 }
 static LABELS: std::sync::Mutex<BTreeMap<alloc::vec::Vec<u8>, &'static str>> = std::sync::Mutex::new(BTreeMap::new());
 pub static CAUSE: std::sync::Mutex<&'static str> = std::sync::Mutex::new("");
-pub fn is_on() -> bool { IS_COUNTING.load(Relaxed) || TRACE.load(Relaxed) }
+pub fn is_on() -> bool { knob(100, 0.0) > 0.0 }
 pub fn label(bytes: &[u8], label: impl FnOnce(&str) -> alloc::string::String) {
     if !is_on() { return; }
     let label: &'static str = label(*CAUSE.lock().unwrap()).leak();
