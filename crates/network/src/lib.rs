@@ -18,6 +18,7 @@ mod link;
 mod next_hop;
 mod params;
 #[rustfmt::skip] mod probe; // PROBE
+#[rustfmt::skip] mod probe_texts; // PROBE
 mod queue;
 mod receive;
 mod retry;

@@ -196,6 +196,7 @@ impl Network {
         let bytes = frame.seal(&self.atlas);
         let airtime = self.atlas.band().time_on_air(tuning.sf, bytes.len());
         crate::probe::sent(self, &frame, &packets, tuning, airtime); // PROBE
+        crate::probe_texts::sent(self, &frame, &packets, tuning, airtime); // PROBE
         let ends = now + radio::TURNAROUND + airtime;
         let mut purposes = Vec::from([(Purpose::Acks, 2 * frame.acks.len() as u16)]);
         let (mut expedited_bytes, mut sent_once) = (0, Vec::new());

@@ -41,6 +41,7 @@ impl Post {
         mut dice: Dice,
         now: Time,
     ) -> Result<Self, Damaged> {
+        let start = if harrow_base::knob(81, 0.0) == 1.0 { Start::Restart } else { start }; // PROBE
         let mut post = Self {
             charter,
             household: household.iter().cloned().collect(),
