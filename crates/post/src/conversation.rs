@@ -18,9 +18,6 @@ use crate::seal::Seal;
 use crate::store::Pair;
 use crate::wire::{Context, Message, Unreadable};
 
-/// Follows an enclosed parcel, since a body loses the zeros at its end.
-const END_MARK: u8 = 0x80;
-
 pub struct Conversation {
     pub outgoing: Outgoing,
     pub incoming: Incoming,
@@ -34,11 +31,16 @@ pub struct Conversation {
 /// What a true message leaves for the post to do.
 pub enum Heard {
     Nothing,
-    /// Parcels that could not be read before are worth another try.
-    Proof,
+    /// Parcels that could not be read before are worth another try. It may have challenged in turn.
+    Proof {
+        challenge: Option<u32>,
+    },
     Challenge(u32),
-    /// A challenge, and the parcel that it enclosed.
-    Enclosing(u32, Vec<u8>),
+    /// A challenge, with a text that must wait unless its life is the one that we listen to.
+    Greeting {
+        nonce: u32,
+        is_proven: bool,
+    },
 }
 
 struct Envelope {
@@ -54,11 +56,6 @@ impl Envelope {
         message.emit(&mut out);
         self.saying.close(message, body, &mut out);
         Parcel::new(self.to, class, purpose, out.finish())
-    }
-
-    /// Makes a parcel the body of a challenge, so that the two travel as one.
-    fn enclose(&self, challenge: &Message, parcel: Parcel) -> Parcel {
-        self.parcel(challenge, &[&parcel.bytes[..], &[END_MARK]].concat(), parcel.class, parcel.purpose)
     }
 }
 
@@ -89,7 +86,7 @@ impl Conversation {
         let pace = Pace::new(apart, scarcity);
         Self {
             outgoing: Outgoing::new(pair, life, pace),
-            incoming: Incoming::new(pair, life == Life::FOUNDING, pace),
+            incoming: Incoming::new(pair, life, pace),
             is_real: false,
             apart,
             hearing,
@@ -144,27 +141,30 @@ impl Conversation {
             Message::Report { ack, wanted } => {
                 self.outgoing.handle_report(now, ack.position, wanted, effects)
             }
-            Message::Challenge { nonce } => {
-                let end = body.iter().rposition(|&byte| byte != 0);
-                return Ok(
-                    end.map_or(Heard::Challenge(nonce), |end| Heard::Enclosing(nonce, body[..end].into()))
-                );
+            Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
+            Message::Greeting { at } => {
+                let is_proven = context.expected.is_some_and(|expected| expected.life == at.life);
+                if is_proven {
+                    self.incoming.handle_text(now, at.position, expand(&body)?, effects);
+                }
+                return Ok(Heard::Greeting { nonce: at.life.0, is_proven });
             }
-            Message::Proof { lineage, unacked, .. } => {
+            Message::Proof { lineage, unacked, challenge, .. } => {
                 self.incoming.handle_proof(now, lineage, unacked, effects);
-                return Ok(Heard::Proof);
+                return Ok(Heard::Proof { challenge });
             }
         }
         Ok(Heard::Nothing)
     }
 
-    /// Sends a challenge, a proof, or both in one parcel. A text is waiting on either.
-    pub fn say(&self, challenge: Option<Message>, proof: Option<Message>, effects: &mut Effects) {
-        let alone = |message| self.envelope.parcel(&message, &[], Class::Standard, Purpose::Upkeep);
-        effects.parcels.extend(match (challenge, proof.map(alone)) {
-            (Some(challenge), Some(proof)) => Some(self.envelope.enclose(&challenge, proof)),
-            (challenge, proof) => proof.or(challenge.map(alone)),
-        });
+    /// Sends a challenge, a proof, or both in one message. A text is waiting on either.
+    pub fn say(&self, nonce: Option<u32>, mut proof: Option<Message>, effects: &mut Effects) {
+        if let Some(Message::Proof { challenge, .. }) = &mut proof {
+            *challenge = nonce;
+        }
+        if let Some(message) = proof.or(nonce.map(|nonce| Message::Challenge { nonce })) {
+            effects.parcels.push(self.envelope.parcel(&message, &[], Class::Standard, Purpose::Upkeep));
+        }
     }
 
     pub fn send_what_is_due(&mut self, now: Time, dice: &mut Dice, effects: &mut Effects) {
@@ -175,12 +175,14 @@ impl Conversation {
             } else {
                 (None, Purpose::Retries)
             };
-            let message = Message::Text { at: text.at, ack };
-            let mut parcel = self.envelope.parcel(&message, &compress(text.body), Class::Standard, purpose);
-            // A handshake is coming in any case, and this lets it serve the reply as well.
-            if !self.incoming.is_listening() && self.incoming.may_challenge(now, true) {
-                parcel = self.envelope.enclose(&self.incoming.challenge(now, dice), parcel);
-            }
+            // A handshake is coming in any case, and a greeting lets it serve the reply as well.
+            let message = if !self.incoming.is_listening() && self.incoming.may_challenge(now, true) {
+                self.incoming.challenge(now, dice);
+                Message::Greeting { at: text.at }
+            } else {
+                Message::Text { at: text.at, ack }
+            };
+            let parcel = self.envelope.parcel(&message, &compress(text.body), Class::Standard, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }

@@ -15,13 +15,15 @@ use harrow_charter::Class;
 use rand::Rng;
 
 use crate::Effects;
-use crate::lineage::{Lineage, Reached};
+use crate::lineage::{Life, Lineage, Reached};
 use crate::pace::{PROBE_WAIT_MAX, Pace, REORDER_WAIT, REPEAT_GAP};
 use crate::store::{Pair, REACHED};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 
 pub struct Incoming {
     pair: Pair,
+    /// Our own.
+    life: Life,
     /// Bodies whose turn has come. The post moves them to the inbox in the same write as `reached`.
     pub arrived: Vec<String>,
     pub reached: Reached,
@@ -84,12 +86,13 @@ impl Listening {
 
 impl Incoming {
     /// A handset in its founding life has heard nothing yet, so it can listen to a founding life unasked.
-    pub fn new(pair: Pair, is_founding: bool, pace: Pace) -> Self {
+    pub fn new(pair: Pair, life: Life, pace: Pace) -> Self {
         Self {
             pair,
+            life,
             arrived: Vec::new(),
             reached: Reached::default(),
-            listening: is_founding.then(|| Listening::new(Lineage::FOUNDING)),
+            listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
             nonce: None,
             challenged_at: None,
             next_report: Time::ZERO,
@@ -120,10 +123,11 @@ impl Incoming {
         self.challenged_at.is_none_or(|at| now.since(at) >= gap)
     }
 
-    /// The nonce stays the same until it is answered, so that a slow proof still counts.
-    pub fn challenge(&mut self, now: Time, dice: &mut Dice) -> Message {
+    /// The nonce stays the same until it is answered, so that a slow proof still counts. The first is our own life,
+    /// which was drawn at this start and has to be sent anyway.
+    pub fn challenge(&mut self, now: Time, dice: &mut Dice) -> u32 {
         self.challenged_at = Some(now);
-        Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) }
+        *self.nonce.get_or_insert_with(|| if self.listening.is_some() { dice.random() } else { self.life.0 })
     }
 
     pub fn handle_proof(&mut self, now: Time, lineage: Lineage, unacked: Unacked, effects: &mut Effects) {
@@ -155,7 +159,8 @@ impl Incoming {
     }
 
     pub fn handle_text(&mut self, now: Time, position: u64, body: String, effects: &mut Effects) {
-        let Some(listening) = self.listening.as_mut().filter(|listening| listening.next <= position) else {
+        let is_awaited = |it: &&mut Listening| (it.next..it.next + WINDOW).contains(&position);
+        let Some(listening) = self.listening.as_mut().filter(is_awaited) else {
             return;
         };
         let had_gap = listening.wanted() != 0;

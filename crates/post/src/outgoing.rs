@@ -31,7 +31,7 @@ pub struct Outgoing {
     probes: u32,
     /// How often the next probe has been put off.
     put_offs: u32,
-    /// The last enclosing challenge that was answered.
+    /// The last challenge that came with something else, and was answered.
     answered: Option<u32>,
 }
 
@@ -154,14 +154,14 @@ impl Outgoing {
 
     /// The proof for a challenge that came with something else. Its sender need not be missing anything, so this
     /// is no probe. Each nonce is answered once: if the proof is lost, a probe draws a challenge of the other kind.
-    pub fn handle_enclosing_challenge(&mut self, nonce: u32) -> Option<Message> {
+    pub fn handle_riding_challenge(&mut self, nonce: u32) -> Option<Message> {
         let is_new = self.answered.replace(nonce) != Some(nonce);
         is_new.then(|| self.proof(nonce, Unacked { first: self.acked, count: 0 }))
     }
 
     fn proof(&self, nonce: u32, unacked: Unacked) -> Message {
         let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
-        Message::Proof { nonce, lineage, unacked }
+        Message::Proof { nonce, lineage, unacked, challenge: None }
     }
 
     pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {

@@ -145,27 +145,29 @@ impl Post {
         self.conversation(pair);
         let Some(conversation) = self.conversations.get_mut(&pair) else { return };
         let names = 8 * bytes.len() - input.bits_left();
-        let (mut bytes, mut proof, mut must_challenge) = (Vec::from(bytes), None, false);
-        let mut heard = conversation.handle(now, input, &mut self.effects);
-        if let Ok(Heard::Enclosing(nonce, enclosed)) = heard {
-            (bytes, proof) = (enclosed, conversation.outgoing.handle_enclosing_challenge(nonce));
-            heard = conversation.handle(now, past_names(&bytes, names), &mut self.effects);
-        }
+        let heard = conversation.handle(now, input, &mut self.effects);
+        let proof = match heard {
+            Ok(Heard::Challenge(nonce)) => conversation.outgoing.handle_challenge(now, nonce),
+            Ok(Heard::Greeting { nonce, .. } | Heard::Proof { challenge: Some(nonce) }) => {
+                conversation.outgoing.handle_riding_challenge(nonce)
+            }
+            _ => None,
+        };
+        let mut must_challenge = false;
         match heard {
-            Ok(Heard::Nothing | Heard::Enclosing(..)) | Err(Unreadable::Useless) => {}
-            Ok(Heard::Challenge(nonce)) => proof = conversation.outgoing.handle_challenge(now, nonce),
-            Ok(Heard::Proof) => {
+            Ok(Heard::Proof { .. }) => {
                 for held in self.strangers.release(pair) {
                     // What is still unreadable was stale, or will be reported missing.
                     conversation.handle(now, past_names(&held, names), &mut self.effects).ok();
                 }
                 conversation.incoming.handle_released();
             }
-            Err(Unreadable::Unproven) => {
-                self.strangers.hold(pair, &bytes);
-                let is_text = Message::is_text(past_names(&bytes, names));
+            Ok(Heard::Greeting { is_proven: false, .. }) | Err(Unreadable::Unproven) => {
+                self.strangers.hold(pair, bytes);
+                let is_text = heard.is_ok() || Message::is_text(past_names(bytes, names));
                 must_challenge = proof.is_some() || conversation.incoming.may_challenge(now, is_text);
             }
+            _ => {}
         }
         if (must_challenge || proof.is_some()) && self.strangers.may_answer(now) {
             let challenge = must_challenge.then(|| conversation.incoming.challenge(now, &mut self.dice));

@@ -40,10 +40,12 @@ pub enum Message {
     Probe { life: Life, unacked: Unacked, pressing: bool },
     /// An ack, and a bit for each text from there on that should be sent again, lowest first.
     Report { ack: Mark, wanted: u8 },
-    /// "I cannot read you. Which life are you in?" It may enclose a text or a proof as its body.
+    /// "I cannot read you. Which life are you in?"
     Challenge { nonce: u32 },
-    /// The answer to a challenge, and a probe as well unless it counts no texts.
-    Proof { nonce: u32, lineage: Lineage, unacked: Unacked },
+    /// A text from one who listens to nobody yet. It names its life, which is also the nonce of a challenge.
+    Greeting { at: Mark },
+    /// The answer to a challenge, and a probe as well unless it counts no texts. It may challenge in turn.
+    Proof { nonce: u32, lineage: Lineage, unacked: Unacked, challenge: Option<u32> },
 }
 
 /// What the reader of a message already knows.
@@ -97,13 +99,25 @@ impl Message {
                 out.number((*wanted).into(), 0);
             }
             Self::Challenge { nonce } => {
-                out.fixed(0b1110, 4);
+                out.fixed(0b11100, 5);
                 out.fixed((*nonce).into(), 32);
             }
-            Self::Proof { nonce: _, lineage, unacked } => {
+            Self::Greeting { at } => {
+                out.fixed(0b11101, 5);
+                out.fixed(at.life.0.into(), 32);
+                out.number(at.position, 0);
+            }
+            Self::Proof { nonce: _, lineage, unacked, challenge } => {
                 out.fixed(0b1111, 4);
                 emit_lineage(lineage, out);
                 unacked.emit(out);
+                out.flag(challenge.is_some());
+                if let Some(nonce) = *challenge {
+                    out.flag(nonce != lineage.life.0);
+                    if nonce != lineage.life.0 {
+                        out.fixed(nonce.into(), 32);
+                    }
+                }
             }
         }
     }
@@ -129,12 +143,22 @@ impl Message {
                 ack: Mark { position: parse_position(input)?, ..context.sent },
                 wanted: input.small(0)?,
             },
-            0b10 => Self::Challenge { nonce: input.fixed(32)? as u32 },
-            _ => Self::Proof {
-                nonce: context.nonce.ok_or(Unreadable::Useless)?,
-                lineage: parse_lineage(input)?,
-                unacked: Unacked::parse(input)?,
+            0b10 => match (input.flag()?, input.fixed(32)? as u32) {
+                (false, nonce) => Self::Challenge { nonce },
+                (true, life) => {
+                    Self::Greeting { at: Mark { life: Life(life), position: input.small::<u32>(0)?.into() } }
+                }
             },
+            _ => {
+                let nonce = context.nonce.ok_or(Unreadable::Useless)?;
+                let (lineage, unacked) = (parse_lineage(input)?, Unacked::parse(input)?);
+                let challenge = match input.flag()? {
+                    false => None,
+                    true if input.flag()? => Some(input.fixed(32)? as u32),
+                    true => Some(lineage.life.0),
+                };
+                Self::Proof { nonce, lineage, unacked, challenge }
+            }
         })
     }
 

@@ -339,3 +339,30 @@ fn a_text_that_cannot_be_sent_is_turned_down() {
     assert_eq!(write(BOB, ANN, String::new()), Err(TextError::NotOurMember));
     assert_eq!(write(ANN, MemberId(99), String::new()), Err(TextError::UnknownRecipient));
 }
+
+#[test]
+fn a_handshake_adds_under_thirty_bytes() {
+    let bytes = |is_restarted: bool| {
+        let mut valley = Valley::new(0);
+        [ANN, BOB].into_iter().filter(|_| is_restarted).for_each(|member| valley.restart(member));
+        valley.write(ANN, BOB, "Hello");
+        valley.run(HOUR).iter().map(|sent| sent.parcel.bytes.len()).sum::<usize>()
+    };
+    assert!(bytes(true) < bytes(false) + 30);
+}
+
+/// Why a first text must wait for a round trip: to Bob, the delayed text looks just like a fresh one.
+#[test]
+fn a_delayed_text_of_an_erased_life_is_not_stored_after_a_later_one_that_was_erased_too() {
+    let mut valley = Valley::new(0);
+    valley.restart(ANN);
+    valley.write(ANN, BOB, "Earlier");
+    let delayed = valley.take_air();
+    valley.lose(ANN);
+    valley.write(ANN, BOB, "Later");
+    valley.run(HOUR);
+    valley.lose(BOB);
+    valley.deliver(&delayed[0]);
+    valley.run(HOUR);
+    assert!(valley.inbox(BOB).is_empty());
+}

@@ -29,8 +29,8 @@ fn a_pressing_probe_a_challenge_a_proof_a_report_and_the_text_again() {
         hex(&valley.run(3600)),
         [
             "c9912c59e90f",
-            "ef022287c032f9bfc3",
-            "f8d6c84dba00000000b225589b16",
+            "e7811143e0197cdfe1",
+            "f8d6c84dba00000000b2bae73f55",
             "d8b3469ba56a",
             "02e1b4d3a70d",
             "8f9f9efe8b"
