@@ -12,6 +12,8 @@ use crate::{Amount, Counts, HandsetId, MemberId, Numbering, RelayId, SiteId, Sur
 pub const SEATS: usize = 7;
 /// How many of them make a payment final.
 pub const QUORUM: usize = 5;
+/// The latest version of the frame that this software reads. `docs/network.md` has the rule for raising it.
+pub const FRAME_VERSION: u16 = 0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
@@ -31,6 +33,8 @@ pub struct Charter {
     pub numbering: Numbering,
     /// Since format 2. New fields go at the end, where an older file can be given their defaults.
     pub turnover: Turnover,
+    /// Since format 3. The version in which every node sends, whatever later ones its software knows.
+    pub frame_version: u16,
 }
 
 /// Its name and place are those of the site with the same number.
@@ -144,6 +148,7 @@ impl Charter {
             stewardship,
             numbering,
             turnover: Turnover::default(),
+            frame_version: FRAME_VERSION,
         })
     }
 

@@ -3,11 +3,11 @@
 
 use alloc::vec::Vec;
 
-use crate::Charter;
 use crate::stewardship::Turnover;
+use crate::{Charter, FRAME_VERSION};
 
 /// Raise it with any change to the charter's fields, or to the kinds of amendment.
-pub const FORMAT: u16 = 2;
+pub const FORMAT: u16 = 3;
 const MAGIC: &[u8] = b"harrow charter\0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +16,10 @@ pub enum FileError {
     Damaged,
     #[error("the charter has format {0}, and this version of Harrow reads up to {FORMAT}: upgrade Harrow")]
     Newer(u16),
+    #[error(
+        "the exchange speaks version {0} on the air, and this Harrow up to {FRAME_VERSION}: upgrade Harrow"
+    )]
+    NewerFrames(u16),
     #[error("the charter is from a trial version of Harrow, before format 1: found the exchange again")]
     Unversioned,
 }
@@ -33,15 +37,19 @@ impl Charter {
         let (body, _) = whole.ok_or(FileError::Damaged)?;
         let body = body.strip_prefix(MAGIC).ok_or(FileError::Unversioned)?;
         let (format, body) = body.split_first_chunk().ok_or(FileError::Damaged)?;
-        match u16::from_be_bytes(*format) {
-            FORMAT => postcard::from_bytes(body).map_err(|_| FileError::Damaged),
-            1 => {
-                let body =
-                    postcard::to_extend(&Turnover::default(), body.to_vec()).expect("it is plain data");
-                postcard::from_bytes(&body).map_err(|_| FileError::Damaged)
-            }
-            format if format > FORMAT => Err(FileError::Newer(format)),
-            _ => Err(FileError::Damaged),
+        // An older file is given the defaults of the fields that it lacks.
+        let body = match u16::from_be_bytes(*format) {
+            FORMAT => Ok(body.to_vec()),
+            2 => postcard::to_extend(&0u16, body.to_vec()),
+            1 => postcard::to_extend(&(Turnover::default(), 0u16), body.to_vec()),
+            format if format > FORMAT => return Err(FileError::Newer(format)),
+            _ => return Err(FileError::Damaged),
+        };
+        let charter: Self =
+            postcard::from_bytes(&body.expect("it is plain data")).map_err(|_| FileError::Damaged)?;
+        match charter.frame_version {
+            version if version > FRAME_VERSION => Err(FileError::NewerFrames(version)),
+            _ => Ok(charter),
         }
     }
 }

@@ -20,7 +20,9 @@ pub mod wards;
 
 pub use amount::Amount;
 pub use capacity::{Counts, Numbering};
-pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
+pub use charter::{
+    Charter, FRAME_VERSION, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward,
+};
 pub use directory::Directory;
 pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};

@@ -21,7 +21,7 @@ use crate::folder::entropy;
 use crate::pins::Pins;
 use crate::server::Server;
 use crate::settings::{HandsetSettings, Settings};
-use crate::timekeeper::{Reading, Timekeeper};
+use crate::timekeeper::{Reading, Timekeeper, from_epoch_if_lost};
 use crate::{Folder, api};
 
 /// How long a radio may take to answer, in the machine's time.
@@ -48,7 +48,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
-        Timekeeper::new(Reading::now),
+        Timekeeper::new(from_epoch_if_lost(settings.clock, Reading::now)),
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
@@ -79,7 +79,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let (driver, handle) = Driver::new(
         folder.clone(),
         settings.clock,
-        Timekeeper::new(Reading::now),
+        Timekeeper::new(from_epoch_if_lost(settings.clock, Reading::now)),
         move |disk, start, now| {
             let Holdings { charter, owner, steward } = Holdings::read(&source, &settings_then)
                 .unwrap_or_else(|error| {

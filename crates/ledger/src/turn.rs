@@ -60,6 +60,11 @@ pub trait Carrier {
         false
     }
 
+    /// Whether another relay bears out [`Turn::date`].
+    fn has_time(&self) -> bool {
+        true
+    }
+
     /// Whether the parcel with this key is still waiting to leave.
     fn holds(&self, _key: Key) -> bool {
         false
@@ -85,8 +90,21 @@ impl Turn<'_> {
     /// Returns the parcel, so that the caller can give it a deadline or a key.
     pub(crate) fn send(&mut self, to: Address, class: Class, message: &Message) -> &mut Parcel {
         let parcel = Parcel::new(to, class, message.purpose(), message.to_bytes(self.charter));
-        harrow_base::count(message.name(), class as u32 + 10 * u32::from(matches!(to, Address::Broadcast(_))), parcel.bytes.len() as f64); // PROBE
-        harrow_base::probe::label(&parcel.bytes, |cause| alloc::format!("L {}<{cause}", if let Message::Show { record: crate::papers::Record::Statement(_) } = message { "Statement" } else { message.name() })); // PROBE
+        harrow_base::count(
+            message.name(),
+            class as u32 + 10 * u32::from(matches!(to, Address::Broadcast(_))),
+            parcel.bytes.len() as f64,
+        ); // PROBE
+        harrow_base::probe::label(&parcel.bytes, |cause| {
+            alloc::format!(
+                "L {}<{cause}",
+                if let Message::Show { record: crate::papers::Record::Statement(_) } = message {
+                    "Statement"
+                } else {
+                    message.name()
+                }
+            )
+        }); // PROBE
         self.effects.parcels.push_mut(Parcel { key: message.key(to), ..parcel })
     }
 
@@ -99,6 +117,11 @@ impl Turn<'_> {
     pub(crate) fn is_queued(&self, key: Key) -> bool {
         self.effects.parcels.iter().any(|parcel| parcel.key == Some(key))
             || self.carrier.holds(key) && !self.effects.cancelled.contains(&key)
+    }
+
+    /// What this node's own clock read at a date. If the clock has started from zero since, that is zero.
+    pub(crate) fn reading_at(&self, date: Time) -> Time {
+        self.now - self.date.since(date)
     }
 
     pub fn writes(&mut self) -> &mut Writes {

@@ -14,6 +14,7 @@ mod atlas;
 mod clock;
 mod draft;
 mod fragments;
+mod health;
 mod link;
 mod next_hop;
 mod params;
@@ -37,6 +38,7 @@ use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::parcel::{Address, Channel, Class, Congestion, Key, Parcel, Path};
 use harrow_charter::{HandsetId, MemberId, RelayId, SiteId};
+pub use health::Trouble;
 use rand::Rng;
 
 use crate::clock::Clock;
@@ -131,6 +133,8 @@ pub struct Network {
     directory: Directory,
     locator: Locator,
     clock: Clock,
+    /// When a frame of a later version than this software knows was last heard.
+    newer_heard_at: Option<Time>,
     upkeep: Upkeep,
 }
 
@@ -167,14 +171,25 @@ impl Network {
             view: View::default(),
             directory: Directory::default(),
             locator: Locator::default(),
-            clock: Clock::default(),
+            clock: Clock::new(now, atlas.is_relay(site), dice.random()),
+            newer_heard_at: None,
             upkeep: Upkeep::new(now, role, &mut dice),
             atlas,
             dice,
         }
     }
 
-    pub fn who(&self) -> alloc::string::String { alloc::format!("{}@{}", match self.role { Role::Relay(r) => alloc::format!("r{}", r.0), Role::Handset { id, .. } => alloc::format!("h{}", id.0), Role::Guest(m) => alloc::format!("g{}", m.0) }, self.site.0) } // PROBE
+    pub fn who(&self) -> alloc::string::String {
+        alloc::format!(
+            "{}@{}",
+            match self.role {
+                Role::Relay(r) => alloc::format!("r{}", r.0),
+                Role::Handset { id, .. } => alloc::format!("h{}", id.0),
+                Role::Guest(m) => alloc::format!("g{}", m.0),
+            },
+            self.site.0
+        )
+    } // PROBE
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -244,11 +259,12 @@ impl Network {
 
     /// The time that the relays agree on, or this node's own until it has heard one.
     pub fn time(&self, now: Time) -> Time {
-        self.clock.time(now, self.is_relay())
+        self.clock.time(now)
     }
 
+    /// Whether a relay that knows the date, other than this node, bears its time out.
     pub fn has_time(&self) -> bool {
-        self.clock.is_set()
+        self.clock.is_confirmed()
     }
 
     fn is_relay(&self) -> bool {

@@ -90,6 +90,17 @@ pub const HOP_LEVEL_MAX: u8 = 14;
 pub const STANDARD_LEVEL_MAX: u8 = 13;
 pub const BULK_LEVEL_MAX: u8 = 8;
 
+// The time.
+
+/// A node's own clock is left alone while it is this near to the agreed time.
+pub const CLOCK_TOLERANCE: Duration = secs(1);
+/// A relay's word on the time is dropped once another's is this much newer.
+pub const TIME_VOTE_MEMORY: Duration = minutes(60);
+/// A handset that has heard no report since its start asks for one after this long, or at once if it has lost the date.
+pub const TIME_ASK_WAIT: Duration = secs(60);
+/// It asks again after this long, which doubles with every second try.
+pub const TIME_ASK_GAP: Duration = secs(21);
+
 // What nodes tell each other.
 
 /// A relay adds a load report to a frame this often, and sends one in a frame of its own after `BEACON_GAP`.

@@ -12,7 +12,7 @@ use crate::link::{channels, election};
 use crate::params::{CANDIDATE_SLOT, FORWARDING_PACE_MAX, HOLD_MAX, REST_MAX};
 use crate::queue::{Held, PACKETS_MAX, Way};
 use crate::route::repeaters::COPIES;
-use crate::wire::{Ack, AckId, End, Entry, Opened, Packet, Speaker};
+use crate::wire::{Ack, AckId, End, Entry, Frame, Opened, Packet, Speaker};
 use crate::{Event, Network, Port, Role};
 
 /// The last candidate repeats an earlier one's ack if the sender would hear it less often than this.
@@ -74,7 +74,12 @@ impl Network {
         if !core::ptr::eq(opened.atlas, &*self.atlas) {
             return self.handle_frame(now, heard);
         }
-        let Some(frame) = &opened.frame else { return false };
+        let Some(frame) = &opened.frame else {
+            if Frame::is_newer(heard.bytes, &self.atlas) {
+                self.newer_heard_at = Some(now);
+            }
+            return false;
+        };
         if self.is_relay() && frame.site == self.site {
             return false;
         }

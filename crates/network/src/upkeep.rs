@@ -97,8 +97,10 @@ impl Network {
                 self.view.note_load(now, frame.site, load, 0.0);
                 if let Some(report) = &frame.report {
                     self.view.note_report(&self.atlas, now, self.site, frame.site, report);
-                    self.clock.note_report(now, frame.site, report.time_s);
+                    let airtime = self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len());
+                    self.clock.note_report(now - airtime, frame.site, report.date);
                 }
+                is_stirred |= self.clock.note_relay(now);
                 // A beacon that was lost by chance must not leave a handset deaf to its crowd, which listens at SF7.
                 if self.listens != Sf7
                     && heard.snr_db >= Sf7.snr_floor_db() + 2.0 * self.atlas.band().fading_db
@@ -188,16 +190,18 @@ impl Network {
         }
     }
 
-    /// What this node would tell others of a relay.
-    pub(crate) fn load_of(&self, now: Time, relay: SiteId) -> Option<Load> {
+    /// Whether this is a relay, and a close neighbour has fallen silent or stopped answering.
+    pub(crate) fn has_lost_neighbour(&self, now: Time, relay: SiteId) -> bool {
         let snr_db = self.atlas.snr_db(relay, self.site) + self.links.bias_db(relay);
         let is_close =
             self.is_relay() && Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD;
         let silence = now.since(self.links.heard_at(relay).unwrap_or(self.radio.started_at));
-        if is_close && (silence > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay)) {
-            return Some(Load::DOWN);
-        }
-        self.view.load(now, relay)
+        is_close && (silence > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay))
+    }
+
+    /// What this node would tell others of a relay.
+    pub(crate) fn load_of(&self, now: Time, relay: SiteId) -> Option<Load> {
+        if self.has_lost_neighbour(now, relay) { Some(Load::DOWN) } else { self.view.load(now, relay) }
     }
 
     pub(crate) fn is_report_due(&self, now: Time) -> bool {
@@ -224,7 +228,7 @@ impl Network {
                 self.view.note_load(now, relay.into(), Load::DOWN, 0.0);
             }
         }
-        Report { time_s: self.time(now).as_secs() as u32, loads, weak_links }
+        Report { date: self.clock.date(now), loads, weak_links }
     }
 
     /// A relay beside a market also reports on the trade channel, since most of those there hear no other.
@@ -251,12 +255,17 @@ impl Network {
         let (due, step) = self.upkeep.solicitation;
         if self.is_relay() {
             self.upkeep.beacon
+        } else if self.clock.ask_due() < due {
+            (self.clock.ask_due(), self.listens)
         } else {
             (due, SOLICITATIONS.get(step).copied().unwrap_or(Sf7))
         }
     }
 
     pub(crate) fn note_solicited(&mut self, now: Time, sf: SpreadingFactor) {
+        if self.clock.ask_due() < self.upkeep.solicitation.0 {
+            return self.clock.note_asked(now, self.dice.random());
+        }
         let step = self.upkeep.solicitation.1 % (SOLICITATIONS.len() + 1);
         let wait = if step < SOLICITATIONS.len() { SOLICITATION_WAIT } else { SILENCE_MAX };
         self.upkeep.solicitation =

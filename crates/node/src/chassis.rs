@@ -64,6 +64,10 @@ impl Carrier for NetworkAt<'_> {
         self.0.hears_market(self.1)
     }
 
+    fn has_time(&self) -> bool {
+        self.0.has_time()
+    }
+
     fn holds(&self, key: Key) -> bool {
         self.0.holds(key)
     }
@@ -126,7 +130,13 @@ impl Chassis {
         self.writes.0.append(&mut writes.0);
         self.notices.extend(notices.into_iter().map(Into::into));
         for parcel in parcels {
-            harrow_base::trace!("SEND {} {:?} {:?} {}", self.network.who(), parcel.to, parcel.class, self.describe(port, &parcel.bytes)); // PROBE
+            harrow_base::trace!(
+                "SEND {} {:?} {:?} {}",
+                self.network.who(),
+                parcel.to,
+                parcel.class,
+                self.describe(port, &parcel.bytes)
+            ); // PROBE
             if let Some(to) = self.own_address.filter(|own| own.handset() == parcel.to.handset()) {
                 self.looped.push_back((port, Parcel { to, ..parcel }));
             } else {
@@ -144,7 +154,13 @@ impl Chassis {
         }
     }
 
-    pub fn describe(&self, port: Port, bytes: &[u8]) -> alloc::string::String { use harrow_ledger::papers::Wire; harrow_ledger::message::Message::from_bytes(bytes, self.atlas.charter()).ok().filter(|_| port == Port::Payments).map_or(alloc::format!("{port:?} {}", bytes.len()), |it| alloc::format!("{it:?}")) } // PROBE
+    pub fn describe(&self, port: Port, bytes: &[u8]) -> alloc::string::String {
+        use harrow_ledger::papers::Wire;
+        harrow_ledger::message::Message::from_bytes(bytes, self.atlas.charter())
+            .ok()
+            .filter(|_| port == Port::Payments)
+            .map_or(alloc::format!("{port:?} {}", bytes.len()), |it| alloc::format!("{it:?}"))
+    } // PROBE
     pub fn adopt(&mut self, charter: Charter) {
         self.atlas = Arc::new(Atlas::new(Arc::new(charter)));
         self.network.adopt(self.atlas.clone());

@@ -13,7 +13,7 @@ use harrow_charter::{Address, Class, Congestion, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
-use harrow_network::{Event, Opened, Port, Role};
+use harrow_network::{Event, Opened, Port, Role, Trouble};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
@@ -156,7 +156,12 @@ impl Handset {
     }
 
     fn receive(&mut self, now: Time, port: Port, from: Address, marks: (Class, Congestion), bytes: &[u8]) {
-        harrow_base::trace!("GOT {} {:?} {}", self.chassis.network.who(), from, self.chassis.describe(port, bytes)); // PROBE
+        harrow_base::trace!(
+            "GOT {} {:?} {}",
+            self.chassis.network.who(),
+            from,
+            self.chassis.describe(port, bytes)
+        ); // PROBE
         match port {
             Port::Location => {}
             Port::Texts => {
@@ -247,6 +252,10 @@ impl Node for Handset {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    fn troubles(&self, now: Time) -> Vec<Trouble> {
+        self.chassis.network.troubles(now)
     }
 
     fn is_settled(&self) -> bool {

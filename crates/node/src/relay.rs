@@ -13,7 +13,7 @@ use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
-use harrow_network::{Event, Opened, Port, Role};
+use harrow_network::{Event, Opened, Port, Role, Trouble};
 use harrow_steward::Crier;
 
 use crate::chassis::{Chassis, is_due};
@@ -71,11 +71,15 @@ impl Relay {
         let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) else {
             return self.chassis.verifier.note_unreadable();
         };
-        if harrow_base::probe::is_on() { *harrow_base::probe::CAUSE.lock().unwrap() = message.name(); } // PROBE
+        if harrow_base::probe::is_on() {
+            *harrow_base::probe::CAUSE.lock().unwrap() = message.name();
+        } // PROBE
         self.chassis.with_turn_for(now, marks, |turn| {
             self.witnesses.iter_mut().for_each(|witness| tell(witness, turn, &message))
         });
-        if harrow_base::probe::is_on() { *harrow_base::probe::CAUSE.lock().unwrap() = ""; } // PROBE
+        if harrow_base::probe::is_on() {
+            *harrow_base::probe::CAUSE.lock().unwrap() = "";
+        } // PROBE
     }
 
     fn drain_events(&mut self, now: Time) {
@@ -83,7 +87,12 @@ impl Relay {
             match event {
                 _ if self.hear_of_steward(now, &event) => {}
                 Event::Arrived { port: Port::Payments, from, class, congestion, bytes } => {
-                    harrow_base::trace!("GOT {} {:?} {}", self.chassis.network.who(), from, self.chassis.describe(Port::Payments, &bytes)); // PROBE
+                    harrow_base::trace!(
+                        "GOT {} {:?} {}",
+                        self.chassis.network.who(),
+                        from,
+                        self.chassis.describe(Port::Payments, &bytes)
+                    ); // PROBE
                     self.tell_witnesses(now, (class, congestion), &bytes, |witness, turn, message| {
                         witness.handle_message(turn, from, message)
                     });
@@ -144,6 +153,10 @@ impl Node for Relay {
     fn poll_timeout(&self) -> Option<Time> {
         let others = [self.chassis.network.poll_timeout(), self.crier.as_ref().and_then(Crier::poll_timeout)];
         self.witnesses.iter().map(Witness::poll_timeout).chain(others).flatten().min()
+    }
+
+    fn troubles(&self, now: Time) -> Vec<Trouble> {
+        self.chassis.network.troubles(now)
     }
 
     fn is_settled(&self) -> bool {

@@ -91,6 +91,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         wards: (0..WARDS).map(ward).collect(),
         stewardship: Default::default(),
         turnover: Default::default(),
+        frame_version: harrow_charter::FRAME_VERSION,
         numbering: Numbering::fixed(Counts {
             relays: RELAYS,
             sites: RELAYS + WARDS,

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use harrow_base::radio::Command;
 use harrow_base::{Duration, Time};
 use harrow_charter::Charter;
-use harrow_node::Output;
+use harrow_network::wire::Frame;
+use harrow_node::{Atlas, Output};
 use harrow_scenario::NodeId;
 use harrow_steward::desk::Task;
 
@@ -41,10 +43,25 @@ pub enum Prank {
     Damage,
     /// From the node's next start, its clock is ahead by this many seconds more than usual.
     Skew(i32),
+    /// From now on the relay's reports give a time that is ahead by this many seconds.
+    LieAboutTime(i32),
     /// The steward gives their desk the one of [`Mischief::tasks`] at this place.
     Task(usize),
     /// From its next start the node has the steward's present charter, and the keys that it lists.
     Refit,
+}
+
+/// Falsifies the time in a frame's report, as anyone with the network key could.
+pub(crate) fn lie_about_time(command: &mut Command, seconds: i32, atlas: &Atlas) {
+    if seconds != 0
+        && let Command::Send(sent) = command
+        && let Ok(mut frame) = Frame::open(&sent.bytes, atlas)
+        && let Some(report) = &mut frame.report
+    {
+        report.date.time_s = report.date.time_s.saturating_add_signed(seconds);
+        report.date.is_known = true;
+        sent.bytes = frame.seal(atlas);
+    }
 }
 
 /// Where a node stops. Each number counts those that it gets past first.

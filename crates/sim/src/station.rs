@@ -86,6 +86,8 @@ pub struct Station {
     clock: NodeClock,
     /// More skew, from its next start.
     pub extra_skew_s: i32,
+    /// What is added to the time in its reports.
+    pub time_lie_s: i32,
     pub is_paused: bool,
     pub lies: bool,
     /// Only what has been synced. Whatever else the node meant to write goes with its machine.
@@ -119,6 +121,7 @@ impl Station {
             crystal,
             clock: crystal,
             extra_skew_s: 0,
+            time_lie_s: 0,
             is_paused: false,
             lies: false,
             disk: Disk::new(),

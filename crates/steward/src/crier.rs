@@ -157,7 +157,7 @@ impl Crier {
     fn hear_notice(&mut self, turn: &mut Turn, from: Address, notice: Notice) {
         let issued_s = notice.issued_s;
         let is_forgotten = self.noted.len() >= NOTICES_MAX && self.noted.first() > Some(&issued_s);
-        let is_stale = is_forgotten || u64::from(issued_s) + NOTICE_LIFE_S < turn.now.as_secs();
+        let is_stale = is_forgotten || u64::from(issued_s) + NOTICE_LIFE_S < turn.date.as_secs();
         if is_stale || !notice.is_genuine(turn.charter, turn.verifier) {
             return;
         }

@@ -23,7 +23,7 @@ impl Purse {
     /// Spares only what is too young to be in closed books, and will be known by its mark on the rest of the walk.
     pub(super) fn lapse_untraceable(&mut self, turn: &mut Turn) {
         let lapsed: Vec<_> = (self.payments.line())
-            .filter(|(_, keyed)| !keyed.must_mark || Closing::may_reach(keyed.keyed_at, turn.now))
+            .filter(|(_, keyed)| !keyed.must_mark || self.payments.may_be_closed(turn, keyed))
             .map(|(request, _)| request)
             .collect();
         lapsed.into_iter().for_each(|request| self.payments.move_to(turn, request, Stage::Lapsed));

@@ -76,9 +76,10 @@ impl Drawer {
     }
 
     /// Where nothing is forgotten, a certificate that is not held is new, whatever its clerk's clock says. Otherwise it
-    /// may be an old one that has come back, and only its stamp can tell.
-    pub fn date(&self, stamp: Stamp, now: Time) -> Time {
-        if self.ceiling == Some(0) { now } else { stamp.time().min(now) }
+    /// may be an old one that has come back, and only its stamp can tell. It is then as old as either this node's own clock or
+    /// the radio's makes it, so that one of them being behind cannot make it seem new.
+    pub fn date(&self, stamp: Stamp, turn: &Turn) -> Time {
+        if self.ceiling == Some(0) { turn.now } else { stamp.time().min(turn.reading_at(stamp.time())) }
     }
 
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {

@@ -10,6 +10,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::client::{Notice, Outcome, Purchase};
+use crate::papers::Closing;
 use crate::turn::Turn;
 
 const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
@@ -41,13 +42,15 @@ pub struct Keyed {
 pub struct Payments {
     all: BTreeMap<RequestId, Keyed>,
     line: VecDeque<RequestId>,
+    /// How many were keyed in before this start, when the clock may have been another.
+    loaded: usize,
 }
 
 impl Payments {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
-        let mut payments = Self { all, line: VecDeque::new() };
+        let mut payments = Self { loaded: all.len(), all, line: VecDeque::new() };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         Ok(payments)
@@ -84,6 +87,16 @@ impl Payments {
 
     pub fn get(&self, request: RequestId) -> Option<&Keyed> {
         self.all.get(&request)
+    }
+
+    /// Whether an order for this request can be in closed books by now. Within one start its age is known. Across
+    /// a restart it counts as young only if this node's own clock and the radio's both say so.
+    pub fn may_be_closed(&self, turn: &Turn, keyed: &Keyed) -> bool {
+        let then = keyed.keyed_at;
+        if keyed.place >= self.loaded {
+            return Closing::may_reach(turn.date - turn.now.since(then), turn.date);
+        }
+        then > turn.now || Closing::may_reach(then, turn.now.max(turn.date))
     }
 
     pub fn count(&self) -> usize {

@@ -70,7 +70,8 @@ impl Till {
         {
             drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
         }
-        let (links, started_at) = (Links::load(member, disk)?, turn.now);
+        // A clock that has lost the date starts at zero, and dates at zero all that came before.
+        let (links, started_at) = (Links::load(member, disk)?, turn.now.max(Time::from_micros(1)));
         Ok(Self { member, is_guest, drawers, links, started_at, receipts: Receipts::default() })
     }
 
@@ -152,7 +153,7 @@ impl Till {
                 let taking =
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
                 let stamp = certificate.batch.stamp;
-                let certified_at = drawer.date(stamp, turn.now);
+                let certified_at = drawer.date(stamp, turn);
                 self.links.certify(turn.writes(), order, certified_at);
                 let is_recovered = certified_at < self.started_at;
                 self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at, is_recovered });

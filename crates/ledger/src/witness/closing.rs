@@ -51,7 +51,7 @@ impl Witness {
         if turn.now < self.closer.due {
             return;
         }
-        self.closer.due = next_try(turn.now, self.seat);
+        self.closer.due = turn.now + next_try(turn.date, self.seat).since(turn.date);
         if let Some(closed) = self.draft_closing(turn)
             && self.books.count_dropped_by(&closed) >= DROPPED_MIN
             && turn.carrier.load() < LOAD_MAX
@@ -64,7 +64,11 @@ impl Witness {
     /// What this witness would sign today, if anything.
     fn draft_closing(&self, turn: &Turn) -> Option<ClosedBooks> {
         let until = Closing::latest_at(turn.date);
-        if !self.is_awake() || until <= self.books.closed_until().unwrap_or_default() {
+        // One that signed under a false date could sign no other until that day came.
+        if !self.is_awake()
+            || !turn.carrier.has_time()
+            || until <= self.books.closed_until().unwrap_or_default()
+        {
             return None;
         }
         let totals = self.books.totals_until(until, turn.charter);

@@ -4,14 +4,11 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::SiteId;
 use harrow_charter::parcel::Class;
+use harrow_charter::{FRAME_VERSION, SiteId};
 
 use super::{Load, Packet, Report, TAG_BYTES, emit_site, parse_site};
 use crate::Atlas;
-
-/// A node ignores a frame of any other version.
-pub const VERSION: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Speaker {
@@ -105,7 +102,7 @@ pub struct Frame {
 impl Frame {
     fn emit(&self, atlas: &Atlas) -> Writer {
         let mut to = Writer::new();
-        to.number(VERSION, 0);
+        to.number(atlas.charter().frame_version.into(), 0);
         emit_site(&mut to, self.site, atlas);
         match self.speaker {
             Speaker::Relay(load) => {
@@ -136,7 +133,7 @@ impl Frame {
     /// Reads a frame that has been opened.
     pub fn parse(plain: &[u8], atlas: &Atlas) -> Result<Self, Malformed> {
         let mut from = Reader::new(plain);
-        if from.number(0)? != VERSION {
+        if from.number(0)? > FRAME_VERSION.into() {
             return Err(Malformed);
         }
         let site = parse_site(&mut from, atlas)?;
@@ -167,6 +164,12 @@ impl Frame {
 
     pub fn open(sealed: &[u8], atlas: &Atlas) -> Result<Self, Malformed> {
         Self::parse(atlas.key.open(sealed, &mut [0; 256])?, atlas)
+    }
+
+    /// Whether these bytes are a frame of this exchange, in a later version than this software reads.
+    pub fn is_newer(sealed: &[u8], atlas: &Atlas) -> bool {
+        let version = atlas.key.open(sealed, &mut [0; 256]).and_then(|plain| Reader::new(plain).number(0));
+        version.is_ok_and(|version| version > FRAME_VERSION.into())
     }
 
     /// Its length on the air.

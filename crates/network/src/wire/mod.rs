@@ -7,12 +7,12 @@ mod packet;
 mod report;
 mod seal;
 
-pub use frame::{Ack, AckId, Entry, Frame, Speaker, VERSION};
+pub use frame::{Ack, AckId, Entry, Frame, Speaker};
 use harrow_base::bits::{Malformed, Reader, Writer, width};
 use harrow_charter::{Charter, SiteId};
 pub use opened::Opened;
 pub use packet::{End, Fragment, Packet};
-pub use report::{Load, Report, WeakLink};
+pub use report::{Date, Load, Report, WeakLink};
 pub use seal::{FrameKey, TAG_BYTES};
 
 use crate::Atlas;

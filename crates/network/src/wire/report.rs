@@ -61,10 +61,18 @@ pub struct WeakLink {
     pub doublings: u8,
 }
 
+/// The speaker's idea of the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Date {
+    /// In seconds since the founding.
+    pub time_s: u32,
+    /// If not, it stems only from clocks that have lost the date.
+    pub is_known: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The speaker's clock, in seconds since the founding.
-    pub time_s: u32,
+    pub date: Date,
     /// One for each of the relays nearest to the speaker, in an order that all work out from the charter.
     pub loads: Vec<Option<Load>>,
     pub weak_links: Vec<WeakLink>,
@@ -74,7 +82,8 @@ impl Report {
     pub const WEAK_LINKS_MAX: usize = 3;
 
     pub(super) fn emit(&self, to: &mut Writer, atlas: &Atlas) {
-        to.fixed(self.time_s.into(), 32);
+        to.fixed(self.date.time_s.into(), 32);
+        to.flag(self.date.is_known);
         self.loads.iter().for_each(|load| load.unwrap_or(Load::UNKNOWN).emit(to));
         to.index(self.weak_links.len(), Self::WEAK_LINKS_MAX + 1);
         for link in &self.weak_links {
@@ -84,11 +93,11 @@ impl Report {
     }
 
     pub(super) fn parse(from: &mut Reader, speaker: SiteId, atlas: &Atlas) -> Result<Self, Malformed> {
-        let time_s = from.fixed(32)? as u32;
+        let date = Date { time_s: from.fixed(32)? as u32, is_known: from.flag()? };
         let load = |_| Ok(Some(Load::parse(from)?).filter(|&load| load != Load::UNKNOWN));
         let loads = atlas.reported_by(speaker).iter().map(load).collect::<Result<_, _>>()?;
         let count = from.index(Self::WEAK_LINKS_MAX + 1)?;
         let link = |_| Ok(WeakLink { to: parse_site(from, atlas)?, doublings: from.fixed(3)? as u8 });
-        Ok(Self { time_s, loads, weak_links: (0..count).map(link).collect::<Result<_, _>>()? })
+        Ok(Self { date, loads, weak_links: (0..count).map(link).collect::<Result<_, _>>()? })
     }
 }

@@ -145,6 +145,11 @@ impl Valley {
         self.restart(node);
     }
 
+    /// As after a flat clock battery.
+    pub fn restart_with_clock_at_zero(&mut self, node: usize) {
+        self.restart_with_clock_error(node, -(self.now.as_secs() as i64));
+    }
+
     pub fn carry(&mut self, node: usize, spot: SiteId) {
         self.medium.carry(self.now, radio(node), spot);
     }
@@ -159,10 +164,13 @@ impl Valley {
 
     /// Has one node hear a frame that nobody sent, as if from `site`.
     pub fn inject(&mut self, node: usize, site: SiteId, acks: Vec<Ack>, entries: Vec<Entry>) {
-        let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
-        let handset = Speaker::Handset { listens: tuning.sf, solicits: false };
+        let handset = Speaker::Handset { listens: SpreadingFactor::Sf7, solicits: false };
         let speaker = if site.index() < RELAYS { Speaker::Relay(Load::default()) } else { handset };
-        let bytes = Frame { site, speaker, report: None, acks, entries }.seal(&self.atlas);
+        self.inject_frame(node, &Frame { site, speaker, report: None, acks, entries });
+    }
+
+    pub fn inject_frame(&mut self, node: usize, frame: &Frame) {
+        let (bytes, tuning) = (frame.seal(&self.atlas), Tuning { channel: 0, sf: SpreadingFactor::Sf7 });
         self.with(node, |network, now| {
             network.handle_frame(now, Heard { bytes: &bytes, tuning, snr_db: 3.0 })
         });

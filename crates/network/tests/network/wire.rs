@@ -76,11 +76,12 @@ prop_compose! {
 prop_compose! {
     fn report()(
         time_s: u32,
+        is_known: bool,
         loads in vec(option::of(load()), RELAYS - 1),
         weak_links in vec((site(), 0..8u8), 0..=Report::WEAK_LINKS_MAX),
     ) -> Report {
         let weak_links = weak_links.into_iter().map(|(to, doublings)| WeakLink { to, doublings }).collect();
-        Report { time_s, loads, weak_links }
+        Report { date: harrow_network::wire::Date { time_s, is_known }, loads, weak_links }
     }
 }
 
@@ -172,6 +173,6 @@ fn a_frame_of_another_exchange_or_version_is_ignored() {
         std::iter::from_fn(|| from.flag().ok()).for_each(|bit| to.flag(bit));
         Frame::open(&key.seal(to.finish()), &ATLAS).ok()
     };
-    assert_eq!(in_version(harrow_network::wire::VERSION), Some(beacon_request()));
-    assert_eq!(in_version(harrow_network::wire::VERSION + 1), None);
+    assert_eq!(in_version(harrow_charter::FRAME_VERSION.into()), Some(beacon_request()));
+    assert_eq!(in_version(u64::from(harrow_charter::FRAME_VERSION) + 1), None);
 }

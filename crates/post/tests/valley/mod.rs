@@ -49,6 +49,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
     Arc::new(Charter {
         stewardship: Default::default(),
         turnover: Default::default(),
+        frame_version: harrow_charter::FRAME_VERSION,
         numbering: Numbering::fixed(Counts { relays: 0, sites: 2, handsets: 3, members: 4 }),
         name: String::new(),
         id: [7; 16],

@@ -122,7 +122,12 @@ impl<W: Watcher> Simulation<'_, W> {
                 self.watcher.watch(self.now, Some(id), Happening::Showed(&notice));
                 self.record.history.push((self.now, Seen::Notice(notice)));
             }
-            Output::Radio(command) => {
+            Output::Radio(mut command) => {
+                crate::mischief::lie_about_time(
+                    &mut command,
+                    self.stations[id.index()].time_lie_s,
+                    &self.atlas,
+                );
                 self.watcher.watch(self.now, Some(id), Happening::Commanded(&command));
                 if let Err(refusal) = self.medium.handle_command(self.now, RadioId(id.0), command) {
                     self.trouble(id, format!("the medium refused a node: {refusal}"));

@@ -69,6 +69,7 @@ impl<W: Watcher> Simulation<'_, W> {
             }
             Prank::Damage => station.damage_disk(),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
+            Prank::LieAboutTime(seconds) => station.time_lie_s = seconds,
             Prank::Task(task) => self.play_task(id, task),
             Prank::Refit => self.refit(id),
         }

@@ -3,12 +3,16 @@
 use std::ops::Range;
 
 use harrow_base::{Dice, Duration, Time};
+use harrow_charter::RelayId;
 use harrow_node::Request;
 use harrow_scenario::{Action, Event, NodeId, Part, Scenario};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::mischief::{Mischief, Prank, Trip};
+
+/// Minutes, days and decades either way. The first is before the clock's epoch, so it reads zero.
+const FALSE_DATES_S: [i32; 6] = [-1_000_000_000, -80_000, -600, 600, 700_000, 1_000_000_000];
 
 struct Prankster<'a> {
     scenario: &'a Scenario,
@@ -29,6 +33,16 @@ pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Mischief {
         prankster.skew();
     }
     prankster.damage();
+    // These have a stream of their own, so that a seed's other mischief is the same with them as without.
+    let mut own_dice = prankster.dice.clone();
+    own_dice.set_stream(2);
+    let mut prankster = Prankster { dice: &mut own_dice, ..prankster };
+    for _ in 0..prankster.dice.random_range(0..=2) {
+        prankster.lose_date();
+    }
+    if prankster.dice.random_bool(0.3) {
+        prankster.lie_about_time();
+    }
     let mut pranks = prankster.pranks;
     pranks.sort_by_key(|&(at, ..)| at);
     Mischief {
@@ -76,6 +90,29 @@ impl Prankster<'_> {
                 self.pranks.extend([(at, node, Prank::Skew(skew)), (at, node, Prank::Reboot)]);
             }
         }
+    }
+
+    /// A handset or a relay starts with a false date, and has it for up to an hour.
+    fn lose_date(&mut self) {
+        let Some((at, node)) = self.victim() else { return };
+        let until = at + Duration::from_secs(self.dice.random_range(300..3600));
+        let seconds = *FALSE_DATES_S.choose(self.dice).expect("there are dates to choose from");
+        if self.take(node, at..until) {
+            for (at, skew) in [(at, seconds), (until, 0)] {
+                self.pranks.extend([(at, node, Prank::Skew(skew)), (at, node, Prank::Reboot)]);
+            }
+        }
+    }
+
+    /// One relay gives a false time all through the storm.
+    fn lie_about_time(&mut self) {
+        let Some((first, last)) = self.storm.first().zip(self.storm.last()) else { return };
+        let relay = RelayId::at(self.dice.random_range(0..self.scenario.charter.relays.len())).into();
+        let seconds = *FALSE_DATES_S.choose(self.dice).expect("there are dates to choose from");
+        self.pranks.extend([
+            (first.at, relay, Prank::LieAboutTime(seconds)),
+            (last.at, relay, Prank::LieAboutTime(0)),
+        ]);
     }
 
     /// Only the relay that forgets anyway may have its disk damaged, or there would be two. It happens as the

@@ -105,7 +105,7 @@ impl Auditor {
     /// Does nothing while an audit is under way.
     pub fn begin(&mut self, turn: &Turn) {
         if self.visits.is_empty() {
-            self.moment = Some(Stamp::at(turn.now - SETTLING));
+            self.moment = Some(Stamp::at(turn.date - SETTLING));
             self.had_left =
                 turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
             self.summaries.clear();

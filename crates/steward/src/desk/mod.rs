@@ -85,7 +85,7 @@ struct Asker {
 impl Asker {
     /// Returns the question's serial. Whatever answers a later one is no older.
     fn ask(&mut self, turn: &mut Turn, relay: RelayId, question: Question, class: Class) -> u64 {
-        self.serial = (self.serial + 1).max(turn.now.as_micros() / SERIAL_MICROS);
+        self.serial = (self.serial + 1).max(turn.date.as_micros() / SERIAL_MICROS);
         let tag = question.tag(&self.secret, &turn.charter.relay(relay).key, self.serial);
         Message::Question { serial: self.serial, question, tag }.send(turn, Address::Relay(relay), class);
         self.serial
@@ -262,7 +262,7 @@ impl Desk {
         match *answer {
             Answer::Report(report, vitals) => {
                 if self.reports.hear(turn, relay, serial, report) {
-                    let (asked_s, heard_s) = (serial / SERIALS_PER_S, turn.now.as_secs());
+                    let (asked_s, heard_s) = (serial / SERIALS_PER_S, turn.date.as_secs());
                     let sample = Sample { vitals, asked_s: asked_s.min(heard_s), heard_s };
                     VITALS.put(turn.writes(), &relay, &sample);
                     self.vitals.insert(relay, sample);

@@ -47,7 +47,7 @@ impl Notices {
         } else if self.unnoted.values().any(|&(_, tries)| tries <= 1) {
             return Err(TaskError::NoticeWaiting);
         }
-        let issued_s = (turn.now.as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
+        let issued_s = (turn.date.as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
         let notice = Notice::sign(issued_s, village, body, steward, charter);
         let spots = (charter.relays.len()..charter.survey.sites.len()).map(SiteId::at);
         let relays: Vec<_> = match village {
