@@ -38,6 +38,8 @@ const DISTANCE_PER_KM: f32 = 0.06;
 pub struct Atlas {
     charter: Arc<Charter>,
     sites: Vec<Site>,
+    /// With one for each market.
+    spots: Vec<SiteId>,
     /// The surveyed SNR of each link, by sender and then receiver.
     snr_db: Vec<f32>,
     /// What it costs an idle network to get from each site to each, by goal and then start.
@@ -60,6 +62,8 @@ struct Site {
     /// The relays that this site's load reports cover.
     reported: Vec<RelayId>,
     nearest_market: Option<SiteId>,
+    /// A market's: the SNR from each site at the best placed of its spots. Empty for any other site.
+    best_snrs_db: Vec<f32>,
 }
 
 impl Atlas {
@@ -67,6 +71,7 @@ impl Atlas {
         let count = charter.survey.sites.len();
         let mut atlas = Self {
             sites: (0..count).map(|it| Site { merged: vec![SiteId::at(it)], ..Site::default() }).collect(),
+            spots: Vec::new(),
             snr_db: vec![UNHEARD_DB; count * count],
             distances: Vec::new(),
             ranks: Vec::new(),
@@ -78,6 +83,8 @@ impl Atlas {
         for spots in &markets {
             spots.iter().for_each(|spot| atlas.sites[spot.index()].merged = spots.clone());
         }
+        atlas.spots =
+            (charter.relays.len()..count).map(SiteId::at).filter(|&it| atlas.merged(it) == it).collect();
         for handset in &charter.handsets {
             let home = atlas.merged(handset.home);
             let residents = &mut atlas.sites[home.index()].residents;
@@ -88,6 +95,10 @@ impl Atlas {
         for (&from, &to) in sites.iter().flat_map(|from| sites.iter().map(move |to| (from, to))) {
             let (sum, pairs) = atlas.pair_snrs(from, to).fold((0.0, 0.0), |(sum, n), db| (sum + db, n + 1.0));
             atlas.snr_db[from.index() * count + to.index()] = sum / pairs;
+        }
+        for &spot in markets.iter().flatten() {
+            let best = |from| atlas.pair_snrs(SiteId::at(from), spot).fold(UNHEARD_DB, f32::max);
+            atlas.sites[spot.index()].best_snrs_db = (0..count).map(best).collect();
         }
         for &site in &sites {
             let hop = |&from: &SiteId| Some((from, atlas.hop(from, site, 0.0, SpreadingFactor::Sf7)?));
@@ -141,6 +152,16 @@ impl Atlas {
         goals.iter().map(distance).fold(f32::MAX, f32::min)
     }
 
+    /// [`Self::rank_for`] of every site.
+    pub(crate) fn ranks_for(&self, goals: &[SiteId]) -> Vec<f32> {
+        let mut ranks = vec![f32::MAX; self.sites.len()];
+        for goal in goals {
+            let distances = &self.distances[goal.index() * self.sites.len()..];
+            ranks.iter_mut().zip(distances).for_each(|(rank, distance)| *rank = rank.min(*distance));
+        }
+        ranks
+    }
+
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
     }
@@ -159,7 +180,7 @@ impl Atlas {
     }
 
     pub(crate) fn spots(&self) -> impl Iterator<Item = SiteId> {
-        (self.charter.relays.len()..self.sites.len()).map(SiteId::at).filter(|&it| self.merged(it) == it)
+        self.spots.iter().copied()
     }
 
     pub(crate) fn merged(&self, site: SiteId) -> SiteId {
@@ -205,6 +226,11 @@ impl Atlas {
         self.snr_db[from.index() * self.sites.len() + to.index()]
     }
 
+    /// The SNR at every spot, in the order of their numbers. It means nothing for those that are merged into another.
+    pub(crate) fn snrs_at_spots_db(&self, from: SiteId) -> &[f32] {
+        &self.snr_db[from.index() * self.sites.len()..][self.charter.relays.len()..self.sites.len()]
+    }
+
     /// The relay that hears a spot best. It is the home agent while nobody is at home there.
     pub(crate) fn home_relay(&self, spot: SiteId) -> Option<SiteId> {
         let relays = self.charter.relays_in_service().map(SiteId::from).filter(|_| !self.is_market(spot));
@@ -224,11 +250,11 @@ impl Atlas {
 
     /// The SNR at the best placed of those who listen at `to`.
     pub(crate) fn best_snr_db(&self, from: SiteId, to: SiteId) -> f32 {
-        if self.is_market(to) {
-            self.pair_snrs(from, to).fold(UNHEARD_DB, f32::max)
-        } else {
-            self.snr_db(from, to)
-        }
+        self.sites[to.index()]
+            .best_snrs_db
+            .get(from.index())
+            .copied()
+            .unwrap_or_else(|| self.snr_db(from, to))
     }
 
     fn pair_snrs(&self, from: SiteId, to: SiteId) -> impl Iterator<Item = f32> {

@@ -99,6 +99,8 @@ pub struct Network {
     role: Role,
     /// The relay's site, or the spot where the handset thinks that it is.
     site: SiteId,
+    /// A handset's home spot.
+    home: Option<SiteId>,
     guest_number: u16,
     dice: Dice,
     events: VecDeque<Event>,
@@ -138,16 +140,22 @@ pub struct Network {
     upkeep: Upkeep,
 }
 
+/// A relay's own site, or a handset's home.
+fn usual_site(atlas: &Atlas, role: Role) -> SiteId {
+    match role {
+        Role::Relay(id) => id.into(),
+        Role::Handset { id, .. } => atlas.home(id),
+        Role::Guest(member) => atlas.home(atlas.charter().member(member).handset),
+    }
+}
+
 impl Network {
     pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, mut dice: Dice, now: Time) -> Self {
-        let site = match role {
-            Role::Relay(id) => id.into(),
-            Role::Handset { id, .. } => atlas.home(id),
-            Role::Guest(member) => atlas.home(atlas.charter().member(member).handset),
-        };
+        let site = usual_site(&atlas, role);
         Self {
             role,
             site,
+            home: Some(site).filter(|&site| !atlas.is_relay(site)),
             guest_number: dice.random(),
             events: VecDeque::new(),
             radio: Radio::new(now),
@@ -196,6 +204,7 @@ impl Network {
 
     /// Takes up an amended charter. Its lists may be longer.
     pub fn adopt(&mut self, atlas: Arc<Atlas>) {
+        self.home = self.home.map(|_| usual_site(&atlas, self.role));
         self.atlas = atlas;
     }
 

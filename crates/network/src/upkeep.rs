@@ -80,7 +80,7 @@ impl Network {
     pub(crate) fn learn_from(&mut self, now: Time, frame: &Frame, heard: &Heard) -> bool {
         let mut is_stirred = false;
         let was_hearing_market = self.hears_market(now);
-        if let Some(home) = self.home() {
+        if let Some(home) = self.home {
             let site = self.locator.note_frame(&self.atlas, now, (self.site, home), frame.site, heard);
             is_stirred = site != self.site;
             if is_stirred {
@@ -130,14 +130,6 @@ impl Network {
     /// Whether a frame from a market in earshot was heard lately.
     pub fn hears_market(&self, now: Time) -> bool {
         self.market_heard_at.is_some_and(|at| now.since(at) < crate::params::MARKET_SILENCE)
-    }
-
-    fn home(&self) -> Option<SiteId> {
-        match self.role {
-            Role::Relay(_) => None,
-            Role::Handset { id, .. } => Some(self.atlas.home(id)),
-            Role::Guest(member) => Some(self.atlas.home(self.atlas.charter().member(member).handset)),
-        }
     }
 
     fn note_relay(&mut self, now: Time, is_beacon: bool, tuning: Tuning) -> bool {
@@ -348,7 +340,7 @@ impl Network {
             is_awaited |= recipient == handset;
         }
         let is_neighbour =
-            || self.atlas.km(self.atlas.home(handset), self.home().unwrap_or(self.site)) < NEIGHBOURHOOD_KM;
+            || self.atlas.km(self.atlas.home(handset), self.home.unwrap_or(self.site)) < NEIGHBOURHOOD_KM;
         if self.is_relay() || is_awaited || self.directory.find(now, handset).is_some() || is_neighbour() {
             self.directory.learn(now, handset, spot);
         }

@@ -10,6 +10,7 @@ use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Dice, RequestId, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Class, Congestion, MemberId};
+use harrow_ledger::Turn;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
@@ -33,6 +34,8 @@ pub enum Owner {
 pub struct Handset {
     chassis: Chassis,
     wallet: Wallet,
+    /// What the wallet asked for after its last turn. A handset is polled far more often than its wallet has one.
+    wallet_due: Option<Time>,
     /// A guest has none.
     post: Option<Post>,
 
@@ -62,7 +65,9 @@ impl Handset {
         let reader =
             chassis.with_turn(boot.now, |turn| Reader::new(turn, members[0].0, boot.disk, boot.start))?;
         chassis.met = reader.as_ref().is_some_and(Reader::minds_peers).then(Vec::new);
-        let mut handset = Self { chassis, wallet, post: post.transpose()?, reader, desk: None };
+        let mut handset =
+            Self { chassis, wallet, wallet_due: None, post: post.transpose()?, reader, desk: None };
+        handset.heed_wallet();
         handset.with_post(boot.now, |_| ());
         Ok(handset)
     }
@@ -80,11 +85,9 @@ impl Handset {
                 if self.charter().bars(payer, payee) {
                     self.refresh_charter(now);
                 }
-                self.chassis.with_turn(now, |turn| self.wallet.pay(turn, request, purchase))?
+                self.with_wallet(now, |wallet, turn| wallet.pay(turn, request, purchase))?
             }
-            Request::Release(request) => {
-                self.chassis.with_turn(now, |turn| self.wallet.release(turn, request))
-            }
+            Request::Release(request) => self.with_wallet(now, |wallet, turn| wallet.release(turn, request)),
         }
         Ok(())
     }
@@ -146,6 +149,18 @@ impl Handset {
         self.with_post(now, |post| post.move_texts(to, received, sent));
     }
 
+    fn with_wallet<T>(&mut self, now: Time, act: impl FnOnce(&mut Wallet, &mut Turn) -> T) -> T {
+        let result = self.chassis.with_turn(now, |turn| act(&mut self.wallet, turn));
+        self.heed_wallet();
+        result
+    }
+
+    /// After each of the wallet's turns.
+    fn heed_wallet(&mut self) {
+        self.wallet_due = self.wallet.poll_timeout();
+        self.chassis.network.listen(self.wallet.channel());
+    }
+
     fn with_post<T>(&mut self, now: Time, act: impl FnOnce(&mut Post) -> T) -> Option<T> {
         let post = self.post.as_mut()?;
         post.handle_scarcity(self.chassis.network.load(now));
@@ -174,6 +189,7 @@ impl Handset {
                 if let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) {
                     self.chassis
                         .with_turn_for(now, marks, |turn| self.wallet.handle_message(turn, from, &message));
+                    self.heed_wallet();
                     // The batch may hold an order under a key that has been moved.
                     if let Message::Spoiled { .. } = message {
                         self.refresh_charter(now);
@@ -197,9 +213,7 @@ impl Handset {
                 Some(Event::Arrived { port, from, class, congestion, bytes }) => {
                     self.receive(now, port, from, (class, congestion), &bytes);
                 }
-                Some(Event::Sent(key)) => {
-                    self.chassis.with_turn(now, |turn| self.wallet.handle_sent(turn, key))
-                }
+                Some(Event::Sent(key)) => self.with_wallet(now, |wallet, turn| wallet.handle_sent(turn, key)),
                 Some(Event::Stranded { port: Port::Texts, parcel }) => {
                     self.with_post(now, |post| post.handle_stranded(now, &parcel));
                     // The relay in earshot may have a new key.
@@ -213,7 +227,6 @@ impl Handset {
             }
         }
         self.brief_reader(now);
-        self.chassis.network.listen(self.wallet.channel());
     }
 }
 
@@ -233,8 +246,8 @@ impl Node for Handset {
     fn handle_timeout(&mut self, now: Time) {
         self.chassis.network.handle_timeout(now);
         self.tend_stewardship(now);
-        if is_due(self.wallet.poll_timeout(), now) {
-            self.chassis.with_turn(now, |turn| self.wallet.handle_timeout(turn));
+        if is_due(self.wallet_due, now) {
+            self.with_wallet(now, Wallet::handle_timeout);
         }
         if is_due(self.post.as_ref().and_then(Post::poll_timeout), now) {
             self.with_post(now, |post| post.handle_timeout(now));
@@ -247,8 +260,9 @@ impl Node for Handset {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
+        debug_assert_eq!(self.wallet_due, self.wallet.poll_timeout(), "a turn of the wallet was not heeded");
         let post = self.post.as_ref().and_then(Post::poll_timeout);
-        [self.chassis.network.poll_timeout(), self.wallet.poll_timeout(), post, self.stewardship_due()]
+        [self.chassis.network.poll_timeout(), self.wallet_due, post, self.stewardship_due()]
             .into_iter()
             .flatten()
             .min()

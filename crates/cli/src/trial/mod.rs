@@ -11,6 +11,10 @@ pub mod sim;
 mod summary;
 pub mod swarm;
 
+/// A simulation waits mostly for memory, since each frame visits hundreds of nodes. This allocator keeps them on huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),

@@ -2,6 +2,7 @@
 //! (fingerprinting). It need not be exactly right: a spot that sounds the same is reached by the same relays.
 
 use alloc::collections::VecDeque;
+use alloc::vec;
 
 use harrow_base::radio::Heard;
 use harrow_base::{Duration, Time};
@@ -56,23 +57,29 @@ impl Locator {
         }
         let is_faint = heard.snr_db < heard.tuning.sf.snr_floor_db() + atlas.band().fading_db;
         let sample = Sample { at: now, from, snr_db: heard.snr_db, is_faint };
-        self.doubt =
-            if sample.penalty(atlas, site) > SURPRISE { SAMPLES_MAX } else { self.doubt.saturating_sub(1) };
+        self.doubt = if sample.penalty(atlas.snr_db(from, site)) > SURPRISE {
+            SAMPLES_MAX
+        } else {
+            self.doubt.saturating_sub(1)
+        };
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front(sample);
         if self.doubt == 0 {
             return site;
         }
-        let mut weights = [0.0; SAMPLES_MAX];
-        for (age, (weight, it)) in weights.iter_mut().zip(&self.samples).enumerate() {
+        let mut penalties = vec![0.0; atlas.snrs_at_spots_db(from).len()];
+        for (age, it) in self.samples.iter().enumerate() {
             let trust = if atlas.is_relay(it.from) { 1.0 } else { HANDSET_WEIGHT };
-            *weight = trust * libm::powf(KEPT, age as f32 + now.since(it.at).div_duration_f32(SAMPLE_SPAN));
+            let weight =
+                trust * libm::powf(KEPT, age as f32 + now.since(it.at).div_duration_f32(SAMPLE_SPAN));
+            for (penalty, &surveyed_db) in penalties.iter_mut().zip(atlas.snrs_at_spots_db(it.from)) {
+                *penalty += weight * it.penalty(surveyed_db);
+            }
         }
         let misfit = |spot: SiteId| {
             let priors =
                 [(spot == site, PRIORS.0), (spot == home, PRIORS.1), (atlas.is_market(spot), PRIORS.2)];
-            let penalty: f32 =
-                self.samples.iter().zip(weights).map(|(it, weight)| weight * it.penalty(atlas, spot)).sum();
+            let penalty = penalties[spot.index() - atlas.charter().relays.len()];
             (penalty - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(), spot)
         };
         atlas
@@ -84,8 +91,8 @@ impl Locator {
 }
 
 impl Sample {
-    fn penalty(&self, atlas: &Atlas, spot: SiteId) -> f32 {
-        let excess_db = self.snr_db - atlas.snr_db(self.from, spot);
+    fn penalty(&self, surveyed_db: f32) -> f32 {
+        let excess_db = self.snr_db - surveyed_db;
         let excess_db =
             if self.is_faint && excess_db > 0.0 { (excess_db - DEVIATION_DB).max(0.0) } else { excess_db };
         (excess_db * excess_db / (2.0 * DEVIATION_DB * DEVIATION_DB)).min(PENALTY_MAX)

@@ -125,9 +125,9 @@ impl Router<'_> {
             }
             prices[site.index()]
         };
-        let uphill = |from, to| {
-            let is_downhill = atlas.rank_for(to, request.goals) < atlas.rank_for(from, request.goals);
-            if is_downhill { 0.0 } else { UPHILL_COST_S }
+        let ranks = atlas.ranks_for(request.goals);
+        let uphill = |from: SiteId, to: SiteId| {
+            if ranks[to.index()] < ranks[from.index()] { 0.0 } else { UPHILL_COST_S }
         };
         let mut onward: Vec<Option<Onward>> = vec![None; atlas.site_count()];
         let mut frontier = BinaryHeap::new();
@@ -167,13 +167,17 @@ impl Router<'_> {
                 least = least.min(cost);
                 neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
             }
-            let weak_links = self.view.weak_links(site);
+            let weak_links: Vec<_> = self.view.weak_links(site).collect();
             for (from, hop) in atlas.hops_into(site) {
                 if *from == self.site || !atlas.is_transit(*from) || !follows_crowd && !atlas.is_relay(*from)
                 {
                     continue;
                 }
-                let factor = weak_links.clone().find(|(other, _)| other == from).map_or(1.0, |(_, it)| it);
+                // No hop is free, so a site with a way this cheap cannot gain by it.
+                if onward[from.index()].is_some_and(|known| known.cost <= here.cost) {
+                    continue;
+                }
+                let factor = weak_links.iter().find(|(other, _)| other == from).map_or(1.0, |(_, it)| *it);
                 let cost = here.cost
                     + uphill(*from, site)
                     + factor * hop.cost(price(*from), price(site), delay_price);

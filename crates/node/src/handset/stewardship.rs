@@ -84,7 +84,7 @@ impl Handset {
             self.chassis.with_turn(now, |turn| desk.handle_amendment(turn));
         }
         self.with_post(now, |post| post.adopt(charter));
-        self.chassis.with_turn(now, |turn| self.wallet.handle_amendment(turn));
+        self.with_wallet(now, |wallet, turn| wallet.handle_amendment(turn));
     }
 
     /// Tells the reader of whatever suggests that this handset, or another, lacks an amendment.

@@ -221,10 +221,10 @@ impl Purse {
 
     pub fn due(&self) -> Option<Time> {
         let is_free =
-            !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
+            || !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
         let attempt = self.attempt.as_ref().map(Attempt::due).filter(|&due| due < Time::NEVER);
         earliest([
-            self.fence_at.filter(|_| is_free),
+            self.fence_at.filter(|_| is_free()),
             self.check.as_ref().map(Check::due),
             attempt,
             self.telling.due(),
