@@ -119,12 +119,12 @@ messages! {
 
     // Summaries, after a handset has started.
 
-    /// A handset to one of its witnesses.
-    50 AskSummary Upkeep { member: MemberId, nonce: Nonce }
+    /// A handset to one of its witnesses. It has neither started nor been paid for so many minutes.
+    50 AskSummary Upkeep { member: MemberId, nonce: Nonce, unchanged_min: u32 }
     /// That witness to the seat with the same number in another ward: what have you paid these members?
     51 AskPaid Upkeep { ward: WardId, asker: WardId, nonce: Nonce, members: Vec<MemberId> }
-    /// The answer to `AskPaid`.
-    52 Paid Upkeep { ward: WardId, payer: WardId, nonce: Nonce, paid: Vec<Checksum> }
+    /// The answer to `AskPaid`: the totals that are not zero, of those members or of their whole ward.
+    52 Paid Upkeep { ward: WardId, payer: WardId, nonce: Nonce, is_whole: bool, paid: Vec<(MemberId, Checksum)> }
     /// The answer to `AskSummary`.
     53 Summary Upkeep { member: MemberId, nonce: Nonce, summary: Summary }
 
@@ -172,10 +172,12 @@ pub(crate) enum Subject {
     /// A payer's open number.
     Number(MemberId),
     Statement(MemberId, WardId),
+    Summary(MemberId, Address),
     Missed(MemberId, Seq, Address),
     Certified(Reference, Address),
     Nudge(MemberId),
     Comparison(WardId, Address),
+    Compared(WardId, Address),
 }
 
 impl Subject {
@@ -197,7 +199,9 @@ impl Message {
             Self::Certified { ref certificate, .. } => Subject::Certified(certificate.batch.reference(), to),
             Self::Missed { payer, seq } => Subject::Missed(payer, seq, to),
             Self::AskStatement { member, ward, .. } => Subject::Statement(member, ward),
+            Self::AskSummary { member, .. } | Self::Summary { member, .. } => Subject::Summary(member, to),
             Self::Nudge { payer, .. } => Subject::Nudge(payer),
+            Self::Compared { ward, .. } => Subject::Compared(ward, to),
             Self::Compare { ward, .. } => Subject::Comparison(ward, to),
             _ => return None,
         };

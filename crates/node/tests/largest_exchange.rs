@@ -159,9 +159,15 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
-        Message::AskSummary { member, nonce: tag },
+        Message::AskSummary { member, nonce: tag, unchanged_min: u32::MAX },
         Message::AskPaid { ward, asker: ward, nonce: tag, members: vec![member] },
-        Message::Paid { ward, payer: ward, nonce: tag, paid: vec![Checksum::of(-1)] },
+        Message::Paid {
+            ward,
+            payer: ward,
+            nonce: tag,
+            is_whole: true,
+            paid: vec![(member, Checksum::of(-1))],
+        },
         Message::Summary {
             member,
             nonce: tag,

@@ -91,6 +91,17 @@ impl<T: Wire> Wire for Option<T> {
 }
 
 /// Every item takes at least a bit, so the input's length bounds the list's.
+impl<A: Wire, B: Wire> Wire for (A, B) {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.0.emit(to, charter);
+        self.1.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok((A::parse(from, charter)?, B::parse(from, charter)?))
+    }
+}
+
 impl<T: Wire> Wire for Vec<T> {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         to.number(self.len() as u64, 1);

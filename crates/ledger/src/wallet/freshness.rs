@@ -22,7 +22,8 @@ const OPINIONS: usize = SEATS - QUORUM + 1;
 pub struct Freshness {
     /// For each ward, the seats whose summaries have covered it.
     heard: Vec<Seats>,
-    last_asked: Seat,
+    /// The seat that is next to be asked comes first.
+    turns: Vec<Seat>,
 }
 
 /// What a summary gives cause to fetch proof of.
@@ -35,9 +36,9 @@ pub struct Doubts {
 }
 
 impl Freshness {
-    /// The seats are asked in turn, from the one after `seat`.
-    pub fn new(wards: usize, seat: Seat) -> Self {
-        Self { heard: alloc::vec![Seats::default(); wards], last_asked: seat }
+    /// The seats are asked in the order given, and then round again.
+    pub fn new(wards: usize, turns: Vec<Seat>) -> Self {
+        Self { heard: alloc::vec![Seats::default(); wards], turns }
     }
 
     pub fn has_heard_enough(&self) -> bool {
@@ -54,9 +55,8 @@ impl Freshness {
         let wanted =
             OPINIONS.saturating_sub(self.heard.iter().map(|it| it.count()).min().unwrap_or(OPINIONS));
         let can_add = |&seat: &Seat| self.heard.iter().any(|it| it.count() < OPINIONS && !it.contains(seat));
-        let in_turn = (1..=SEATS).map(|step| (self.last_asked + step) % SEATS);
-        let seats: Vec<_> = in_turn.filter(can_add).take(wanted).collect();
-        self.last_asked = seats.last().copied().unwrap_or(self.last_asked);
+        let seats: Vec<_> = self.turns.iter().copied().filter(can_add).take(wanted).collect();
+        self.turns.sort_by_key(|seat| seats.contains(seat));
         seats
     }
 

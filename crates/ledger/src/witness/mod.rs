@@ -182,7 +182,9 @@ impl Witness {
                     turn.send(from, Class::Expedited, &Message::Paper { submission });
                 }
             }
-            Message::AskSummary { member, nonce } => self.gather_question(turn, member, from, nonce),
+            Message::AskSummary { member, nonce, unchanged_min } => {
+                self.hear_ask_summary(turn, member, from, nonce, unchanged_min)
+            }
             Message::AskStatement { member, challenge, is_urgent, .. } => {
                 self.begin_statement(turn, member, challenge.0, from, is_urgent);
             }
@@ -307,7 +309,7 @@ impl Witness {
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
-            self.summaries.due(),
+            self.summaries.due,
         ])
     }
 

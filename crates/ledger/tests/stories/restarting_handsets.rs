@@ -65,15 +65,36 @@ fn a_payment_beyond_the_disks_funds_is_refused_on_three_summaries_and_until_then
 }
 
 #[test]
-fn in_a_market_such_a_payment_first_waits_and_costs_the_relays_nothing() {
+fn in_a_market_such_a_payment_hurries_the_summaries_and_costs_no_statement() {
     let mut exchange = after_trade();
     exchange.is_market = true;
     exchange.switch_on(handset(ANN));
     let request = exchange.pay(ANN, BEN, LIMIT + 731);
-    exchange.wait_s(3600);
-    assert_eq!((exchange.outcome(request), proofs(&exchange)), (None, 0));
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(600);
     assert_eq!(exchange.outcome(request), Some(Refused));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+}
+
+#[test]
+fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_started_by_then() {
+    let mut exchange = after_trade();
+    let backup = exchange.disks[&handset(ANN)].clone();
+    let refreshes = |exchange: &Exchange| {
+        exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskPaid { .. })).count()
+    };
+    [ANN, BEN].into_iter().for_each(|member| exchange.switch_on(handset(member)));
+    exchange.wait_s(SUMMARIES_S);
+    assert!([ANN, BEN].into_iter().all(|member| exchange.is_balance_checked(handset(member), member)));
+    assert_eq!(refreshes(&exchange), 3);
+
+    for (payer, payee) in [(CAT, VENDOR), (VENDOR, ANN)] {
+        exchange.pay(payer, payee, 5);
+        exchange.wait_s(60);
+    }
+    assert_eq!(exchange.balance(ANN), 735);
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!(exchange.balance(ANN), 735);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //!
 //! Each wait grows with the ward, so that the load on the witnesses is bounded however many handsets start at once.
 
+use alloc::vec::Vec;
+
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Class, SEATS, WardId};
 use rand::Rng;
@@ -17,10 +19,10 @@ const ASK_SPREAD: Duration = Duration::from_secs(15);
 /// For each member of the ward, times the square of the number of wards: a proof takes a statement from each, and more
 /// of them lie further away. Proof that nothing has prompted is fetched within the sum.
 const SCRUB_SPREAD: Duration = Duration::from_secs(600);
-/// For each member of the ward. While relays are busy, a payment waits for summaries for about the sum.
-const FUNDS_WAIT: Duration = Duration::from_secs(30);
-/// The least time that a witness is given to answer.
-const ANSWER_WAIT: Duration = Duration::from_secs(600);
+/// A payment that the disk cannot cover asks for summaries so often, and after that for statements.
+const URGENT_ASKS: u32 = 5;
+/// The least time that a witness is given to answer a question that no payment waits for.
+const ANSWER_WAIT: Duration = Duration::from_secs(1200);
 /// Nothing unprompted is asked for once the relays in earshot have spent this share of their airtime.
 const IDLE_LOAD_MAX: f32 = 0.5;
 /// But some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
@@ -28,13 +30,13 @@ const PUT_OFFS_MAX: u32 = 30;
 
 pub(super) struct Check {
     freshness: Freshness,
-    /// Tells this life's summaries from old ones.
-    nonce: Nonce,
+    /// What each ward had paid the member when the witnesses were last asked, and the nonce of that question.
+    asked: Option<(Vec<Option<Checksum>>, Nonce)>,
     ask_at: Time,
     scrub_at: Time,
     put_offs: u32,
-    /// From then on, a payment that the disk cannot cover fetches statements. `ask_at` wakes the purse for it.
-    statements_at: Option<Time>,
+    /// How often they have been asked for the sake of a payment.
+    urgent_asks: u32,
 }
 
 fn is_idle(turn: &Turn) -> bool {
@@ -55,13 +57,16 @@ impl Check {
         // A payment beyond the credit that is left needs the answer, so a member with less than most asks sooner.
         let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
         let leisure = (credit_left as f64 * members.len() as f64 / limits.max(1) as f64).clamp(0.0, 1.0);
+        // Any three will do, so the nearest are asked first.
+        let (seats, mut turns) = (turn.charter.ward(ward).seats, Vec::from_iter(0..SEATS));
+        turns.sort_by_cached_key(|&seat| turn.carrier.path(Address::Relay(seats[seat])).delay);
         Self {
-            freshness: Freshness::new(wards, turn.dice.random_range(0..SEATS)),
-            nonce: Nonce(turn.dice.random()),
+            freshness: Freshness::new(wards, turns),
+            asked: None,
             ask_at: within(turn, spread(turn, ward, ASK_SPREAD).mul_f64(leisure)),
             scrub_at: within(turn, spread(turn, ward, SCRUB_SPREAD) * (wards * wards) as u32),
             put_offs: 0,
-            statements_at: None,
+            urgent_asks: 0,
         }
     }
 
@@ -76,13 +81,34 @@ impl Purse {
     }
 
     /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
-    /// statements for each such payment can jam a market. So unless the relays are idle, it waits for the summaries.
+    /// statements for each such payment can jam a market. So the summaries are hurried first.
     pub(super) fn seek_takings(&mut self, turn: &mut Turn) {
         let has_cause = self.fence_at.is_some() || !self.till.is_certain();
-        let wait = if is_idle(turn) { Duration::ZERO } else { spread(turn, self.ward, FUNDS_WAIT) };
-        let check = self.check.as_mut().filter(|_| !has_cause);
-        if check.is_none_or(|check| *check.statements_at.get_or_insert(turn.now + wait) <= turn.now) {
-            self.till.hurry_uncertain(turn);
+        let Some(check) = self.check.as_mut().filter(|it| !has_cause && it.urgent_asks <= URGENT_ASKS) else {
+            return self.till.hurry_uncertain(turn);
+        };
+        if check.urgent_asks == 0 || check.ask_at <= turn.now {
+            check.ask_at = turn.overdue_at(Address::Ward(self.ward), Class::Expedited, check.urgent_asks + 1);
+            check.urgent_asks += 1;
+            if check.urgent_asks > URGENT_ASKS {
+                self.till.hurry_uncertain(turn);
+            } else {
+                self.ask_summaries(turn, Class::Expedited);
+            }
+        }
+    }
+
+    fn ask_summaries(&mut self, turn: &mut Turn, class: Class) {
+        let Some(check) = &mut self.check else { return };
+        let paid: Vec<_> = self.till.drawers.iter().map(|it| Some(Checksum::of(it.at_least()))).collect();
+        // An answer to an earlier question may be older than a taking that has come since.
+        check.asked.take_if(|(earlier, _)| *earlier != paid);
+        let nonce = check.asked.get_or_insert_with(|| (paid, Nonce(turn.dice.random()))).1;
+        let changed_at = self.till.takings().map(|it| it.received_at).fold(self.till.started_at, Time::max);
+        let unchanged_min = (turn.now.since(changed_at).as_secs() / 60) as u32;
+        let question = Message::AskSummary { member: self.member, nonce, unchanged_min };
+        for seat in check.freshness.next_to_ask() {
+            turn.send(Address::Relay(turn.charter.ward(self.ward).seats[seat]), class, &question);
         }
     }
 
@@ -99,20 +125,17 @@ impl Purse {
             self.fence_at = self.fence_at.or(self.is_unfenced.then_some(turn.now));
             (0..turn.charter.wards.len()).for_each(|ward| self.till.prove(turn, WardId::at(ward)));
         } else {
-            let question = Message::AskSummary { member: self.member, nonce: check.nonce };
-            for seat in check.freshness.next_to_ask() {
-                turn.send(Address::Relay(turn.charter.ward(self.ward).seats[seat]), Class::Bulk, &question);
-            }
-            check.ask_at = turn.after_about(ANSWER_WAIT + spread / 2);
+            check.ask_at = turn.after_about(ANSWER_WAIT + spread / 4);
+            self.ask_summaries(turn, Class::Bulk);
         }
     }
 
     pub(super) fn hear_summary(&mut self, turn: &mut Turn, from: Address, nonce: Nonce, summary: &Summary) {
-        let Some(check) = self.check.as_mut().filter(|check| check.nonce == nonce) else { return };
+        let Some(check) = &mut self.check else { return };
+        let Some((paid, _)) = check.asked.clone().filter(|asked| asked.1 == nonce) else { return };
         let seats = turn.charter.ward(self.ward).seats;
         let Some(seat) = seats.iter().position(|&relay| from == Address::Relay(relay)) else { return };
         let signed = self.account.signed.iter().chain(&self.account.ahead).count() as Seq;
-        let paid = self.till.drawers.iter().map(|drawer| Some(Checksum::of(drawer.at_least()))).collect();
         let own = Summary { used: self.account.next.saturating_add(signed), paid };
         let doubts = check.freshness.weigh(seat, summary, &own);
         for (ward, drawer) in self.till.drawers.iter_mut().enumerate() {

@@ -204,7 +204,6 @@ impl Purse {
 
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, pacing: &Pacing) {
-        self.tend_check(turn);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
@@ -212,6 +211,7 @@ impl Purse {
         } else if self.account.signed.is_none() {
             self.sign_next(turn);
         }
+        self.tend_check(turn);
         self.release_if_curbed(turn);
         self.tend_attempt(turn, pacing);
         self.telling.handle_timeout(turn, self.account.next);
