@@ -260,6 +260,13 @@ impl Network {
         (self.airtime.spent(now), self.queue.0.len())
     }
 
+    /// Whether this handset is at a market that is being held. One that lives beside the square goes by what it hears.
+    pub fn is_at_open_market(&self, now: Time) -> bool {
+        let is_visitor = self.home.is_some_and(|home| !self.atlas.is_in_earshot(home, self.site));
+        let is_open = self.market_heard_at.is_some_and(|at| now.since(at) < params::MARKET_MEMORY);
+        self.is_at_market() && (is_visitor || is_open)
+    }
+
     /// Whether this is a handset within earshot of a market.
     pub fn is_at_market(&self) -> bool {
         let market = self.atlas.nearest_market(self.site);

@@ -29,6 +29,8 @@ pub const ELECTION_SLOTS: u32 = 48;
 
 /// A handset leaves the trade channel when it has heard no market for this long. That is how it finds that it has gone home.
 pub const MARKET_SILENCE: Duration = secs(40);
+/// Those who live beside a market take it to be open for this long after they heard anyone there.
+pub const MARKET_MEMORY: Duration = minutes(5);
 
 // Acknowledgements and retries on one hop.
 

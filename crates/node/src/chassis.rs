@@ -57,7 +57,7 @@ impl Carrier for NetworkAt<'_> {
     }
 
     fn is_at_market(&self) -> bool {
-        self.0.is_at_market()
+        self.0.is_at_open_market(self.1)
     }
 
     fn hears_market(&self) -> bool {

@@ -14,9 +14,6 @@ use crate::wallet::payments::Keyed;
 /// surely be released.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
 
-/// A link that has not left by then is left to the delivery.
-const LINK_DEADLINE: Duration = Duration::from_secs(30);
-
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn) {
         let (deed, mark) = if let Some((request, keyed)) = self.payments.first_in_line() {
