@@ -204,6 +204,10 @@ impl Medium {
         radio.deafen_until(ends + TURNAROUND);
         let signal = Signal { serial, site: radio.site, sf };
 
+        // Hundreds of radios may be in range, and they are fetched from memory faster all at once than in turn.
+        for id in self.terrain.links(signal.site).flat_map(|link| self.audience.at(link.to, frame.tuning)) {
+            branches::prefetch_read_data::<_, 0>(&self.radios[id.index()].listening_from);
+        }
         let mut receptions = Vec::new();
         for link in self.terrain.links(signal.site) {
             for id in self.audience.at(link.to, frame.tuning) {

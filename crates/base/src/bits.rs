@@ -25,6 +25,8 @@ pub fn ladder_bits(value: u64, order: u32) -> u32 {
 
 /// How many equal steps a [`Writer::ladder`] has before they begin to double.
 const RUNGS: u64 = 4;
+/// Room for most messages, so that a writer seldom has to grow.
+const USUAL_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct Writer {
@@ -34,7 +36,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn new() -> Self {
-        Self::default()
+        Self { bytes: Vec::with_capacity(USUAL_BYTES), bits: 0 }
     }
 
     pub fn flag(&mut self, set: bool) {

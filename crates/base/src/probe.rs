@@ -28,6 +28,7 @@ pub fn start() {
     IS_COUNTING.store(std::env::var("COUNTS").is_ok(), Relaxed);
 }
 pub fn stride(now_s: u64) {
+    if now_s % 3600 == 0 && std::env::var("PACE").is_ok() { std::eprintln!("pace {} h at {}", now_s / 3600, std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 100_000); }
     if let Ok(span) = std::env::var("TRACE") {
         let (a, b) = span.split_once('-').unwrap();
         TRACE.store((a.parse().unwrap()..b.parse().unwrap()).contains(&now_s), Relaxed);

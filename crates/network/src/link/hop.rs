@@ -104,8 +104,8 @@ impl Hop {
             from.ack_sf(band, back_db)
         };
         // A handset can afford to repeat its ack.
-        let ack_times = if to == Radios::Relay { 1.0 } else { 2.0 };
-        let ack_chance = 1.0 - libm::powf(1.0 - from.chance(band, back_db, ack_sf), ack_times);
+        let ack_times = if to == Radios::Relay { 1 } else { 2 };
+        let ack_chance = 1.0 - power(1.0 - from.chance(band, back_db, ack_sf), ack_times);
         if chance * ack_chance < CHANCE_MIN {
             return None;
         }
@@ -134,5 +134,9 @@ impl Hop {
 
 /// For a hop on which one try is heard and acknowledged with this chance.
 pub fn risk_s(chance: f32) -> f32 {
-    FAILURE_S * libm::powf(1.0 - chance, crate::params::QUICK_TRIES as f32) + HOP_S
+    FAILURE_S * power(1.0 - chance, crate::params::QUICK_TRIES) + HOP_S
+}
+
+fn power(base: f32, exponent: u32) -> f32 {
+    (0..exponent).map(|_| base).product()
 }

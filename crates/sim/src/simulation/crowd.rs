@@ -8,10 +8,11 @@ use harrow_base::radio::{Frame, Heard};
 use harrow_node::{Atlas, Opened};
 use harrow_scenario::NodeId;
 
-use crate::station::Station;
+use crate::station::{Machine, Station};
 
 /// Fewer hearers than this are not worth handing to another thread.
 const SHARE_MIN: usize = 24;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The nodes that have something to follow up. `receptions` are in the order of their radios, one for each.
 pub fn hear(
@@ -52,13 +53,26 @@ impl Hearing<'_> {
 
     fn in_turn(&self, stations: &mut [Station], first: usize, receptions: &[Reception]) -> Vec<NodeId> {
         let Frame { bytes, tuning, .. } = self.frame;
-        let is_stirred = |&&Reception { radio, snr_db }: &&Reception| {
-            stations[radio.index() - first].hear(
-                self.now,
-                Heard { bytes, tuning: *tuning, snr_db },
-                &self.opened,
-            )
-        };
-        receptions.iter().filter(is_stirred).map(|reception| NodeId(reception.radio.0)).collect()
+        let place = |reception: &Reception| reception.radio.index() - first;
+        receptions.iter().for_each(|reception| prefetch(&stations[place(reception)]));
+        let mut stirred = Vec::new();
+        for (turn, reception) in receptions.iter().enumerate() {
+            let next = receptions.get(turn + 1).and_then(|next| stations[place(next)].machine.as_ref());
+            if let Some(Machine::Handset(handset)) = next {
+                prefetch(&**handset);
+            }
+            let heard = Heard { bytes, tuning: *tuning, snr_db: reception.snr_db };
+            if stations[place(reception)].hear(self.now, heard, &self.opened) {
+                stirred.push(NodeId(reception.radio.0));
+            }
+        }
+        stirred
+    }
+}
+
+/// Most hearers only take a note, which costs less than to wait for their state to come from memory.
+fn prefetch<T>(state: &T) {
+    for offset in (0..size_of::<T>()).step_by(CACHE_LINE_BYTES) {
+        branches::prefetch_read_data::<_, 0>(std::ptr::from_ref(state).cast::<u8>().wrapping_add(offset));
     }
 }
