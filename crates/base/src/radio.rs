@@ -121,17 +121,50 @@ pub enum Purpose {
     Votes,
     Certificates,
     Texts,
+    /// From end to end: payments' receipts and texts' acks.
     Acks,
+    /// What is asked or sent because something went missing, or to unlock an account.
     Retries,
+    /// Checks of disks, witnesses' comparisons and the steward's business.
     Upkeep,
+    HopAcks,
+    /// Beacons, load reports and location updates.
+    Routing,
+    /// Another node's packet. A forwarder is not told what it is for.
+    Forwarded,
+}
+
+/// A part of a frame, by which reports share out its airtime. It never goes on the air.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Portion {
+    pub purpose: Purpose,
+    pub bytes: u16,
+    /// This node has sent it before, and had no ack.
+    pub is_repeat: bool,
+    pub packet: Option<PacketName>,
+}
+
+/// What a packet is known by at every hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PacketName {
+    /// The same whenever its source sends the same bytes.
+    pub content: u64,
+    /// Tells those sendings apart.
+    pub serial: u8,
+}
+
+impl Portion {
+    /// Of the link layer's own.
+    pub fn overhead(purpose: Purpose, bytes: u16) -> Self {
+        Self { purpose, bytes, is_repeat: false, packet: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
     pub tuning: Tuning,
     pub bytes: Vec<u8>,
-    /// Weights, in bytes, by which to share out the frame's airtime.
-    pub purposes: Vec<(Purpose, u16)>,
+    pub purposes: Vec<Portion>,
 }
 
 /// After `Send` or `Sense` the radio gets no other command until it has answered.

@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_base::radio::{Purpose, SpreadingFactor};
+use harrow_base::radio::{PacketName, Portion, Purpose, SpreadingFactor};
 use harrow_charter::parcel::{Class, Key, Parcel};
 use harrow_charter::{SiteId, WardId};
 
@@ -56,7 +56,7 @@ impl Held {
         let lifetime = if packet.class == Class::Expedited { EXPEDITED_LIFETIME } else { CUSTODY_LIFETIME };
         Self {
             id: packet.id(),
-            purpose: purpose_in_transit(&packet),
+            purpose: if packet.port == Port::Location { Purpose::Routing } else { Purpose::Forwarded },
             packet,
             way,
             came_from: None,
@@ -80,6 +80,12 @@ impl Held {
         self.id / u64::from(Packet::SERIALS)
     }
 
+    /// For reports.
+    pub fn portion(&self, bytes: u16) -> Portion {
+        let name = PacketName { content: self.content(), serial: self.packet.serial };
+        Portion { purpose: self.purpose, bytes, is_repeat: self.tries > 0, packet: Some(name) }
+    }
+
     /// Word of a move goes before the packets that it may turn round, and a short parcel before a long one.
     fn rank(&self) -> (Class, bool, bool) {
         (self.packet.class, self.packet.port != Port::Location, self.packet.fragment.is_some())
@@ -92,18 +98,6 @@ impl Held {
             self.packet.detours = (self.packet.detours + 1).min(Packet::DETOURS_MAX);
             (self.tries, self.flight, self.ready, self.is_guess) = (0, None, now, false);
         }
-    }
-}
-
-/// For reports only. A forwarder is not told what a packet is for, and goes by its ends.
-fn purpose_in_transit(packet: &Packet) -> Purpose {
-    match (packet.port, packet.source, packet.destination) {
-        (Port::Location, ..) => Purpose::Upkeep,
-        (Port::Texts, ..) if packet.class == Class::Bulk => Purpose::Acks,
-        (Port::Texts, ..) => Purpose::Texts,
-        (_, End::Relay(_), End::Relay(_) | End::Seats(..)) => Purpose::Votes,
-        (_, _, End::Relay(_) | End::Seats(..)) => Purpose::Orders,
-        _ => Purpose::Certificates,
     }
 }
 

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_base::radio::{self, Answer, Command, Purpose, SpreadingFactor, Tuning};
+use harrow_base::radio::{self, Answer, Command, Portion, Purpose, SpreadingFactor, Tuning};
 use harrow_charter::parcel::{Channel, Class};
 use rand::Rng;
 
@@ -198,12 +198,12 @@ impl Network {
         crate::probe::sent(self, &frame, &packets, tuning, airtime); // PROBE
         crate::probe_texts::sent(self, &frame, &packets, tuning, airtime); // PROBE
         let ends = now + radio::TURNAROUND + airtime;
-        let mut purposes = Vec::from([(Purpose::Acks, 2 * frame.acks.len() as u16)]);
+        let mut purposes = Vec::from_iter(frame.acks.iter().map(|ack| self.acks.portion(ack)));
         let (mut expedited_bytes, mut sent_once) = (0, Vec::new());
         for (index, route) in packets {
             let held = &self.queue.0[index];
             let weight = (held.packet.payload.len() + PACKET_HEADER_BYTES) as u16;
-            purposes.push((if held.tries > 0 { Purpose::Retries } else { held.purpose }, weight));
+            purposes.push(held.portion(weight));
             expedited_bytes += if held.packet.class == Class::Expedited { weight } else { 0 };
             let Some(route) = route else {
                 sent_once.push(index);
@@ -233,15 +233,14 @@ impl Network {
             if self.is_relay() { self.radio.load.hold() } else { CANDIDATE_SLOT.mul_f32(self.dice.random()) };
         self.acks.note_sent(tuning, &frame.acks, ends + next_ack);
         if frame.report.is_some() {
-            purposes.push((Purpose::Upkeep, 24));
+            purposes.push(Portion::overhead(Purpose::Routing, 24));
             self.note_reported(now, tuning.channel);
         }
         if let Speaker::Handset { solicits: true, .. } = frame.speaker {
-            purposes.push((Purpose::Upkeep, 8));
+            purposes.push(Portion::overhead(Purpose::Routing, 8));
             self.note_solicited(ends, tuning.sf);
         }
-        purposes.retain(|&(_, weight)| weight > 0);
-        let weights: u16 = purposes.iter().map(|&(_, weight)| weight).sum();
+        let weights: u16 = purposes.iter().map(|portion| portion.bytes).sum();
         self.airtime.spend(now, airtime, f32::from(expedited_bytes) / f32::from(weights.max(1)));
         self.radio.busy_with = Some(Task::Sending);
         Command::Send(radio::Frame { tuning, bytes, purposes })

@@ -3,8 +3,9 @@
 use std::slice;
 
 use harrow_base::radio::Purpose;
-use harrow_scenario::figures::{Airtime, seconds_by_purpose};
-use harrow_scenario::{Figures, Record, Scenario};
+use harrow_scenario::figures::Airtime;
+use harrow_scenario::spending::{Spending, name_of};
+use harrow_scenario::{Figures, Record, Scenario, Usage};
 use maud::{Markup, html};
 
 use crate::chart::{LEFT, WIDTH};
@@ -22,20 +23,44 @@ fn colour(purpose: Purpose) -> &'static str {
         Purpose::Texts => "#009e73",
         Purpose::Acks => "#f0e442",
         Purpose::Retries => "#d55e00",
-        Purpose::Upkeep => "#9aa39b",
+        Purpose::Upkeep => "#e69f00",
+        Purpose::HopAcks => "#59625b",
+        Purpose::Routing => "#b4bbb5",
+        Purpose::Forwarded => "#000000",
     }
 }
 
-fn name(purpose: Purpose) -> String {
-    format!("{purpose:?}").to_lowercase()
+fn legend(spending: &Spending) -> Markup {
+    html! {
+        p.legend {
+            @for purpose in spending.purposes() { (swatch(colour(purpose), name_of(purpose))) }
+            span { i.repeat style="background-color:#59625b" {} "hatched: repeats" }
+        }
+    }
+}
+
+/// A bar whose whole length stands for `whole_s` seconds.
+fn bar(spending: &Spending, whole_s: f64) -> Markup {
+    html! {
+        div.bar {
+            @for (Usage { purpose, is_repeat }, seconds) in spending.iter() {
+                div.repeat[is_repeat]
+                    style=(format!("width:{:.2}%;background-color:{}", 100.0 * seconds / whole_s, colour(purpose)))
+                    title=(format!("{}, {}: {seconds:.0} s", name_of(purpose), if is_repeat { "repeats" } else { "first copies" })) {}
+            }
+        }
+    }
+}
+
+fn percent(part: f64, whole: f64) -> String {
+    format!("{:.0}%", 100.0 * part / whole.max(f64::MIN_POSITIVE))
 }
 
 pub fn by_purpose(figures: &Figures) -> Markup {
-    let purposes = seconds_by_purpose(figures.relays.iter().chain(&figures.handsets));
     html! {
-        p.legend { @for &purpose in purposes.keys() { (swatch(colour(purpose), &name(purpose))) } }
+        (legend(&figures.relays.iter().chain(&figures.handsets).map(|node| &node.spending).sum()))
         div.scrolls { table {
-            thead { tr { th { "sent by" } th { "seconds" } th { "fullest hour" } th.wide { "spent on" } } }
+            thead { tr { th { "sent by" } th { "seconds" } th { "fullest hour" } th { "repeats" } th.wide { "spent on" } } }
             tbody {
                 (row("all relays", &figures.relays))
                 (row("all handsets", &figures.handsets))
@@ -47,19 +72,53 @@ pub fn by_purpose(figures: &Figures) -> Markup {
 
 fn row(heading: &str, nodes: &[Airtime]) -> Markup {
     let seconds: f64 = nodes.iter().map(|node| node.seconds).sum();
-    let peak = nodes.iter().map(|node| node.peak).fold(0.0, f64::max);
+    let spending: Spending = nodes.iter().map(|node| &node.spending).sum();
     html! {
         tr {
             th { (heading) }
             td { (format!("{seconds:.0}")) }
-            td { (format!("{:.0}%", 100.0 * peak)) }
-            td.wide { div.bar {
-                @for (purpose, spent) in seconds_by_purpose(nodes) {
-                    @let percent = format!("{:.1}%", 100.0 * spent / seconds);
-                    div style={ "width:" (percent) ";background:" (colour(purpose)) } title={ (name(purpose)) " " (percent) } {}
+            td { (percent(nodes.iter().map(|node| node.peak).fold(0.0, f64::max), 1.0)) }
+            td { (percent(spending.seconds(|it| it.is_repeat), seconds)) }
+            td.wide { (bar(&spending, seconds)) }
+        }
+    }
+}
+
+/// A bar for each hour, and the same in figures. It is empty where the runner cannot know what frames were for.
+pub fn by_purpose_and_hour(scenario: &Scenario, figures: &Figures) -> Markup {
+    let (hours, charter) = (&figures.relays_by_hour, &scenario.charter);
+    let budget_s = charter.relays.len() as f64 * 3600.0 * charter.band.duty_cycle;
+    let fullest_s = hours.values().map(|hour| hour.seconds(|_| true)).fold(0.0, f64::max);
+    let all: Spending = hours.values().sum();
+    let label = |hour: &u64| format!("{:02}:00", hour % 24);
+    html! {
+        (legend(&all))
+        div.scrolls { table.dense {
+            thead { tr { th { "hour" } th { "seconds" } th { "of the budget" } th { "repeats" } th.wide { "spent on" } } }
+            tbody { @for (hour, spending) in hours {
+                @let seconds = spending.seconds(|_| true);
+                tr {
+                    th { (label(hour)) }
+                    td { (format!("{seconds:.0}")) }
+                    td { (percent(seconds, budget_s)) }
+                    td { (percent(spending.seconds(|it| it.is_repeat), seconds)) }
+                    td.wide { (bar(spending, fullest_s)) }
                 }
             } }
-        }
+        } }
+        p.note { "The same in seconds. Each cell gives first copies + repeats." }
+        div.scrolls { table.dense {
+            thead { tr { th { "hour" } @for purpose in all.purposes() { th { (name_of(purpose)) } } } }
+            tbody { @for (heading, spending) in hours.iter().map(|(hour, it)| (label(hour), it)).chain([("all".into(), &all)]) {
+                tr {
+                    th { (heading) }
+                    @for purpose in all.purposes() {
+                        @let [first, repeats] = [false, true].map(|is_repeat| spending.seconds(|it| it == Usage { purpose, is_repeat }));
+                        td { (format!("{first:.0}")) span.note { (format!(" + {repeats:.0}")) } }
+                    }
+                }
+            } }
+        } }
     }
 }
 

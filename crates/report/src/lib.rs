@@ -52,6 +52,8 @@ pub fn of_run(
         (waits::through_the_day(scenario, &fates))
         h2 { "Where the airtime went" }
         (airtime::by_purpose(figures))
+        h2 { "Relays' airtime by purpose, hour by hour" }
+        (airtime::by_purpose_and_hour(scenario, figures))
         h2 { "Each relay's budget, hour by hour" }
         (airtime::by_hour(scenario, record))
         h2 { "Waits by home village" }

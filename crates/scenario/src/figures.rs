@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 
-use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Time};
 use harrow_node::Purchase;
 
 use crate::fates::{Fate, Fates};
+use crate::spending::{Spending, name_of};
 use crate::{Action, NodeId, Record, Scenario};
 
 /// The rush is the stretch of this length in which most payments are keyed in.
@@ -59,7 +59,7 @@ pub struct Airtime {
     pub seconds: f64,
     /// The share of its budget that it used in its fullest window.
     pub peak: f64,
-    pub seconds_by_purpose: BTreeMap<Purpose, f64>,
+    pub spending: Spending,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,6 +81,8 @@ pub struct Figures {
     /// In the order of the scenario's nodes.
     pub relays: Vec<Airtime>,
     pub handsets: Vec<Airtime>,
+    /// What all relays sent in each hour, counted from the midnight before the run began.
+    pub relays_by_hour: BTreeMap<u64, Spending>,
 }
 
 impl Figures {
@@ -125,6 +127,7 @@ impl Figures {
                 .collect(),
             relays,
             handsets,
+            relays_by_hour: relays_by_hour(scenario, record),
         }
     }
 
@@ -175,21 +178,18 @@ fn airtimes(scenario: &Scenario, record: &Record) -> Vec<Airtime> {
         airtime.frames += 1;
         airtime.seconds += seconds;
         airtime.peak = airtime.peak.max((airtime.seconds - recent[0].1) / budget);
-        let weight: f64 = frame.purposes.iter().map(|&(_, bytes)| f64::from(bytes)).sum();
-        for &(purpose, bytes) in frame.purposes.iter().filter(|(_, bytes)| *bytes > 0) {
-            *airtime.seconds_by_purpose.entry(purpose).or_default() += seconds * f64::from(bytes) / weight;
-        }
+        airtime.spending.add(frame, &band);
     }
     airtimes
 }
 
-/// What these nodes spent on each purpose, together.
-pub fn seconds_by_purpose<'a>(nodes: impl IntoIterator<Item = &'a Airtime>) -> BTreeMap<Purpose, f64> {
-    let mut sums = BTreeMap::new();
-    for (&purpose, seconds) in nodes.into_iter().flat_map(|node| &node.seconds_by_purpose) {
-        *sums.entry(purpose).or_default() += seconds;
+fn relays_by_hour(scenario: &Scenario, record: &Record) -> BTreeMap<u64, Spending> {
+    let mut hours = BTreeMap::<_, Spending>::new();
+    for frame in record.frames.iter().filter(|frame| scenario.is_relay(frame.node)) {
+        let since_midnight_s = scenario.clock_at_start.as_secs() % (24 * HOUR.as_secs()) + frame.at.as_secs();
+        hours.entry(since_midnight_s / HOUR.as_secs()).or_default().add(frame, &scenario.charter.band);
     }
-    sums
+    hours
 }
 
 impl fmt::Display for Figures {
@@ -208,7 +208,11 @@ impl fmt::Display for Figures {
                 waits.never()
             )?;
         }
-        writeln!(f, "\n{:<10}{:>9}{:>9}{:>11}  spent on", "airtime", "frames", "seconds", "peak hour")?;
+        writeln!(
+            f,
+            "\n{:<10}{:>9}{:>9}{:>11}{:>9}  spent on",
+            "airtime", "frames", "seconds", "peak hour", "repeats"
+        )?;
         airtime_row(f, "relays", &self.relays)?;
         for relay in self.busiest_relays().into_iter().take(BUSIEST_RELAYS_SHOWN) {
             airtime_row(f, &format!("  {}", relay.name), std::slice::from_ref(relay))?;
@@ -226,8 +230,12 @@ fn airtime_row(f: &mut fmt::Formatter, name: &str, nodes: &[Airtime]) -> fmt::Re
     let frames: usize = nodes.iter().map(|node| node.frames).sum();
     let seconds: f64 = nodes.iter().map(|node| node.seconds).sum();
     let peak = 100.0 * nodes.iter().map(|node| node.peak).fold(0.0, f64::max);
-    let shares: Vec<_> = (seconds_by_purpose(nodes).iter())
-        .map(|(purpose, spent)| format!("{purpose:?} {:.0}%", 100.0 * spent / seconds).to_lowercase())
-        .collect();
-    writeln!(f, "{name:<10}{frames:>9}{seconds:>9.0}{peak:>10.0}%  {}", shares.join(", "))
+    let spending: Spending = nodes.iter().map(|node| &node.spending).sum();
+    let percent = |spent: f64| 100.0 * spent / seconds.max(f64::MIN_POSITIVE);
+    let share = |purpose| {
+        format!("{} {:.0}%", name_of(purpose), percent(spending.seconds(|it| it.purpose == purpose)))
+    };
+    let (shares, repeats) =
+        (Vec::from_iter(spending.purposes().map(share)), percent(spending.seconds(|it| it.is_repeat)));
+    writeln!(f, "{name:<10}{frames:>9}{seconds:>9.0}{peak:>10.0}%{repeats:>8.0}%  {}", shares.join(", "))
 }

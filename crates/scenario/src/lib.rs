@@ -17,6 +17,7 @@ pub mod promises;
 mod record;
 mod scale;
 mod scenario;
+pub mod spending;
 mod stewardship;
 
 pub use clock::NodeClock;
@@ -24,5 +25,5 @@ pub use draft::Draft;
 pub use error::ScenarioError;
 pub use events::{Action, Event};
 pub use figures::Figures;
-pub use record::{Record, Seen, Sent};
+pub use record::{Record, Seen, Sent, Usage};
 pub use scenario::{Node, NodeId, Part, Scenario};

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use harrow_base::radio::{Band, Frame, Purpose, Tuning};
+use harrow_base::radio::{Band, Frame, Portion, Purpose, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_node::{Notice, Outcome};
@@ -30,12 +30,22 @@ pub struct Sent {
     pub tuning: Tuning,
     pub bytes: u16,
     /// Empty where the runner cannot know, as behind a real radio's driver.
-    pub purposes: Vec<(Purpose, u16)>,
+    pub purposes: Vec<(Usage, u16)>,
+}
+
+/// What airtime went on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Usage {
+    pub purpose: Purpose,
+    /// This node had sent it before, or its source had.
+    pub is_repeat: bool,
 }
 
 impl Sent {
     pub fn new(at: Time, node: NodeId, frame: Frame) -> Self {
-        Self { at, node, tuning: frame.tuning, bytes: frame.bytes.len() as u16, purposes: frame.purposes }
+        let usage = |it: &Portion| (Usage { purpose: it.purpose, is_repeat: it.is_repeat }, it.bytes);
+        let purposes = frame.purposes.iter().map(usage).collect();
+        Self { at, node, tuning: frame.tuning, bytes: frame.bytes.len() as u16, purposes }
     }
 
     pub fn airtime(&self, band: &Band) -> Duration {

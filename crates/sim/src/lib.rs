@@ -2,6 +2,7 @@
 //! and one seed always gives one record.
 
 mod alarms;
+mod attribution;
 mod legs;
 pub mod mischief;
 mod run;

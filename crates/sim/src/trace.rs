@@ -51,7 +51,8 @@ impl<'a> Trace<'a> {
             Happening::Pranked(prank) => format!("prank {prank:?}"),
             Happening::Tripped => "trips".into(),
             Happening::Commanded(Command::Send(frame)) => {
-                format!("sends {} {:?}", label(frame), frame.purposes)
+                let purposes = Vec::from_iter(frame.purposes.iter().map(|it| (it.purpose, it.bytes)));
+                format!("sends {} {purposes:?}", label(frame))
             }
             Happening::Commanded(Command::Listen(tuning)) => format!("listens on {}", dial(*tuning)),
             Happening::Commanded(Command::Sense(tuning)) => format!("senses {}", dial(*tuning)),

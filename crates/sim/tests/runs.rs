@@ -1,11 +1,12 @@
 //! Whole runs of a small valley.
 
-use harrow_base::radio::Command;
+use harrow_base::radio::{Command, Purpose};
 use harrow_base::{Duration, Time};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::Fates;
-use harrow_scenario::{Draft, NodeId, Scenario, promises};
+use harrow_scenario::spending::Spending;
+use harrow_scenario::{Draft, Figures, NodeId, Scenario, Usage, promises};
 use harrow_sim::mischief::{Mischief, Prank, Trip};
 use harrow_sim::{Happening, Run, Simulation, Watcher};
 
@@ -165,4 +166,14 @@ fn a_payment_to_oneself_or_of_nothing_or_behind_three_hundred_others_is_paid_lik
     let (scenario, run) = play(&draft);
     assert_eq!(promises::check(&scenario, &run.record), []);
     assert!(Fates::of(&scenario, &run.record).payments.iter().all(|it| it.arrived.is_some()));
+}
+
+#[test]
+fn a_forwarded_packet_is_put_down_to_its_sources_purpose() {
+    let (scenario, run) = play(&Recipe { payments: 0, ..Recipe::HAMLET }.draw(1));
+    let relays: Spending = Figures::of(&scenario, &run.record).relays_by_hour.values().sum();
+    let [first, repeats] = [false, true]
+        .map(|is_repeat| relays.seconds(|it| it == Usage { purpose: Purpose::Texts, is_repeat }));
+    assert!(first > repeats && repeats > 0.0, "{first} and {repeats}");
+    assert_eq!(relays.seconds(|it| [Purpose::Forwarded, Purpose::Votes].contains(&it.purpose)), 0.0);
 }

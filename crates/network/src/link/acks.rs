@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_base::radio::{SpreadingFactor, Tuning};
+use harrow_base::radio::{Portion, Purpose, SpreadingFactor, Tuning};
 use harrow_charter::SiteId;
 
 use crate::wire::Ack;
@@ -52,6 +52,12 @@ impl Owed {
 pub struct Acks(Vec<Owed>);
 
 impl Acks {
+    /// For reports, before it is noted as sent.
+    pub fn portion(&self, ack: &Ack) -> Portion {
+        let is_repeat = self.iter().any(|owed| owed.ack.id == ack.id && owed.sendings > 0);
+        Portion { is_repeat, ..Portion::overhead(Purpose::HopAcks, 2) }
+    }
+
     pub fn owe(&mut self, mut owed: Owed) {
         // The sender has tried again, so it is waiting no longer than it did the first time.
         if let Some(earlier) = self.0.iter().position(|it| (it.ack.id, it.to) == (owed.ack.id, owed.to)) {

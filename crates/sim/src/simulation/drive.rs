@@ -15,8 +15,9 @@ use crate::{Happening, Watcher};
 impl<W: Watcher> Simulation<'_, W> {
     pub(super) fn poll_medium(&mut self) {
         match self.medium.poll(self.now) {
-            Some((at, Event::Began { sender, frame })) => {
-                if frame.purposes.iter().any(|&(purpose, _)| purpose != Purpose::Upkeep) {
+            Some((at, Event::Began { sender, mut frame })) => {
+                frame.purposes.iter_mut().for_each(|portion| self.attribution.complete(portion));
+                if frame.purposes.iter().any(|it| !matches!(it.purpose, Purpose::Upkeep | Purpose::Routing)) {
                     self.last_business = at;
                 }
                 self.record.frames.push(Sent::new(at, NodeId(sender.0), frame));

@@ -17,6 +17,7 @@ use harrow_scenario::{NodeId, Part, Record, Scenario, Seen};
 use rand::SeedableRng;
 
 use crate::alarms::Alarms;
+use crate::attribution::Attribution;
 use crate::mischief::Mischief;
 use crate::run::Troubles;
 use crate::station::{Machine, Station};
@@ -45,6 +46,7 @@ pub struct Simulation<'a, W> {
     verifier: Arc<Memo>,
     dice: Dice,
     last_business: Time,
+    attribution: Attribution,
     record: Record,
     troubles: Troubles,
 }
@@ -91,6 +93,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             verifier,
             dice,
             last_business: Time::ZERO,
+            attribution: Attribution::default(),
             record: Record::default(),
             troubles: Troubles::default(),
         };
