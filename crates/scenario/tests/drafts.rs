@@ -4,7 +4,7 @@ use std::fs;
 
 use harrow_charter::MemberId;
 use harrow_scenario::draft::Verb;
-use harrow_scenario::draw::{Day, Recipe};
+use harrow_scenario::draw::{Day, Recipe, Shape};
 use harrow_scenario::{Action, Draft, Figures, Record, Scenario};
 
 const STORMY: Recipe = Recipe { faults: 30, handsets: 4, members: 5, ..Recipe::HAMLET };
@@ -121,4 +121,34 @@ fn a_rough_valley_has_a_wrong_survey_wrong_clocks_and_a_morning_of_restarts() {
     let count = |is_it: fn(&Action) -> bool| events.iter().filter(|event| is_it(&event.action)).count();
     assert_eq!(count(|action| matches!(action, Action::Clock(..))), 100);
     assert!((130..170).contains(&count(|action| matches!(action, Action::On(_)))));
+}
+
+#[test]
+fn a_mouth_has_its_market_near_one_end_and_a_basin_is_as_wide_as_it_is_long() {
+    let measure = |shape| {
+        let sites = Day::named("market-hour").unwrap().with_shape(shape).draw(1, &[]).unwrap().sites;
+        let market_km = sites.iter().find(|site| site.site.starts_with("market")).unwrap().x_km;
+        let (x_km, y_km): (Vec<_>, Vec<_>) = sites.iter().map(|site| (site.x_km, site.y_km)).unzip();
+        let span = |km: Vec<f64>| {
+            km.iter().copied().fold(f64::MIN, f64::max) - km.into_iter().fold(f64::MAX, f64::min)
+        };
+        (market_km, span(x_km) / span(y_km))
+    };
+    let [line, mouth, basin] = [Shape::Line, Shape::Mouth, Shape::Basin].map(measure);
+    assert!(line.0 > 15.0 && line.1 > 3.0, "{line:?}");
+    assert!(mouth.0 < 8.0 && mouth.1 > 3.0, "{mouth:?}");
+    assert!((0.7..1.4).contains(&basin.1), "{basin:?}");
+}
+
+#[test]
+fn an_outage_takes_three_relays_for_good_and_leaves_every_ward_a_quorum() {
+    let scenario =
+        Scenario::found(&Day::named("market-day-outage").unwrap().draw(1, &["ok"]).unwrap()).unwrap();
+    let off = |action: &Action| if let Action::Off(node) = *action { Some(node.index()) } else { None };
+    let lost = Vec::from_iter(scenario.events.iter().filter_map(|event| off(&event.action)));
+    assert_eq!(lost.len(), 3);
+    assert!(!scenario.events.iter().any(|event| matches!(event.action, Action::On(_))));
+    let seats_lost =
+        |ward: &harrow_charter::Ward| ward.seats.iter().filter(|it| lost.contains(&it.index())).count();
+    assert_eq!(scenario.charter.wards.iter().map(seats_lost).max(), Some(2));
 }

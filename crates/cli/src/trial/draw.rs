@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use harrow_scenario::Draft;
-use harrow_scenario::draw::{Day, Recipe};
+use harrow_scenario::draw::{Day, Recipe, Shape};
 
 /// Draw a scenario folder: a small valley and a spell of trade in it, or one of the benchmark's days
 #[derive(clap::Args)]
@@ -16,6 +16,9 @@ pub struct Args {
     /// Draw this day of the benchmark, at full size
     #[arg(long, value_parser = day_parser(), conflicts_with = "Small")]
     day: Option<Day>,
+    /// The lie of that day's valley: the market in the middle, the market near one end, or a round bowl
+    #[arg(long, value_parser = shape_parser(), requires = "day")]
+    shape: Option<Shape>,
     /// A file of texts, one to a line, for that day's members to send in place of made-up ones
     #[arg(long, value_name = "FILE", requires = "day")]
     corpus: Option<PathBuf>,
@@ -27,7 +30,7 @@ pub struct Args {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "A less kind valley")]
-struct Hardships {
+pub struct Hardships {
     /// The survey is 3 dB out, clocks are wrong and drift, and half of the handsets are off until morning
     #[arg(long)]
     rough: bool,
@@ -63,8 +66,8 @@ struct Small {
     faults: usize,
 }
 
-pub fn run(Args { scenario, seed, day, corpus, hardships, small }: Args) -> anyhow::Result<()> {
-    let mut draft = match day {
+pub fn run(Args { scenario, seed, day, shape, corpus, hardships, small }: Args) -> anyhow::Result<()> {
+    let mut draft = match day.map(|day| day.with_shape(shape.unwrap_or(day.shape))) {
         Some(day) => day.draw(seed, &Vec::from_iter(read_corpus(corpus.as_deref())?.lines()))?,
         None => small.recipe()?.draw(seed),
     };
@@ -85,8 +88,14 @@ fn day_parser() -> impl TypedValueParser<Value = Day> {
         .try_map(|name| Day::named(&name).ok_or("no such day"))
 }
 
+fn shape_parser() -> impl TypedValueParser<Value = Shape> {
+    let named = |name: String| Shape::ALL.into_iter().find_map(|(it, shape)| (it == name).then_some(shape));
+    PossibleValuesParser::new(Shape::ALL.map(|(name, _)| name))
+        .try_map(move |name| named(name).ok_or("no such shape"))
+}
+
 impl Hardships {
-    fn inflict(self, draft: &mut Draft) -> anyhow::Result<()> {
+    pub fn inflict(self, draft: &mut Draft) -> anyhow::Result<()> {
         if self.rough {
             draft.roughen();
         }

@@ -3,7 +3,9 @@ use std::path::PathBuf;
 use harrow_scenario::Draft;
 use harrow_scenario::draft::Verb;
 
-/// Copy a scenario with fewer or more payments and texts, dropped or added at random, or with a storm
+use super::draw::Hardships;
+
+/// Copy a scenario with fewer or more payments and texts, dropped or added at random, or with a storm or other hardships
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario's folder
@@ -20,6 +22,8 @@ pub struct Args {
     /// Add this many faults during the rush
     #[arg(long, value_name = "FAULTS")]
     storm: Option<usize>,
+    #[command(flatten)]
+    hardships: Hardships,
 }
 
 pub fn factor(text: &str) -> Result<f64, &'static str> {
@@ -32,6 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(faults) = args.storm {
         draft = draft.with_storm_in_the_rush(faults)?;
     }
+    args.hardships.inflict(&mut draft)?;
     draft.write(&args.out)?;
     let payments = draft.events.iter().filter(|line| matches!(line.verb, Verb::Pay { .. })).count();
     let texts = draft.events.iter().filter(|line| matches!(line.verb, Verb::Text { .. })).count();

@@ -1,17 +1,21 @@
-//! What makes a drawn valley less kind: a wrong survey, wrong clocks, and handsets that do not stay on.
+//! What makes a drawn valley less kind: a wrong survey, wrong clocks, and nodes that do not stay on.
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use harrow_base::Dice;
+use harrow_charter::RelayId;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
 use crate::draft::{Draft, Line, LinkRow, Verb};
 use crate::scenario::derive;
+use crate::{Figures, Record, Scenario, ScenarioError};
 
 /// A steward does not measure how many frames a link loses, and writes this for all.
 const SURVEYED_LOSS: f32 = 0.06;
+const UNHEARD_DB: f32 = -30.0;
 const ROUGH_SURVEY_DB: f32 = 3.0;
 const ROUGH_DRIFT_PPM: f64 = 30.0;
 /// The deviation of a handset's clock.
@@ -70,6 +74,26 @@ impl Draft {
         let restarts: Option<Vec<_>> =
             self.handsets.iter().map(|row| row.handset.as_str()).map(restart).collect();
         restarts.map(|restarts| self.put_first(restarts.concat())).is_some()
+    }
+
+    /// As the rush begins, the relay that a market hears best goes off for good, and so do two witnesses of a
+    /// ward in which it does not sit.
+    pub(super) fn lose_three_relays(&mut self) -> Result<(), ScenarioError> {
+        let scenario = Scenario::found(self)?;
+        let (charter, market) = (&scenario.charter, &scenario.charter.survey.markets()[0]);
+        let heard_db = |relay: RelayId| -> f32 {
+            let link = |&spot| scenario.terrain.link(relay.into(), spot).map_or(UNHEARD_DB, |it| it.snr_db);
+            market.iter().map(link).sum()
+        };
+        let best =
+            charter.relays_in_service().max_by(|&one, &other| heard_db(one).total_cmp(&heard_db(other)));
+        let others = charter.wards.iter().filter(|ward| best.is_none_or(|best| !ward.seats.contains(&best)));
+        let ward = others.choose(&mut self.dice("outage"));
+        let t = Figures::of(&scenario, &Record::default()).rush_begins.as_secs_f64();
+        let relays = best.iter().chain(ward.into_iter().flat_map(|ward| &ward.seats[..2]));
+        let off = |&relay| Line { t, verb: Verb::Off { node: charter.relay_name(relay).into() } };
+        self.put_first(relays.map(off).collect());
+        Ok(())
     }
 
     /// A moment in the morning of this day, unless the scenario starts too late for that.

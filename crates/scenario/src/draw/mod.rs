@@ -6,7 +6,7 @@ mod hardships;
 mod small;
 mod storm;
 
-pub use full::Day;
+pub use full::{Day, Shape};
 use harrow_base::Dice;
 use harrow_base::radio::Band;
 use rand::{Rng, SeedableRng};

@@ -24,8 +24,8 @@ use crate::trial::summary::{Summary, title};
 
 /// Simulate several scenarios at once, and print their waits against the targets
 ///
-/// A folder's name says which targets apply: it begins with market-day, market-day-storm,
-/// market-day-one-channel, ordinary-day or hamlet-rush. Each plain market-day is played a second time with
+/// A folder's name says which targets apply: it begins with the name of a day that `harrow draw --day`
+/// knows, such as market-day-storm. Each plain market-day is played a second time with
 /// an outage: its busiest relay and two witnesses of one ward are off from the rush until the market closes.
 /// Each ordinary-day is played again with up to a hundred handsets lost.
 #[derive(clap::Args)]

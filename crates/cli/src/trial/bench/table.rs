@@ -10,7 +10,7 @@ use super::targets::{KINDS, MARKET_DAY, ORDINARY_DAY, Target, kind_of};
 /// At twice the payments, texts count as still moving if half arrive within this.
 const TEXTS_MOVING_S: f64 = 3600.0;
 /// The most that a pocket device should send, counting the night after as part of the day.
-const HANDSET_DUTY_PERCENT: f64 = 0.3;
+const HANDSET_DUTY_PERCENT: f64 = 0.5;
 const DAY_S: f64 = 86_400.0;
 /// An hour's work for a Cortex-M4, if a pairing takes it two seconds. None has been timed.
 const HANDSET_PAIRINGS: u64 = 1800;

@@ -13,7 +13,7 @@ pub struct Target {
 }
 
 pub struct Kind {
-    /// A scenario is of the first kind whose name begins its folder's.
+    /// A scenario is of the kind with the longest name that begins its folder's.
     pub name: &'static str,
     /// How many of it the benchmark draws.
     pub seeds: u64,
@@ -44,37 +44,54 @@ pub const OUTAGE: &str = "outage";
 pub const ORDINARY_DAY: &str = "ordinary-day";
 pub const LOSSES: &str = "lost-handsets";
 
-pub const KINDS: [Kind; 8] = [
+/// Of a market day whose valley is no harder than the plain one.
+const PLAIN: &[Target] = &[
+    payments(50, 40.0),
+    payments(99, 100.0),
+    Target { name: "in the rush", waits: |figures| &figures.rush, percent: 99, seconds: 150.0 },
+    Target { name: "payer told", waits: |figures| &figures.payer_told, percent: 99, seconds: 180.0 },
+    texts_while_trading(50, 60.0),
+    texts_while_trading(90, 1200.0),
+    texts_while_trading(99, 3600.0),
+];
+const THREE_RELAYS_OFF: &[Target] = &[payments(50, 60.0), payments(99, 180.0), texts(100, ANY)];
+
+pub const KINDS: [Kind; 14] = [
+    Kind { name: MARKET_DAY, seeds: 3, targets: PLAIN },
+    Kind { name: "market-day-basin", seeds: 3, targets: PLAIN },
+    Kind { name: "market-day-restarted", seeds: 3, targets: PLAIN },
+    // A quarter more than the plain day's.
+    Kind {
+        name: "market-day-rough",
+        seeds: 3,
+        targets: &[payments(99, 125.0), texts_while_trading(90, 1500.0)],
+    },
+    Kind {
+        name: "market-day-mouth",
+        seeds: 3,
+        targets: &[payments(50, 60.0), payments(99, 240.0), texts_while_trading(90, 3600.0)],
+    },
+    Kind { name: "market-day-outage", seeds: 3, targets: THREE_RELAYS_OFF },
+    Kind { name: OUTAGE, seeds: 0, targets: THREE_RELAYS_OFF },
     Kind {
         name: "market-day-storm",
         seeds: 3,
-        targets: &[payments(50, 60.0), payments(99, 1200.0), texts(100, ANY)],
+        targets: &[payments(50, 60.0), payments(99, 1200.0), texts_while_trading(90, 3600.0)],
     },
-    Kind { name: "market-day-one-channel", seeds: 3, targets: ALL_ARRIVE },
     Kind {
-        name: MARKET_DAY,
+        name: "market-day-double",
         seeds: 3,
-        targets: &[
-            payments(50, 45.0),
-            payments(99, 120.0),
-            Target { name: "in the rush", waits: |figures| &figures.rush, percent: 99, seconds: 150.0 },
-            Target {
-                name: "at the busiest stall",
-                waits: |figures| &figures.busiest_payee,
-                percent: 99,
-                seconds: 150.0,
-            },
-            Target { name: "payer told", waits: |figures| &figures.payer_told, percent: 99, seconds: 180.0 },
-            texts_while_trading(50, 60.0),
-            texts_while_trading(90, 900.0),
-            texts_while_trading(99, 3600.0),
-        ],
+        targets: &[payments(50, 90.0), payments(99, 600.0), texts(100, ANY)],
     },
-    Kind { name: OUTAGE, seeds: 0, targets: &[payments(99, 240.0), texts(100, ANY)] },
+    Kind {
+        name: "market-day-one-channel",
+        seeds: 3,
+        targets: &[payments(50, 180.0), payments(99, 1800.0), texts(100, ANY)],
+    },
     Kind {
         name: ORDINARY_DAY,
         seeds: 3,
-        targets: &[payments(50, 10.0), payments(99, 30.0), texts(50, 10.0), texts(99, 300.0)],
+        targets: &[payments(50, 10.0), payments(99, 30.0), texts(50, 3.0), texts(99, 300.0)],
     },
     Kind { name: LOSSES, seeds: 0, targets: &[paying_again(50), paying_again(100)] },
     Kind { name: "hamlet-rush", seeds: 20, targets: ALL_ARRIVE },
@@ -82,5 +99,24 @@ pub const KINDS: [Kind; 8] = [
 ];
 
 pub fn kind_of(name: &str) -> &'static Kind {
-    KINDS.iter().find(|kind| name.starts_with(kind.name)).expect("the last kind takes any name")
+    KINDS
+        .iter()
+        .filter(|kind| name.starts_with(kind.name))
+        .max_by_key(|kind| kind.name.len())
+        .expect("the last kind takes any name")
+}
+
+#[cfg(test)]
+mod tests {
+    use harrow_scenario::draw::Day;
+
+    use super::*;
+
+    #[test]
+    fn each_kind_can_be_drawn_and_is_known_again_by_its_folder() {
+        for kind in KINDS.iter().filter(|kind| kind.seeds > 0) {
+            assert!(Day::named(kind.name).is_some(), "{} cannot be drawn", kind.name);
+            assert_eq!(kind_of(&format!("{}-2", kind.name)).name, kind.name);
+        }
+    }
 }

@@ -9,6 +9,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
+pub use self::valley::Shape;
 use super::Drawer;
 use crate::{Draft, ScenarioError};
 
@@ -34,8 +35,18 @@ struct Market {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+enum Hardship {
+    /// With this many faults.
+    Storm(usize),
+    Outage,
+    Restarts,
+    Rough,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Day {
     pub name: &'static str,
+    pub shape: Shape,
     size: Size,
     channels: u8,
     start_hour: u32,
@@ -46,12 +57,13 @@ pub struct Day {
     texts: usize,
     market: Option<Market>,
     payments_from_home: usize,
-    faults: usize,
+    hardship: Option<Hardship>,
 }
 
 const VALLEY: Size = Size { length_km: 40.0, villages: 24, relays: 70, handsets: 3000, members: 4000 };
 const MARKET_DAY: Day = Day {
     name: "market-day",
+    shape: Shape::Line,
     size: VALLEY,
     channels: 8,
     start_hour: 0,
@@ -61,13 +73,23 @@ const MARKET_DAY: Day = Day {
     texts: 100_000,
     market: Some(Market { hours: 6, payments: 25_000, at_one_stall: 2000, peak_per_s: 15.0 }),
     payments_from_home: 0,
-    faults: 0,
+    hardship: None,
 };
 
 impl Day {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 14] = [
         MARKET_DAY,
-        Self { name: "market-day-storm", faults: 360, ..MARKET_DAY },
+        Self { name: "market-day-basin", shape: Shape::Basin, ..MARKET_DAY },
+        Self { name: "market-day-mouth", shape: Shape::Mouth, ..MARKET_DAY },
+        Self { name: "market-day-restarted", hardship: Some(Hardship::Restarts), ..MARKET_DAY },
+        Self { name: "market-day-rough", hardship: Some(Hardship::Rough), ..MARKET_DAY },
+        Self { name: "market-day-outage", hardship: Some(Hardship::Outage), ..MARKET_DAY },
+        Self { name: "market-day-storm", hardship: Some(Hardship::Storm(360)), ..MARKET_DAY },
+        Self {
+            name: "market-day-double",
+            market: Some(Market { hours: 6, payments: 50_000, at_one_stall: 4000, peak_per_s: 30.0 }),
+            ..MARKET_DAY
+        },
         Self { name: "market-day-one-channel", channels: 1, ..MARKET_DAY },
         Self { name: "market-day-twice-the-texts", texts: 200_000, ..MARKET_DAY },
         Self {
@@ -97,7 +119,7 @@ impl Day {
             catch_up_hours: 2,
             texts: 500,
             market: Some(Market { hours: 2, payments: 500, at_one_stall: 150, peak_per_s: 0.4 }),
-            faults: 50,
+            hardship: Some(Hardship::Storm(50)),
             ..MARKET_DAY
         },
     ];
@@ -106,12 +128,16 @@ impl Day {
         Self::ALL.into_iter().find(|day| day.name == name)
     }
 
+    pub fn with_shape(self, shape: Shape) -> Self {
+        Self { shape, ..self }
+    }
+
     /// The seed draws the hills, the people and what they do. Their texts are picked from `corpus`, or
     /// made up if that is empty.
     pub fn draw(&self, seed: u64, corpus: &[&str]) -> Result<Draft, ScenarioError> {
         let mut drawer = Drawer::blank(seed, self.start_hour.into(), self.channels);
         drawer.draft.settings.end_s = HOUR_S * f64::from(self.hours + self.catch_up_hours);
-        let people = drawer.draw_valley(self.size);
+        let people = drawer.draw_valley(self.size, self.shape);
         let opens = HOUR_S * f64::from(24 * self.days_before + OPENING_HOUR - self.start_hour);
         if let Some(market) = self.market {
             drawer.hold_market(market, opens, &people);
@@ -119,11 +145,16 @@ impl Day {
         // Days that differ only in their market have the same texts.
         drawer.dice = Dice::seed_from_u64(!seed);
         drawer.gossip(self, &people, corpus);
-        drawer.draft.sort_events();
-        match self.faults {
-            0 => Ok(drawer.draft),
-            faults => drawer.draft.with_storm(faults, opens..=f64::INFINITY),
+        let mut draft = drawer.draft;
+        draft.sort_events();
+        match self.hardship {
+            Some(Hardship::Storm(faults)) => return draft.with_storm(faults, opens..=f64::INFINITY),
+            Some(Hardship::Outage) => draft.lose_three_relays()?,
+            Some(Hardship::Restarts) => assert!(draft.restart_handsets(), "the day starts at midnight"),
+            Some(Hardship::Rough) => draft.roughen(),
+            None => {}
         }
+        Ok(draft)
     }
 }
 

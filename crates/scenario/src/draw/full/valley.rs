@@ -26,7 +26,41 @@ const STALLS_MIN: usize = 6;
 const STALL_LIMITS: [u64; 2] = [500, 100_000];
 const LIMITS: [u64; 5] = [10_000, 20_000, 20_000, 30_000, 50_000];
 
+/// How far apart a basin's rows are.
+const ROW_KM: f64 = 5.0;
+
 type Point = (f64, f64);
+
+/// The lie of a valley.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// Long and thin, with the market in the middle.
+    Line,
+    /// The same, with the market near one end.
+    Mouth,
+    /// Folded into three rows, side by side.
+    Basin,
+}
+
+impl Shape {
+    pub const ALL: [(&str, Self); 3] = [("line", Self::Line), ("mouth", Self::Mouth), ("basin", Self::Basin)];
+
+    /// How far along the valley the market town stands, from 0 to 1.
+    fn market_place(self) -> f64 {
+        if self == Self::Mouth { 0.15 } else { 0.46 }
+    }
+
+    /// Where a point of the straight valley comes to lie.
+    fn bend(self, (x_km, y_km): Point, length_km: f64) -> Point {
+        if self != Self::Basin {
+            return (x_km, y_km);
+        }
+        let row_km = length_km / 3.0;
+        let row = (x_km / row_km).floor().clamp(0.0, 2.0);
+        let along_km = x_km - row * row_km;
+        (if row == 1.0 { row_km - along_km } else { along_km }, y_km + ROW_KM * row)
+    }
+}
 
 pub struct People {
     /// The first members keep stalls, each with the handset of the same number.
@@ -47,9 +81,9 @@ fn river(x_km: f64) -> f64 {
 }
 
 impl Drawer {
-    pub(super) fn draw_valley(&mut self, size: Size) -> People {
+    pub(super) fn draw_valley(&mut self, size: Size, shape: Shape) -> People {
         loop {
-            let villages = self.place_sites(size);
+            let villages = self.place_sites(size, shape);
             self.survey();
             if self.hangs_together(size.relays) {
                 return self.settle(size, villages);
@@ -57,14 +91,15 @@ impl Drawer {
         }
     }
 
-    fn place_sites(&mut self, Size { length_km, villages, relays, .. }: Size) -> Vec<Point> {
-        let town = (0.46 * length_km, river(0.46 * length_km));
+    fn place_sites(&mut self, Size { length_km, villages, relays, .. }: Size, shape: Shape) -> Vec<Point> {
+        let town_km = shape.market_place() * length_km;
+        let town = (town_km, river(town_km));
         let village = |(place, bank): (usize, f64)| {
             let x_km = length_km * place as f64 / (villages - 2) as f64;
             (x_km, river(x_km) + bank * self.dice.random_range(0.9..2.4))
         };
         let others = (0..villages - 1).zip([1.0, -1.0].into_iter().cycle()).map(village);
-        let villages: Vec<Point> = [town].into_iter().chain(others).collect();
+        let mut villages: Vec<Point> = [town].into_iter().chain(others).collect();
 
         let mut roofs: Vec<_> =
             [(town, 0.6); 2].into_iter().chain(villages.iter().map(|&at| (at, 0.25))).collect();
@@ -74,6 +109,9 @@ impl Drawer {
             roofs.push(((x_km, river(x_km) + self.dice.random_range(-1.8..1.8)), 0.2));
         }
         roofs.sort_by(|(one, _), (other, _)| one.0.total_cmp(&other.0));
+        for point in roofs.iter_mut().map(|(at, _)| at).chain(&mut villages) {
+            *point = shape.bend(*point, length_km);
+        }
 
         self.draft.sites.clear();
         for (relay, around) in roofs.into_iter().enumerate() {
@@ -85,7 +123,7 @@ impl Drawer {
             self.place(spot_name(village, quarter), SiteKind::Spot, (at, km), &villages);
         }
         for name in MARKET_SPOTS {
-            self.place(name.into(), SiteKind::Spot, (town, 0.08), &villages);
+            self.place(name.into(), SiteKind::Spot, (villages[0], 0.08), &villages);
         }
         villages
     }
