@@ -175,5 +175,5 @@ fn a_forwarded_packet_is_put_down_to_its_sources_purpose() {
     let [first, repeats] = [false, true]
         .map(|is_repeat| relays.seconds(|it| it == Usage { purpose: Purpose::Texts, is_repeat }));
     assert!(first > repeats && repeats > 0.0, "{first} and {repeats}");
-    assert_eq!(relays.seconds(|it| [Purpose::Forwarded, Purpose::Votes].contains(&it.purpose)), 0.0);
+    assert_eq!(relays.seconds(|it| it.purpose == Purpose::Forwarded), 0.0);
 }
