@@ -16,6 +16,7 @@ mod draft;
 mod fragments;
 mod health;
 mod link;
+mod location;
 mod next_hop;
 mod params;
 #[rustfmt::skip] mod probe; // PROBE
@@ -48,6 +49,7 @@ use crate::link::acks::Acks;
 use crate::link::airtime::Airtime;
 use crate::link::election::Election;
 use crate::link::estimator::Estimator;
+use crate::location::Location;
 use crate::queue::{Queue, Seen};
 use crate::receive::{Arrival, CrowdDuty};
 use crate::route::directory::Directory;
@@ -134,6 +136,7 @@ pub struct Network {
     view: View,
     directory: Directory,
     locator: Locator,
+    location: Location,
     clock: Clock,
     /// When a frame of a later version than this software knows was last heard.
     newer_heard_at: Option<Time>,
@@ -179,6 +182,7 @@ impl Network {
             view: View::default(),
             directory: Directory::default(),
             locator: Locator::default(),
+            location: Location::default(),
             clock: Clock::new(now, atlas.is_relay(site), dice.random()),
             newer_heard_at: None,
             upkeep: Upkeep::new(now, role, &mut dice),

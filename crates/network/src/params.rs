@@ -114,8 +114,12 @@ pub const REPORTED_RELAYS: usize = 20;
 pub const NEWS_MEMORY: Duration = minutes(15);
 /// A handset that has heard no relay for this long asks for a beacon.
 pub const SILENCE_MAX: Duration = minutes(16);
-/// How long a handset's place is believed, and how often one that is away from home says it again.
+/// How long a location update is believed, and how often it is sent again.
 pub const LOCATION_MEMORY: Duration = minutes(4 * 60);
 pub const LOCATION_REFRESH: Duration = minutes(150);
+/// How long a handset is taken to be where a packet of its came from. Nobody will say when it leaves.
+pub const SIGHTING_MEMORY: Duration = minutes(20);
+/// A market counts as open for this long after a sign of life. It outlasts two lost beacons.
+pub const MARKET_MEMORY: Duration = minutes(15);
 /// A handset waits this long before it tells of a move, in case it was mistaken.
 pub const LOCATION_SETTLING: Duration = secs(20);

@@ -299,8 +299,7 @@ impl Network {
         }
         self.seen.note_arrived(now, arrival.id);
         if let End::Handset(handset, spot) = packet.source {
-            // It may have been on its way for a while, and nobody will say when its sender leaves.
-            self.directory.learn(now - crate::params::LOCATION_MEMORY.mul_f32(0.85), handset, spot);
+            self.directory.learn(now, handset, spot, crate::params::SIGHTING_MEMORY);
         }
         let (port, from, congestion) = (packet.port, address_of(packet.source), self.mark(now, packet));
         self.events.extend(self.arriving.add(packet).map(|bytes| Event::Arrived {

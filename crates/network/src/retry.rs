@@ -6,13 +6,14 @@ use harrow_charter::SiteId;
 use harrow_charter::parcel::Class;
 use rand::Rng;
 
+use crate::location::ROUNDS_AWAY;
 use crate::params::{
     CANDIDATE_SLOT, ELECTION_SLOTS, EXPEDITED_REST, EXPEDITED_TRIES_MAX, QUICK_TRIES, REST_GROWTH, REST_MAX,
     REST_MIN, SLOT,
 };
 use crate::queue::{Held, Way};
 use crate::route::paths::Route;
-use crate::wire::{End, Load, Packet};
+use crate::wire::{Load, Packet};
 use crate::{Event, Network, Port};
 
 /// From the end of a frame to its recipient's prompt ack.
@@ -23,10 +24,6 @@ const ELECTION: Duration = SLOT.saturating_mul(ELECTION_SLOTS).saturating_add(PR
 const SLOW_ACK: Duration = Duration::from_millis(2500);
 /// About how long a relay with no airtime left takes to earn that of an ack.
 const DRY_ACK: Duration = Duration::from_secs(8);
-/// A handset that was looked for away from home for this many rounds has most likely gone back.
-const ROUNDS_AWAY: u32 = 2;
-/// And after this many rounds at home, older word of its place is worth following again.
-const ROUNDS_AT_HOME: u32 = 4;
 
 impl Network {
     /// From the end of a frame to when its ack is overdue.
@@ -143,33 +140,12 @@ impl Network {
         held.packet.detours = (held.packet.detours + u8::from(rounds > 1))
             .min(Packet::DETOURS_MAX / 2)
             .max(held.packet.detours);
-        let End::Handset(handset, spot) = held.packet.destination else {
+        if is_last_hop && held.packet.port != Port::Location {
+            let is_last_chance = held.tries + 2 >= tries_max;
+            self.search_on(now, index, rounds, is_last_chance);
+        } else if is_last_hop && rounds > if has_other_way { ROUNDS_AWAY } else { 0 } {
             // Word of a move is for those who are there.
-            if is_last_hop
-                && rounds > if has_other_way { ROUNDS_AWAY } else { 0 }
-                && held.packet.port == Port::Location
-            {
-                held.expires = now;
-            }
-            return;
-        };
-        let home = self.atlas.home(handset);
-        if !is_last_hop {
-            return;
-        }
-        if held.is_guess {
-            let known = self.directory.find(now, handset).map(|(spot, _)| spot).filter(|&it| it != spot);
-            held.redirect(now, known.unwrap_or(home));
-            // Only the guess failed, and not a hop.
-            held.packet.detours = 0;
-        } else if spot != home
-            && rounds >= ROUNDS_AWAY
-            && (held.packet.class != Class::Expedited || held.tries + 2 >= tries_max)
-        {
-            held.redirect(now, home);
-            held.packet.was_missed = true;
-        } else if rounds >= ROUNDS_AT_HOME {
-            held.packet.was_missed = false;
+            held.expires = now;
         }
     }
 }

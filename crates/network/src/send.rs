@@ -2,7 +2,7 @@
 
 use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_charter::parcel::{Address, Parcel};
+use harrow_charter::parcel::{Address, Class, Parcel};
 use harrow_charter::{SEATS, SiteId};
 
 use crate::link::channels;
@@ -30,7 +30,8 @@ impl Network {
         match (&mut destination, parcel.to) {
             // Anyone may be at the market, and it costs no relay anything to look.
             (End::Handset(handset, spot), Address::Handset(_)) if self.atlas.is_market(self.site) => {
-                (is_guess, *spot) = (self.atlas.home(*handset) != self.site, self.site);
+                let is_sighted = *spot == self.site && parcel.class != Class::Expedited;
+                (is_guess, *spot) = (self.atlas.home(*handset) != self.site && !is_sighted, self.site);
             }
             // Fragments go to the nearest seat that they name, so the nearer ones that cost more are left out.
             (End::Seats(..), _) if parts.len() > 1 && way == Way::Routed => {
@@ -75,7 +76,7 @@ impl Network {
             Address::AnySeat { ward, seats } => End::Seats(ward, seats & ALL_SEATS),
             Address::Seats(ward) => End::Seats(ward, 0),
             Address::Handset(id) => {
-                End::Handset(id, self.directory.find(now, id).map_or(self.atlas.home(id), |it| it.0))
+                End::Handset(id, self.directory.find(now, id).unwrap_or(self.atlas.home(id)))
             }
             Address::HandsetAt { handset, near } => End::Handset(handset, self.spot(near)),
             Address::Guest { near, number } => End::Guest(number, self.spot(near)),

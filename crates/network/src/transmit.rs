@@ -80,7 +80,7 @@ impl Network {
             .filter(|_| self.radio.busy_with.is_none())
             .into_iter()
             .chain(turns)
-            .chain(self.update_due())
+            .chain(self.location.due)
             .min()
     }
 

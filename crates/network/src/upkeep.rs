@@ -1,21 +1,21 @@
-//! The network's own traffic: load reports, beacons and location updates, and what a node learns from any frame.
+//! The network's own traffic: load reports and beacons, and what a node learns from any frame.
 
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
-use harrow_base::radio::{Heard, Purpose, Tuning};
+use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::SiteId;
-use harrow_charter::parcel::{Channel, Class, Congestion, Key};
+use harrow_charter::parcel::Channel;
 use rand::Rng;
 
 use crate::link::channels;
 use crate::link::estimator::Estimator;
 use crate::link::hop::Radios;
-use crate::params::{BEACON_GAP, LOCATION_REFRESH, LOCATION_SETTLING, REPORT_GAP, SILENCE_MAX};
-use crate::queue::{Held, Way};
-use crate::wire::{End, Frame, Load, Packet, Report, Speaker, WeakLink};
-use crate::{Network, Port, Role};
+use crate::params::{BEACON_GAP, LOCATION_SETTLING, REPORT_GAP, SILENCE_MAX};
+use crate::queue::Way;
+use crate::wire::{Frame, Load, Report, Speaker, WeakLink};
+use crate::{Network, Role};
 
 /// A handset that has lost the relays asks for a beacon at each of these in turn, and stays at the one answered.
 const SOLICITATIONS: [SpreadingFactor; 6] = [Sf7, Sf7, Sf8, Sf9, Sf10, Sf10];
@@ -27,8 +27,6 @@ const ANSWER_GAP: Duration = Duration::from_secs(20);
 const SOLICITATION_GAP: Duration = Duration::from_secs(60);
 /// A neighbour that is heard this often, and has been silent for three beacons, seems to be down.
 const SURELY_HEARD: f32 = 0.85;
-/// Handsets keep word of those who live this near.
-const NEIGHBOURHOOD_KM: f32 = 2.0;
 
 pub struct Upkeep {
     /// A relay's.
@@ -41,8 +39,6 @@ pub struct Upkeep {
     relay_heard_at: Option<Time>,
     solicited_at: Option<Time>,
     solicitation: (Time, usize),
-    told_place: Option<SiteId>,
-    update_due: Option<Time>,
 }
 
 impl Upkeep {
@@ -61,8 +57,6 @@ impl Upkeep {
             relay_heard_at: None,
             solicited_at: None,
             solicitation: (now + silence, 0),
-            told_place: None,
-            update_due: None,
         }
     }
 
@@ -91,6 +85,7 @@ impl Network {
             self.market_heard_at = Some(now);
             is_stirred |= !was_hearing_market;
         }
+        self.note_market(now, frame);
         match frame.speaker {
             Speaker::Relay(load) => {
                 self.links.note_frame(&self.atlas, now, frame.site, self.site, heard);
@@ -148,7 +143,7 @@ impl Network {
         let was_lost = upkeep.solicitation.1 > 0;
         upkeep.solicitation = (now + SILENCE_MAX + SILENCE_MAX.mul_f32(0.3 * self.dice.random::<f32>()), 0);
         if is_first {
-            upkeep.update_due = Some(now + LOCATION_SETTLING.mul_f32(self.dice.random_range(1.0..4.0)));
+            self.location.due = Some(now + LOCATION_SETTLING.mul_f32(self.dice.random_range(1.0..4.0)));
         }
         if was_lost {
             self.wake_all(now);
@@ -173,7 +168,7 @@ impl Network {
             self.wake_all(now);
         }
         self.site = site;
-        self.upkeep.update_due = Some(now + LOCATION_SETTLING);
+        self.location.due = Some(now + LOCATION_SETTLING);
     }
 
     fn wake_all(&mut self, now: Time) {
@@ -220,7 +215,7 @@ impl Network {
                 self.view.note_load(now, relay.into(), Load::DOWN, 0.0);
             }
         }
-        Report { date: self.clock.date(now), loads, weak_links }
+        Report { date: self.clock.date(now), is_market_open: self.is_market_open(now), loads, weak_links }
     }
 
     /// A relay beside a market also reports on the trade channel, since most of those there hear no other.
@@ -263,110 +258,5 @@ impl Network {
         self.upkeep.solicitation =
             (now + wait.mul_f32(self.dice.random_range(1.0..1.3)), step % SOLICITATIONS.len() + 1);
         (self.upkeep.solicited_at, self.listens) = (Some(now), sf);
-    }
-
-    pub(crate) fn update_due(&self) -> Option<Time> {
-        self.upkeep.update_due
-    }
-
-    /// Tells this handset's home where it is, and the place that it was last said to be.
-    pub(crate) fn send_location_update(&mut self, now: Time) {
-        let (Some(_), Role::Handset { id, .. }) =
-            (self.upkeep.update_due.take_if(|due| *due <= now), self.role)
-        else {
-            return;
-        };
-        let (atlas, home, told) = (self.atlas.clone(), self.atlas.home(id), self.upkeep.told_place);
-        let is_away = !atlas.is_in_earshot(self.site, home);
-        self.upkeep.update_due = is_away.then(|| now + LOCATION_REFRESH);
-        let has_moved = told.is_none_or(|told| !atlas.is_in_earshot(told, self.site));
-        if !has_moved && !is_away {
-            return;
-        }
-        self.upkeep.told_place = Some(self.site);
-        let left = told.filter(|&told| has_moved && !atlas.is_in_earshot(told, home));
-        for spot in [Some(home), left].into_iter().flatten() {
-            let packet = Packet {
-                port: Port::Location,
-                class: Class::Standard,
-                source: self.own_end(),
-                destination: End::Spot(spot),
-                serial: 0,
-                fragment: None,
-                detours: 0,
-                was_missed: false,
-                congestion: Congestion::default(),
-                // Tells this update from the last, which forwarders may remember.
-                payload: [self.dice.random()].into(),
-            };
-            let key = Key::of(&(Port::Location as u8, spot));
-            self.queue.cancel(key);
-            if atlas.is_in_earshot(self.site, spot) {
-                self.announce(now, packet);
-            } else {
-                self.queue.push(Held { key: Some(key), ..Held::new(now, packet, Way::Routed) });
-            }
-        }
-    }
-
-    /// Says a location update to everyone in earshot, twice.
-    pub(crate) fn announce(&mut self, now: Time, packet: Packet) {
-        for wait in [Duration::ZERO, SOLICITATION_WAIT] {
-            let channel = if self.atlas.is_market(self.site) { Channel::Trade } else { Channel::Common };
-            let held = Held::new(
-                now,
-                packet.clone(),
-                Way::Broadcast(Some(channels::number(&self.atlas, channel)), self.listens),
-            );
-            self.queue.push(Held { ready: now + wait, purpose: Purpose::Upkeep, ..held });
-        }
-    }
-
-    /// Notes where a packet's source is, if that is news. Says whether a packet here was waiting for it.
-    pub(crate) fn learn_place(&mut self, now: Time, speaker: SiteId, packet: &Packet) -> bool {
-        let End::Handset(handset, spot) = packet.source else { return false };
-        // Any other packet may have been on its way for hours.
-        if packet.port != Port::Location && (speaker != spot || packet.detours > 0) {
-            return false;
-        }
-        let mut is_awaited = false;
-        for held in self.queue.0.iter_mut().filter(|held| held.flight.is_none() && held.way == Way::Routed) {
-            let End::Handset(recipient, believed) = held.packet.destination else { continue };
-            if recipient == handset && !self.atlas.is_in_earshot(believed, spot) {
-                held.redirect(now, spot);
-            } else if recipient == handset && held.tries > 0 {
-                (held.tries, held.ready) = (0, now);
-            }
-            is_awaited |= recipient == handset;
-        }
-        let is_neighbour =
-            || self.atlas.km(self.atlas.home(handset), self.home.unwrap_or(self.site)) < NEIGHBOURHOOD_KM;
-        if self.is_relay() || is_awaited || self.directory.find(now, handset).is_some() || is_neighbour() {
-            self.directory.learn(now, handset, spot);
-        }
-        is_awaited
-    }
-
-    /// Where a packet's recipient has gone, if the packet is still making for their home.
-    pub(crate) fn better_place(&self, now: Time, packet: &Packet) -> Option<SiteId> {
-        let End::Handset(handset, spot) = packet.destination else { return None };
-        let (known, _) = self.directory.find(now, handset).filter(|_| !packet.was_missed)?;
-        // A relay's expedited packet answers one that has just come from there, which is later news than any here.
-        if packet.class == Class::Expedited && matches!(packet.source, End::Relay(_)) && spot != self.site {
-            return None;
-        }
-        Some(known)
-            .filter(|&known| spot == self.atlas.home(handset) && !self.atlas.is_in_earshot(known, spot))
-    }
-
-    /// Whether a neighbour is looking for a recipient here in vain.
-    pub(crate) fn knows_better(
-        &self,
-        now: Time,
-        speaker: SiteId,
-        packet: &Packet,
-        candidates: &[SiteId],
-    ) -> bool {
-        speaker == self.site && candidates == [self.site] && self.better_place(now, packet).is_some()
     }
 }

@@ -1,30 +1,31 @@
-//! Where handsets are, as in Mobile IP. A packet starts for its recipient's home. A handset that moves tells its
-//! home and the place that it left, and whoever overhears that turns packets round.
+//! Where other handsets were last known to be, from their location updates and from where their packets came.
 
 use alloc::collections::BTreeMap;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, SiteId};
-
-use crate::params::LOCATION_MEMORY;
 
 const ENTRIES_MAX: usize = 4096;
 
+/// Each place with the time until which it is believed.
 #[derive(Default)]
 pub struct Directory(BTreeMap<HandsetId, (SiteId, Time)>);
 
 impl Directory {
-    pub fn learn(&mut self, now: Time, handset: HandsetId, spot: SiteId) {
+    pub fn learn(&mut self, now: Time, handset: HandsetId, spot: SiteId, memory: Duration) {
+        if let Some(known) = self.0.get_mut(&handset) {
+            *known = (spot, if known.0 == spot { known.1.max(now + memory) } else { now + memory });
+            return;
+        }
         if self.0.len() >= ENTRIES_MAX {
-            self.0.retain(|_, (_, at)| now.since(*at) < LOCATION_MEMORY / 2);
+            self.0.retain(|_, (_, until)| now < *until);
         }
         if self.0.len() < ENTRIES_MAX {
-            self.0.insert(handset, (spot, now));
+            self.0.insert(handset, (spot, now + memory));
         }
     }
 
-    /// With when that was learnt.
-    pub fn find(&self, now: Time, handset: HandsetId) -> Option<(SiteId, Time)> {
-        self.0.get(&handset).copied().filter(|&(_, at)| now.since(at) < LOCATION_MEMORY)
+    pub fn find(&self, now: Time, handset: HandsetId) -> Option<SiteId> {
+        self.0.get(&handset).filter(|(_, until)| now < *until).map(|&(spot, _)| spot)
     }
 }

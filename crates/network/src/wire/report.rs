@@ -73,6 +73,8 @@ pub struct Date {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     pub date: Date,
+    /// Whether the market that is nearest to the speaker is open.
+    pub is_market_open: bool,
     /// One for each of the relays nearest to the speaker, in an order that all work out from the charter.
     pub loads: Vec<Option<Load>>,
     pub weak_links: Vec<WeakLink>,
@@ -84,6 +86,7 @@ impl Report {
     pub(super) fn emit(&self, to: &mut Writer, atlas: &Atlas) {
         to.fixed(self.date.time_s.into(), 32);
         to.flag(self.date.is_known);
+        to.flag(self.is_market_open);
         self.loads.iter().for_each(|load| load.unwrap_or(Load::UNKNOWN).emit(to));
         to.index(self.weak_links.len(), Self::WEAK_LINKS_MAX + 1);
         for link in &self.weak_links {
@@ -94,10 +97,11 @@ impl Report {
 
     pub(super) fn parse(from: &mut Reader, speaker: SiteId, atlas: &Atlas) -> Result<Self, Malformed> {
         let date = Date { time_s: from.fixed(32)? as u32, is_known: from.flag()? };
+        let is_market_open = from.flag()?;
         let load = |_| Ok(Some(Load::parse(from)?).filter(|&load| load != Load::UNKNOWN));
         let loads = atlas.reported_by(speaker).iter().map(load).collect::<Result<_, _>>()?;
         let count = from.index(Self::WEAK_LINKS_MAX + 1)?;
         let link = |_| Ok(WeakLink { to: parse_site(from, atlas)?, doublings: from.fixed(3)? as u8 });
-        Ok(Self { date, loads, weak_links: (0..count).map(link).collect::<Result<_, _>>()? })
+        Ok(Self { date, is_market_open, loads, weak_links: (0..count).map(link).collect::<Result<_, _>>()? })
     }
 }

@@ -81,7 +81,7 @@ prop_compose! {
         weak_links in vec((site(), 0..8u8), 0..=Report::WEAK_LINKS_MAX),
     ) -> Report {
         let weak_links = weak_links.into_iter().map(|(to, doublings)| WeakLink { to, doublings }).collect();
-        Report { date: harrow_network::wire::Date { time_s, is_known }, loads, weak_links }
+        Report { date: harrow_network::wire::Date { time_s, is_known }, is_market_open: time_s % 2 == 1, loads, weak_links }
     }
 }
 
