@@ -23,7 +23,7 @@ impl Cast for Household {
                 Text { sender: MemberId(0), recipient: MemberId(u32::from(cue % 8)), body: "Hello".into() };
             post.write(now, RequestId(stage.dice.random()), text).ok();
         }
-        post.handle_parcel(now, from, bytes);
+        post.handle_parcel(now, from, harrow_post::Reach::Relayed, bytes);
         if stage.is_due(post.poll_timeout()) {
             post.handle_timeout(now);
         }

@@ -235,6 +235,12 @@ impl Network {
         Some(Path { delay, congestion: Congestion::from_share(route.congestion) })
     }
 
+    /// Whether a parcel for this address would cost any relay airtime.
+    pub fn needs_relays(&self, now: Time, to: Address) -> bool {
+        let hop = |spot| self.router(now).hop_to(spot, None).filter(|hop| hop.chance * hop.ack_chance > 0.5);
+        self.end_of(now, to).spot().is_none_or(|spot| spot != self.site && hop(spot).is_none())
+    }
+
     pub fn seems_down(&self, now: Time, relay: RelayId) -> bool {
         self.load_of(now, relay.into()) == Some(Load::DOWN)
     }

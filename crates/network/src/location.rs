@@ -75,7 +75,8 @@ impl Network {
             }
         } else if held.packet.was_missed {
             held.packet.was_missed = rounds < ROUNDS_AT_HOME;
-        } else if let Some(market) = self.atlas.nearest_market(home).filter(|&it| is_market_open && it != home)
+        } else if let Some(market) =
+            self.atlas.nearest_market(home).filter(|&it| is_market_open && it != home)
             && (rounds >= ROUNDS_BEFORE_MARKET || is_expedited)
             && held.packet.detours < SEARCH_DETOURS_MAX
         {
@@ -161,7 +162,11 @@ impl Network {
         if self.is_relay() || is_awaited || self.directory.find(now, handset).is_some() || is_neighbour() {
             // One who sends an update will send another when they leave.
             let memory = if packet.port == Port::Location { LOCATION_MEMORY } else { SIGHTING_MEMORY };
-            let memory = if packet.port == Port::Location { memory } else { memory.mul_f32(harrow_base::knob(50, 1.0)) }; // PROBE
+            let memory = if packet.port == Port::Location {
+                memory
+            } else {
+                memory.mul_f32(harrow_base::knob(50, 1.0))
+            }; // PROBE
             self.directory.learn(now, handset, spot, memory);
         }
         is_awaited

@@ -15,7 +15,7 @@ use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
 use harrow_network::{Event, Opened, Port, Role, Trouble};
-use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
+use harrow_post::{InboxEntry, OutboxEntry, Post, Reach, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
@@ -166,6 +166,7 @@ impl Handset {
         post.handle_scarcity(self.chassis.network.load(now));
         let result = act(post);
         let effects = post.take_effects();
+        effects.cancelled.into_iter().for_each(|key| self.chassis.network.cancel(key));
         self.chassis.take_on(now, Port::Texts, effects.writes, effects.notices, effects.parcels);
         Some(result)
     }
@@ -180,10 +181,13 @@ impl Handset {
         match port {
             Port::Location => {}
             Port::Texts => {
-                if Some(from) != self.chassis.own_address {
+                let reach = if Some(from) == self.chassis.own_address {
+                    Reach::SameHandset
+                } else {
                     self.chassis.meet(from, bytes, port);
-                }
-                self.with_post(now, |post| post.handle_parcel(now, from, bytes));
+                    if self.chassis.network.needs_relays(now, from) { Reach::Relayed } else { Reach::Direct }
+                };
+                self.with_post(now, |post| post.handle_parcel(now, from, reach, bytes));
             }
             Port::Payments => {
                 if let Ok(message) = Message::from_bytes(bytes, self.chassis.atlas.charter()) {

@@ -13,7 +13,7 @@ use crate::compress::{compress, expand};
 use crate::incoming::Incoming;
 use crate::lineage::Life;
 use crate::outgoing::Outgoing;
-use crate::pace::{Apart, Pace};
+use crate::pace::Pace;
 use crate::seal::Seal;
 use crate::store::Pair;
 use crate::wire::{Context, Message, Unreadable};
@@ -23,7 +23,7 @@ pub struct Conversation {
     pub incoming: Incoming,
     /// Whether it holds anything that must not be forgotten: all but what unreadable parcels leave behind.
     pub is_real: bool,
-    apart: Apart,
+    pair: Pair,
     hearing: Seal,
     envelope: Envelope,
 }
@@ -69,33 +69,21 @@ fn names(charter: &Charter, pair: Pair) -> Writer {
 }
 
 impl Conversation {
-    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, scarcity: f32) -> Self {
+    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, pace: Pace) -> Self {
         let handset = |member: MemberId| charter.member(member).handset;
         let names = names(charter, pair);
         let (saying, hearing) = Seal::both_ways(charter, secret, pair);
-        let village = |member| &charter.survey.site(charter.handset(handset(member)).home).village;
-        let apart = if handset(pair.own) == handset(pair.peer) {
-            Apart::SameHandset
-        } else if village(pair.own) == village(pair.peer) {
-            Apart::SameVillage
-        } else if charter.band.is_narrow() {
-            Apart::FartherOnNarrowBand
-        } else {
-            Apart::Farther
-        };
-        let pace = Pace::new(apart, scarcity);
         Self {
             outgoing: Outgoing::new(pair, life, pace),
             incoming: Incoming::new(pair, life, pace),
             is_real: false,
-            apart,
+            pair,
             hearing,
             envelope: Envelope { to: Address::Handset(handset(pair.peer)), names, saying },
         }
     }
 
-    pub fn handle_scarcity(&mut self, scarcity: f32) {
-        let pace = Pace::new(self.apart, scarcity);
+    pub fn set_pace(&mut self, pace: Pace) {
         (self.outgoing.pace, self.incoming.pace) = (pace, pace);
     }
 
@@ -180,6 +168,7 @@ impl Conversation {
                 self.incoming.challenge(now, dice);
                 Message::Greeting { at: text.at }
             } else {
+                effects.cancelled.extend(ack.map(|_| self.pair.ack_key()));
                 Message::Text { at: text.at, ack }
             };
             let parcel = self.envelope.parcel(&message, &compress(text.body), Class::Standard, purpose);
@@ -187,10 +176,14 @@ impl Conversation {
             effects.parcels.push(parcel);
         }
         if let Some((probe, class)) = self.outgoing.poll_probe(now) {
-            effects.parcels.push(self.envelope.parcel(&probe, &[], class, Purpose::Retries));
+            let parcel = self.envelope.parcel(&probe, &[], class, Purpose::Retries);
+            effects.parcels.push(Parcel { key: Some(self.pair.probe_key()), ..parcel });
         }
         if let Some((answer, class)) = self.incoming.poll_message(now) {
-            effects.parcels.push(self.envelope.parcel(&answer, &[], class, Purpose::Acks));
+            // A report may ask for texts, which a later ack would not.
+            let key = matches!(answer, Message::Ack(_)).then(|| self.pair.ack_key());
+            effects.cancelled.push(self.pair.ack_key());
+            effects.parcels.push(Parcel { key, ..self.envelope.parcel(&answer, &[], class, Purpose::Acks) });
         }
     }
 

@@ -25,9 +25,11 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
 use harrow_base::{RequestId, Time};
+use harrow_charter::parcel::Key;
 use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
 
+pub use pace::Reach;
 pub use post::Post;
 
 /// The longest body of a text.
@@ -83,7 +85,7 @@ pub struct OutboxEntry {
     pub folder: Folder,
     pub text: Text,
     pub written_at: Time,
-    /// It has been handed to the mesh, and has not come back stranded or been reported missing.
+    /// It has been handed to the network, and has not come back stranded or been reported missing.
     pub on_its_way: bool,
     pub delivered: bool,
 }
@@ -93,5 +95,7 @@ pub struct OutboxEntry {
 pub struct Effects {
     pub writes: Writes,
     pub notices: Vec<Notice>,
+    /// Parcels to take back if they have not left. That comes before the new ones are sent.
+    pub cancelled: Vec<Key>,
     pub parcels: Vec<Parcel>,
 }

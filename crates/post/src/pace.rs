@@ -1,122 +1,72 @@
 //! When to acknowledge, ask and send again. Nothing here bears on safety.
-//! The measurements are in `journal/texts.md`.
+//!
+//! The network passes a text on by custody and repairs each hop's loss itself, so one that is late is far likelier
+//! to be in a queue than lost. Every wait is therefore a share of one retransmission timeout, which grows with the
+//! relays' load as their queues do. The measurements are in `journal/second-texts.md`.
 
 use harrow_base::Duration;
 
-/// The scarcity at which the waits are at their longest. It is a mean over the relays in earshot, and the
-/// busiest relay on a text's way is nearly spent well before that mean is high.
-const SCARCITY_FULL: f32 = 0.25;
-
-/// With airtime free, "delivered" shows in half a minute, and a lost text is repaired within five.
-const IDLE: Pace = Pace::from_secs(30, 200);
-/// Within a village an ack seldom needs a relay: holding it for 2 minutes, not 30, cost them 2% more.
-const BUSY_IN_VILLAGE: Pace = Pace::from_secs(180, 3000);
-/// Against 120 s and 200 s, waits like these cut the relays' airtime on a busy evening by 37%.
-const BUSY_FARTHER: Pace = Pace::from_secs(1200, 3000);
-/// On a narrow band a market leaves queues of many hours, which need not be in earshot. Probes, their answers and second
-/// copies of texts that were still on their way took more of that night's airtime than the texts did.
-const NARROW_FARTHER: Pace = Pace::from_secs(1200, 6 * 3600);
-const NARROW_REORDER_WAIT: Duration = Duration::from_secs(3 * 3600);
-/// Each wait for a probe is this many times the last, up to the most.
-const PROBE_FACTOR: u32 = 3;
-pub const PROBE_WAIT_MAX: Duration = Duration::from_secs(3000);
-/// Past busy relays it is also at least half the text's age, up to this.
-const OLD_PROBE_WAIT_MAX: Duration = Duration::from_secs(12_000);
-
-/// Above this scarcity the relays are queueing, and an unacknowledged text is far likelier slow than lost. Probes
-/// for such texts were half of all traffic by the evening of a market day, so they are put off, but not for ever.
-const SCARCITY_QUEUEING: f32 = 0.65;
-pub const PROBE_PUT_OFF: Duration = Duration::from_secs(600);
-pub const PROBE_PUT_OFFS_MAX: u32 = 84;
-
-/// How long a missing text may trail the parcel that revealed it before it is reported. It outlasts one retry
-/// on a hop.
-pub const REORDER_WAIT: Duration = Duration::from_secs(60);
-
-/// A text this old has its probes, and their answers, travel as fast as texts. Errands can starve, and the
+/// The timeout while the relays are idle, and the most that any wait grows to.
+const TIMEOUT_MIN: Duration = Duration::from_secs(200);
+const TIMEOUT_MAX: Duration = Duration::from_secs(6 * 3600);
+/// The timeout doubles with each such step of the load. The load is a mean over the relays around, and the busiest
+/// relay on a text's way is full when that is about a half.
+const LOAD_PER_DOUBLING: f32 = 0.08;
+/// How many timeouts pass before the first probe, the second, and so on. The last is repeated.
+const PROBE_TIMEOUTS: [u32; 4] = [1, 3, 9, 15];
+/// After so many unanswered probes, the next and its answer travel as fast as texts. Bulk parcels can starve, and the
 /// promise must not.
-pub const OVERDUE: Duration = Duration::from_secs(5400);
+pub const BULK_PROBES_MAX: u32 = 3;
+/// A probe that the load has put off is considered again this often.
+pub const PROBE_REVIEW: Duration = Duration::from_secs(1500);
+
+/// How long an ack that needs no relay waits for a further text to cover, and the most that any ack waits for a reply.
+const DIRECT_ACK_HOLD: Duration = Duration::from_secs(5);
+const ACK_HOLD_MAX: Duration = Duration::from_secs(1200);
 
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
 
-/// From a text's second sending to its third, and so on, however often it is reported missing.
-pub const RESEND: Backoff = Backoff { first_s: 60, factor: 2, most_s: 900 };
-
-/// From a parcel that found no relay to the next try. Only this handset pays for these.
-pub const STRANDED: Backoff = Backoff { first_s: 20, factor: 2, most_s: 600 };
-
-pub struct Backoff {
-    first_s: u64,
-    factor: u64,
-    most_s: u64,
-}
-
-impl Backoff {
-    pub fn after(&self, tries: u32) -> Duration {
-        Duration::from_secs(self.first_s.saturating_mul(self.factor.saturating_pow(tries)).min(self.most_s))
-    }
-}
-
-/// How far apart two members live.
+/// How a parcel came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Apart {
+pub enum Reach {
+    /// From a member of the same household.
     SameHandset,
-    SameVillage,
-    Farther,
-    FartherOnNarrowBand,
+    /// From a handset that can be answered without a relay.
+    Direct,
+    Relayed,
 }
 
-/// The waits of one conversation that depend on what airtime is worth just now.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
-    pub ack_hold: Duration,
-    first_probe: Duration,
-    pub reorder_wait: Duration,
-    /// Once the relays are not, a wait beyond the most is cut short.
-    pub is_busy: bool,
-    pub is_queueing: bool,
+    timeout: Duration,
 }
 
 impl Pace {
-    const fn from_secs(ack_hold: u64, first_probe: u64) -> Self {
-        Self {
-            ack_hold: Duration::from_secs(ack_hold),
-            first_probe: Duration::from_secs(first_probe),
-            reorder_wait: REORDER_WAIT,
-            is_busy: false,
-            is_queueing: false,
+    /// `load` is the share of their airtime that the relays around are using.
+    pub fn new(load: f32) -> Self {
+        let doublings = (load / LOAD_PER_DOUBLING).clamp(0.0, 8.0);
+        let timeout = (TIMEOUT_MIN * (1 << doublings as u32)).mul_f32(1.0 + doublings % 1.0);
+        Self { timeout: timeout.min(TIMEOUT_MAX) }
+    }
+
+    /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
+    pub fn ack_hold(self, reach: Reach) -> Duration {
+        match reach {
+            Reach::SameHandset => Duration::ZERO,
+            Reach::Direct => DIRECT_ACK_HOLD,
+            Reach::Relayed => (self.timeout / 6).min(ACK_HOLD_MAX),
         }
     }
 
-    pub fn new(apart: Apart, scarcity: f32) -> Self {
-        let busy = match apart {
-            Apart::SameHandset => return Self { ack_hold: Duration::ZERO, ..IDLE },
-            Apart::SameVillage => BUSY_IN_VILLAGE,
-            Apart::Farther => BUSY_FARTHER,
-            Apart::FartherOnNarrowBand => NARROW_FARTHER,
-        };
-        let percent = ((100.0 * scarcity / SCARCITY_FULL) as u32).min(100);
-        let between = |idle: Duration, busy: Duration| idle + (busy - idle) * percent / 100;
-        let is_queueing = scarcity > SCARCITY_QUEUEING;
-        let is_jammed = is_queueing && apart == Apart::FartherOnNarrowBand;
-        Self {
-            ack_hold: between(IDLE.ack_hold, busy.ack_hold),
-            first_probe: between(IDLE.first_probe, busy.first_probe),
-            reorder_wait: if is_jammed { NARROW_REORDER_WAIT } else { REORDER_WAIT },
-            is_busy: scarcity > SCARCITY_FULL / 2.0,
-            is_queueing,
-        }
+    /// How long a missing text may trail the parcel that revealed it before it is reported, and the least time
+    /// between two sendings of a text that reports ask for.
+    pub fn reorder_wait(self) -> Duration {
+        self.timeout * 3 / 10
     }
 
-    pub fn first_probe_wait(self) -> Duration {
-        self.first_probe
-    }
-
-    /// After so many unanswered probes for a text of this age.
-    pub fn probe_wait(self, probes: u32, age: Duration) -> Duration {
-        let by_probes = self.first_probe.saturating_mul(PROBE_FACTOR.saturating_pow(probes));
-        by_probes.min(PROBE_WAIT_MAX).max((age / 2).min(OLD_PROBE_WAIT_MAX))
+    /// From the last sign of progress, after so many unanswered probes.
+    pub fn probe_wait(self, probes: u32) -> Duration {
+        (self.timeout * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)]).min(TIMEOUT_MAX)
     }
 }

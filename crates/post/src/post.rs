@@ -11,6 +11,7 @@ use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
 use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::Life;
+use crate::pace::{Pace, Reach};
 use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, Written};
 use crate::strangers::Strangers;
 use crate::wire::{Message, Unreadable};
@@ -26,7 +27,7 @@ pub struct Post {
     inbox: Inbox,
     requests: BTreeSet<RequestId>,
     strangers: Strangers,
-    scarcity: f32,
+    pace: Pace,
     timeout: Option<Time>,
     effects: Effects,
 }
@@ -51,7 +52,7 @@ impl Post {
             inbox: Inbox::load(disk)?,
             requests: BTreeSet::new(),
             strangers: Strangers::default(),
-            scarcity: 0.0,
+            pace: Pace::new(0.0),
             timeout: None,
             effects: Effects::default(),
         };
@@ -133,7 +134,7 @@ impl Post {
         }
     }
 
-    pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8]) {
+    pub fn handle_parcel(&mut self, now: Time, from: Address, reach: Reach, bytes: &[u8]) {
         let Some(from) = from.handset() else { return };
         let Some((pair, input)) = self.read_names(from, bytes) else { return };
         if !self.conversations.contains_key(&pair)
@@ -145,6 +146,7 @@ impl Post {
         self.conversation(pair);
         let Some(conversation) = self.conversations.get_mut(&pair) else { return };
         let names = 8 * bytes.len() - input.bits_left();
+        conversation.incoming.reach = reach;
         let heard = conversation.handle(now, input, &mut self.effects);
         let proof = match heard {
             Ok(Heard::Challenge(nonce)) => conversation.outgoing.handle_challenge(now, nonce),
@@ -190,10 +192,10 @@ impl Post {
     }
 
     /// How much of their airtime the relays in earshot have spent, from 0 to about 1. The more it is,
-    /// the longer the acks and probes of later texts wait.
+    /// the longer acks and probes wait.
     pub fn handle_scarcity(&mut self, scarcity: f32) {
-        self.scarcity = scarcity;
-        self.conversations.values_mut().for_each(|conversation| conversation.handle_scarcity(scarcity));
+        self.pace = Pace::new(scarcity);
+        self.conversations.values_mut().for_each(|conversation| conversation.set_pace(self.pace));
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -264,7 +266,7 @@ impl Post {
     fn conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
         let secret = self.household.get(&pair.own)?;
         self.charter.members.get(pair.peer.index())?;
-        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.scarcity);
+        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.pace);
         Some(self.conversations.entry(pair).or_insert_with(open))
     }
 

@@ -6,6 +6,7 @@ use alloc::string::String;
 use harrow_base::disk::Table;
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
+use harrow_charter::parcel::Key;
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
@@ -16,6 +17,17 @@ use crate::lineage::{Life, Reached};
 pub struct Pair {
     pub own: MemberId,
     pub peer: MemberId,
+}
+
+/// A conversation has one lone ack and one probe in its handset's queue at most.
+impl Pair {
+    pub fn ack_key(self) -> Key {
+        Key::of(&("text ack", self))
+    }
+
+    pub fn probe_key(self) -> Key {
+        Key::of(&("text probe", self))
+    }
 }
 
 /// A deleted text keeps its row without the body: proofs name its life, and its request must not be taken again.

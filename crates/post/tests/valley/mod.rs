@@ -12,7 +12,7 @@ use harrow_charter::{
     Address, Amount, Charter, Counts, HandsetId, Member, MemberId, Numbering, Parcel, Site, SiteId, Survey,
     WardId,
 };
-use harrow_post::{Folder, Notice, Post, Text};
+use harrow_post::{Folder, Notice, Post, Reach, Text};
 use rand::{Rng, SeedableRng};
 
 pub const ANN: MemberId = MemberId(0);
@@ -147,7 +147,12 @@ impl Valley {
     pub fn deliver(&mut self, sent: &Sent) {
         let Address::Handset(to) = sent.parcel.to else { panic!("texts go to handsets") };
         let from = Address::Handset(HandsetId::at(sent.from));
-        self.act(to.index(), |post, now| post.handle_parcel(now, from, &sent.parcel.bytes));
+        let reach = match (sent.from, to.index()) {
+            (from, to) if from == to => Reach::SameHandset,
+            (0, _) | (_, 0) => Reach::Relayed,
+            _ => Reach::Direct,
+        };
+        self.act(to.index(), |post, now| post.handle_parcel(now, from, reach, &sent.parcel.bytes));
     }
 
     pub fn strand(&mut self, sent: &Sent) {
