@@ -9,7 +9,7 @@ use harrow_charter::parcel::{Channel, Class, Congestion, Key};
 use rand::Rng;
 
 use crate::link::channels;
-use crate::params::{LOCATION_MEMORY, LOCATION_REFRESH, MARKET_MEMORY, SIGHTING_MEMORY};
+use crate::params::{LOCATION_MEMORY, LOCATION_REFRESH, MARKET_OPEN_MEMORY, SIGHTING_MEMORY};
 use crate::queue::{Held, Way};
 use crate::wire::{End, Frame, Packet};
 use crate::{Network, Port, Role};
@@ -41,7 +41,7 @@ pub struct Location {
 impl Network {
     /// Whether anyone has lately been heard at the nearest market, by this node or by the relays on the way there.
     pub fn is_market_open(&self, now: Time) -> bool {
-        self.location.market_open_at.is_some_and(|at| now.since(at) < MARKET_MEMORY)
+        self.location.market_open_at.is_some_and(|at| now.since(at) < MARKET_OPEN_MEMORY)
     }
 
     /// Word that a market is open only travels away from it, so it dies out when the market does.
@@ -94,13 +94,13 @@ impl Network {
         let is_here = |spot: SiteId| atlas.is_in_earshot(site, spot);
         let has_moved = !self.location.settled_at.replace(site).is_some_and(is_here);
         let is_in_crowd = atlas.nearest_market(home).is_some_and(is_here)
-            && self.market_heard_at.is_some_and(|at| now.since(at) < MARKET_MEMORY);
+            && self.market_heard_at.is_some_and(|at| now.since(at) < MARKET_OPEN_MEMORY);
         let (is_home, told) = (is_here(home), self.location.told);
         let is_update_due = match told {
             Some((spot, at)) => !is_here(spot) || now.since(at) >= LOCATION_REFRESH,
             None => !is_in_crowd,
         };
-        self.location.due = (!is_home).then(|| now + MARKET_MEMORY);
+        self.location.due = (!is_home).then(|| now + MARKET_OPEN_MEMORY);
         if is_home || is_update_due {
             self.location.told = (!is_home).then_some((site, now));
         }

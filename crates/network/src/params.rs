@@ -120,6 +120,6 @@ pub const LOCATION_REFRESH: Duration = minutes(150);
 /// How long a handset is taken to be where a packet of its came from. Nobody will say when it leaves.
 pub const SIGHTING_MEMORY: Duration = minutes(20);
 /// A market counts as open for this long after a sign of life. It outlasts two lost beacons.
-pub const MARKET_MEMORY: Duration = minutes(15);
+pub const MARKET_OPEN_MEMORY: Duration = minutes(15);
 /// A handset waits this long before it tells of a move, in case it was mistaken.
 pub const LOCATION_SETTLING: Duration = secs(20);
