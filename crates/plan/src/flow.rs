@@ -38,8 +38,10 @@ impl Loads {
 
 /// What cannot reach its end at all is left out.
 pub fn route(valley: &Valley, demand: &Demand) -> Loads {
-    let hops = valley.hops();
+    let mut hops = valley.hops();
     let streams = Streams::of(valley, &hops, demand);
+    valley.hops_to_crowds().for_each(|(from, hop)| hops[from].push(hop));
+    let crowds: Vec<_> = (0..hops.len()).map(|site| valley.crowd(site).is_some()).collect();
     let budget_s = valley.band.duty_cycle * f64::from(valley.band.duty_window_s);
     let mut loads = Loads(vec![0.0; valley.relays]);
     for round in 0..ROUNDS {
@@ -48,7 +50,7 @@ pub fn route(valley: &Valley, demand: &Demand) -> Loads {
             loads.0.iter().map(|load| IDLE_PRICE + (load / peak).powi(STRAIN_POWER - 1)).collect();
         let mut seconds = vec![0.0; hops.len()];
         for (from, ends) in &streams.0 {
-            let ways = cheapest_ways(&hops, &prices, from);
+            let ways = cheapest_ways(&hops, &prices, &crowds, from);
             for (to, bytes) in ends {
                 let end = to.iter().map(|&site| &ways[site]).min_by(|a, b| a.cost.total_cmp(&b.cost));
                 let last = end.and_then(|way| way.last_hop);
@@ -74,9 +76,9 @@ struct Way {
     last_hop: Option<(usize, f64)>,
 }
 
-/// Dijkstra's search. Only relays have a price, and only they forward. Costs are never negative, so
-/// their bits sort as they do.
-fn cheapest_ways(hops: &[Vec<Hop>], prices: &[f64], sources: &[usize]) -> Vec<Way> {
+/// Dijkstra's search. Only relays have a price. A crowd forwards too, from one relay to another.
+/// Costs are never negative, so their bits sort as they do.
+fn cheapest_ways(hops: &[Vec<Hop>], prices: &[f64], crowds: &[bool], sources: &[usize]) -> Vec<Way> {
     let mut ways = vec![Way { cost: f64::INFINITY, last_hop: None }; hops.len()];
     let mut frontier = BinaryHeap::new();
     for &source in sources {
@@ -92,7 +94,7 @@ fn cheapest_ways(hops: &[Vec<Hop>], prices: &[f64], sources: &[usize]) -> Vec<Wa
             let cost = so_far + hop.seconds_per_byte * prices.get(from).unwrap_or(&IDLE_PRICE);
             if cost < ways[hop.to].cost {
                 ways[hop.to] = Way { cost, last_hop: Some((from, hop.seconds_per_byte)) };
-                if hop.to < prices.len() {
+                if hop.to < prices.len() || from < prices.len() && crowds[hop.to] {
                     frontier.push(Reverse((cost.to_bits(), hop.to)));
                 }
             }

@@ -19,10 +19,7 @@ impl Display for Plan {
             writeln!(out, "  {:>4.0}%  {} in {}{seat}", relay.load * 100.0, relay.relay, relay.village)?;
         }
         if self.bottlenecks.iter().any(|relay| relay.load > 1.0) {
-            writeln!(
-                out,
-                "  Payments go first. What does not fit is texts, which go by hand or wait for a quieter hour."
-            )?;
+            writeln!(out, "  Payments go first. What does not fit is texts, which wait for a quieter hour.")?;
         }
 
         writeln!(out, "\nWeak points: what the loss of one relay would do")?;

@@ -7,6 +7,11 @@ use harrow_charter::{Charter, Link, Site, SiteId, Survey, Ward, wards};
 const TYPICAL_BYTES: usize = 100;
 /// A link counts if at least this share of frames cross it, each way, at some spreading factor.
 pub const DELIVERY_MIN: f32 = 0.5;
+/// The share of a spot's handsets that are at home and listening, and how many it takes for routes to pass through.
+const AT_HOME_SHARE: f32 = 0.6;
+const LISTENERS_MIN: f32 = 4.0;
+/// A crowd that a market hears this well keeps quiet, or it would drown the relays there.
+const MARKET_NEIGHBOUR_DB: f32 = -8.0;
 
 /// A spot's place among the spots. Unlike its `SiteId`, it stays the same when a relay is added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +26,8 @@ pub struct Valley {
     /// Each member's.
     pub homes: Vec<Spot>,
     pub wards: Vec<Ward>,
+    /// For each spot, how many handsets live there.
+    residents: Vec<u32>,
 }
 
 pub struct Hop {
@@ -34,7 +41,12 @@ impl Valley {
         let relays = charter.relays.len();
         let home =
             |member: &harrow_charter::Member| Spot(charter.handset(member.handset).home.index() - relays);
+        let mut residents = vec![0; charter.survey.sites.len() - relays];
+        for handset in charter.handsets.iter().filter(|handset| !handset.members.is_empty()) {
+            residents[handset.home.index() - relays] += 1;
+        }
         Self {
+            residents,
             survey: charter.survey.clone(),
             band: charter.band,
             relays,
@@ -68,15 +80,45 @@ impl Valley {
         next
     }
 
-    /// For each site, the hops that it can make, each at its cheapest spreading factor.
+    /// How many listen at a site, if it is a spot whose crowd forwards for others.
+    pub fn crowd(&self, site: usize) -> Option<f32> {
+        let listeners = AT_HOME_SHARE * self.residents[site.checked_sub(self.relays)?] as f32;
+        let is_loud = |link: &Link| link.snr_db > MARKET_NEIGHBOUR_DB && self.survey.site(link.to).is_market;
+        (listeners >= LISTENERS_MIN && !self.survey.sites[site].links.iter().any(is_loud))
+            .then_some(listeners)
+    }
+
+    /// The hops from a relay to a crowd that forwards, each with its relay. A crowd listens at SF7, and any one hearer will do.
+    pub fn hops_to_crowds(&self) -> impl Iterator<Item = (usize, Hop)> {
+        let hop = move |from: usize, out: &Link| {
+            let (listeners, back) =
+                (self.crowd(out.to.index())?, self.survey.link(out.to, SiteId::at(from))?);
+            let out_by_one = Link { loss: 0.0, ..*out }.delivery(SpreadingFactor::Sf7, self.band.fading_db);
+            let chances = [
+                (1.0 - out.loss) * (1.0 - (1.0 - out_by_one).powf(listeners)),
+                back.delivery(SpreadingFactor::Sf10, self.band.fading_db),
+            ];
+            Some((
+                from,
+                Hop { to: out.to.index(), seconds_per_byte: self.cost(SpreadingFactor::Sf7, chances)? },
+            ))
+        };
+        let relays = self.survey.sites[..self.relays].iter().enumerate();
+        relays.flat_map(move |(from, site)| site.links.iter().filter_map(move |link| hop(from, link)))
+    }
+
+    /// Seconds for each byte, given the chances that a frame and its ack get across.
+    fn cost(&self, sf: SpreadingFactor, [out, back]: [f32; 2]) -> Option<f64> {
+        let seconds = self.band.time_on_air(sf, TYPICAL_BYTES).as_secs_f64() / f64::from(out * back);
+        (out.min(back) >= DELIVERY_MIN).then_some(seconds / TYPICAL_BYTES as f64)
+    }
+
+    /// For each site, the hops that one radio can make to one other, each at its cheapest spreading factor.
     pub fn hops(&self) -> Vec<Vec<Hop>> {
         let hop = |from: usize, out: &Link| {
             let back = self.survey.link(out.to, SiteId::at(from))?;
-            let costs = SpreadingFactor::ALL.into_iter().filter_map(|sf| {
-                let [out, back] = [out, back].map(|link| link.delivery(sf, self.band.fading_db));
-                let seconds = self.band.time_on_air(sf, TYPICAL_BYTES).as_secs_f64() / f64::from(out * back);
-                (out.min(back) >= DELIVERY_MIN).then_some(seconds / TYPICAL_BYTES as f64)
-            });
+            let cost = |sf| self.cost(sf, [out, back].map(|link| link.delivery(sf, self.band.fading_db)));
+            let costs = SpreadingFactor::ALL.into_iter().filter_map(cost);
             Some(Hop { to: out.to.index(), seconds_per_byte: costs.min_by(f64::total_cmp)? })
         };
         let sites = self.survey.sites.iter().enumerate();

@@ -147,3 +147,23 @@ fn a_place_that_rests_on_weak_links_is_named() {
     draft.links.iter_mut().filter(|link| link.from == "east-green").for_each(|link| link.snr_db = -13.0);
     assert_eq!(Plan::make(&draft).unwrap().faint, ["east-green"]);
 }
+
+#[test]
+fn a_crowd_on_the_pass_takes_the_load_off_its_relay_but_is_not_counted_on() {
+    let mut draft = two_towns();
+    chat(&mut draft, 0, 300);
+    let pass = draft.sites.last().unwrap().clone();
+    draft.sites.push(SiteRow { site: "hamlet".into(), kind: SiteKind::Spot, ..pass });
+    let name = |site: &String| if site == "pass" { "hamlet".into() } else { site.clone() };
+    let over_the_pass = draft.links.iter().filter(|link| link.from == "pass" || link.to == "pass");
+    let links: Vec<_> =
+        over_the_pass.map(|it| LinkRow { from: name(&it.from), to: name(&it.to), ..it.clone() }).collect();
+    draft.links.extend(links);
+    for name in (0..10).map(|number| format!("shepherd{number}")) {
+        draft.handsets.push(HandsetRow { handset: name.clone(), home: "hamlet".into() });
+        draft.members.push(MemberRow { member: name.clone(), handset: name, credit_limit: 0 });
+    }
+    let plan = Plan::make(&draft).unwrap();
+    assert!(plan.bottlenecks[0].load < 0.2, "{plan}");
+    assert!(plan.losses.iter().any(|loss| loss.relay == "pass"), "{plan}");
+}
