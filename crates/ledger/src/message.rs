@@ -167,6 +167,8 @@ pub(crate) enum Subject {
     Offer(MemberId),
     Taken(WardId),
     Batch(Reference),
+    /// A batch's votes so far, on one lap of its ward.
+    Token(Reference, u8),
     Receipts(MemberId),
     Delivery(MemberId, Seq),
     /// A payer's open number.
@@ -195,6 +197,9 @@ impl Message {
                 if matches!(to, Address::Ward(_) | Address::AnySeat { .. }) =>
             {
                 Subject::Batch(submission.batch.reference())
+            }
+            Self::Token { ref token, .. } | Self::Batch { token: Some(ref token), .. } => {
+                Subject::Token(token.batch, token.trip.lap)
             }
             Self::Certified { ref certificate, .. } => Subject::Certified(certificate.batch.reference(), to),
             Self::Missed { payer, seq } => Subject::Missed(payer, seq, to),

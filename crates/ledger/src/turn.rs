@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, Class, Congestion, Key, Parcel, Path, RelayId};
+use harrow_charter::{Address, Charter, Class, Congestion, Key, Parcel, Path, RelayId, WardId};
 use rand::Rng;
 
 use crate::message::Message;
@@ -29,6 +29,11 @@ pub struct Effects {
 pub trait Carrier {
     fn path(&self, _to: Address) -> Path {
         Path::default()
+    }
+
+    /// The seats that a multicast from this relay will most likely reach, a bit for each.
+    fn multicast_reach(&self, _ward: WardId) -> u8 {
+        u8::MAX
     }
 
     fn seems_down(&self, _relay: RelayId) -> bool {

@@ -38,7 +38,7 @@ pub use atlas::Atlas;
 use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::parcel::{Address, Channel, Class, Congestion, Key, Parcel, Path};
-use harrow_charter::{HandsetId, MemberId, RelayId, SiteId};
+use harrow_charter::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use health::Trouble;
 use rand::Rng;
 
@@ -239,6 +239,11 @@ impl Network {
     pub fn needs_relays(&self, now: Time, to: Address) -> bool {
         let hop = |spot| self.router(now).hop_to(spot, None).filter(|hop| hop.chance * hop.ack_chance > 0.5);
         self.end_of(now, to).spot().is_none_or(|spot| spot != self.site && hop(spot).is_none())
+    }
+
+    /// The seats that a multicast from this relay will most likely reach, a bit for each.
+    pub fn multicast_reach(&self, now: Time, ward: WardId) -> u8 {
+        self.router(now).repeaters(ward).1
     }
 
     pub fn seems_down(&self, now: Time, relay: RelayId) -> bool {

@@ -38,7 +38,7 @@ impl Network {
         let repeaters = held
             .copy_to
             .filter(|_| held.tries < 2)
-            .map(|ward| self.router(now).repeaters(ward))
+            .map(|ward| self.router(now).repeaters(ward).0)
             .unwrap_or_default();
         let repeaters_channel = (!repeaters.is_empty()).then_some(channels::COMMON);
         let mut entry = Entry { packet: held.packet.clone(), candidates: Vec::new(), repeaters };

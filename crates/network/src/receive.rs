@@ -58,7 +58,8 @@ impl Arrival {
 /// What the winner of a crowd's election is to do, besides acking.
 pub enum CrowdDuty {
     Forward(Arrival),
-    RepeatPacket(Packet),
+    /// With this crowd's place among the packet's repeaters.
+    RepeatPacket(Packet, usize),
     RepeatAck,
 }
 
@@ -126,6 +127,9 @@ impl Network {
         if let Some(CrowdDuty::Forward(arrival)) = self.election.withdraw(ack.id) {
             self.seen.note(now, arrival.id, &self.as_taken(&arrival));
         }
+        if speaker == self.site {
+            self.election.note_claim(now, ack.id);
+        }
         let is_asked = ack.repeater == Some(self.site) && !is_released;
         is_asked && self.contend(now, ack.id, CrowdDuty::RepeatAck) || is_released || is_suppressed
     }
@@ -179,8 +183,8 @@ impl Network {
         let is_recipient = self.is_recipient(packet, candidates);
         let rank = candidates.iter().position(|&site| site == self.site);
         let is_seeking = self.knows_better(now, from.site, packet, candidates);
-        let is_repeater = repeaters.contains(&self.site);
-        let may_concern = is_recipient || rank.is_some() || is_seeking || is_repeater || self.is_relay();
+        let repeater = repeaters.iter().position(|&site| site == self.site);
+        let may_concern = is_recipient || rank.is_some() || is_seeking || repeater.is_some() || self.is_relay();
         if !may_concern && self.queue.0.iter().all(|held| held.id != id) {
             return is_stirred;
         }
@@ -189,9 +193,9 @@ impl Network {
         }
         let is_last = rank == Some(candidates.len().wrapping_sub(1));
         let arrival = Arrival { id, packet: packet.clone(), from, is_last };
-        if is_repeater {
+        if let Some(place) = repeater {
             let id = arrival.ack_id().for_repeater();
-            is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone()));
+            is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone(), place));
         }
         if !candidates.is_empty() {
             is_stirred |= self.hear_forwarding(now, &arrival);
@@ -288,6 +292,7 @@ impl Network {
 
     /// The packet has arrived.
     fn receive(&mut self, now: Time, arrival: &Arrival, needs_ack: bool, tuning: Tuning) {
+        crate::probe::took(self, "GOT", arrival.id, arrival.from.site); // PROBE
         if needs_ack && self.is_relay() {
             self.owe_ack(now, arrival, 1.0);
         } else if needs_ack {
@@ -360,12 +365,18 @@ impl Network {
         match duty {
             CrowdDuty::Forward(arrival) => {
                 self.ack_promptly(now, &arrival, tuning);
-                return self.take(now, arrival);
+                if arrival.packet.class != Class::Expedited || !self.election.was_claimed(now, id) {
+                    self.take(now, arrival);
+                }
+                return;
             }
-            CrowdDuty::RepeatPacket(packet) => {
-                COPIES.iter().for_each(|&sf| {
-                    self.queue.push(Held::new(now, packet.clone(), Way::Broadcast(None, sf)))
-                });
+            CrowdDuty::RepeatPacket(..) if self.election.was_claimed(now, id) => {}
+            CrowdDuty::RepeatPacket(packet, place) => {
+                for (copy, (sf, wait)) in COPIES.into_iter().enumerate().take(harrow_base::knob(10, 3.0) as usize) {
+                    let channel = channels::for_copy(&self.atlas, &packet, place + copy * Entry::REPEATERS_MAX);
+                    let held = Held::new(now, packet.clone(), Way::Broadcast(Some(channel), sf));
+                    self.queue.push(Held { ready: now + wait.mul_f32(self.dice.random_range(1.0..2.0)), ..held });
+                }
             }
             CrowdDuty::RepeatAck => {}
         }
@@ -385,6 +396,7 @@ impl Network {
     /// Takes custody.
     fn take(&mut self, now: Time, arrival: Arrival) {
         let mut packet = self.as_taken(&arrival);
+        crate::probe::took(self, "RX", arrival.id, arrival.from.site); // PROBE
         if self.is_relay() && self.goals_of(&packet).contains(&self.site) {
             return self.receive(now, &arrival, true, self.common_tuning());
         }
@@ -440,7 +452,7 @@ impl Network {
 
     fn owe_ack(&mut self, now: Time, arrival: &Arrival, missed: f32) {
         let owed = Owed { missed, ..self.ack_for(now, arrival) };
-        if missed > HANDSET_TOLERANCE + (1.0 - crate::params::CLEAR_SHARE) / 2.0 {
+        if missed > owed.tolerated + (1.0 - crate::params::CLEAR_SHARE) / 2.0 {
             self.acks.owe(owed);
         }
     }
@@ -466,7 +478,11 @@ impl Network {
             channel: listens.map(|it| it.channel),
             chances: SpreadingFactor::ALL.map(|sf| radios.chance(band, snr_db, sf)),
             due: now + wait,
-            tolerated: if self.is_relay() { RELAY_TOLERANCE } else { HANDSET_TOLERANCE },
+            tolerated: match (self.is_relay(), listens, arrival.packet.class) {
+                (true, ..) => RELAY_TOLERANCE,
+                (false, None, Class::Expedited) => harrow_base::knob(12, 0.01),
+                (false, ..) => HANDSET_TOLERANCE,
+            },
             expires: now
                 + if arrival.packet.class == Class::Expedited { CANDIDATE_SLOT * 16 } else { ACK_LIFETIME },
             missed: 1.0,

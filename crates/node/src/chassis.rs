@@ -8,7 +8,7 @@ use core::mem;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::{Address, Charter, Class, Congestion, HandsetId, Key, Parcel, Path, RelayId};
+use harrow_charter::{Address, Charter, Class, Congestion, HandsetId, Key, Parcel, Path, RelayId, WardId};
 use harrow_ledger::{Carrier, Effects, Turn};
 use harrow_network::{Atlas, Network, Port, Role};
 use rand::SeedableRng;
@@ -38,6 +38,10 @@ const NO_PATH: Path = Path { delay: Duration::from_secs(20), congestion: Congest
 impl Carrier for NetworkAt<'_> {
     fn path(&self, to: Address) -> Path {
         self.0.path(self.1, to).unwrap_or(NO_PATH)
+    }
+
+    fn multicast_reach(&self, ward: WardId) -> u8 {
+        self.0.multicast_reach(self.1, ward)
     }
 
     fn seems_down(&self, relay: RelayId) -> bool {

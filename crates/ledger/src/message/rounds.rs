@@ -49,6 +49,8 @@ impl Wire for Trip {
 pub struct Token {
     pub batch: Reference,
     pub trip: Trip,
+    /// The seats that the batch's multicasts have most likely reached.
+    pub reached: Seats,
     /// The sender is still catching up, and has not voted.
     pub is_from_waking: bool,
     pub tally: Tally,
@@ -58,13 +60,15 @@ impl Wire for Token {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.batch.emit(to, charter);
         self.trip.emit(to, charter);
+        self.reached.emit(to, charter);
         to.flag(self.is_from_waking);
         self.tally.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (batch, trip) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { batch, trip, is_from_waking: from.flag()?, tally: Wire::parse(from, charter)? })
+        let reached = Wire::parse(from, charter)?;
+        Ok(Self { batch, trip, reached, is_from_waking: from.flag()?, tally: Wire::parse(from, charter)? })
     }
 }
 

@@ -69,7 +69,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub const ORDERS_MAX: usize = 64;
+    pub const ORDERS_MAX: usize = 128;
 
     pub fn digest(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();

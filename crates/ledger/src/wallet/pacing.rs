@@ -37,6 +37,7 @@ impl Pacing {
     }
 
     pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
+        if turn.carrier.is_at_market() && harrow_base::knob(1, 0.0) > 0.0 { return Duration::from_secs_f32(harrow_base::knob(1, 0.0)); } // PROBE
         // As the replies' marks grow old, what the relays nearby say of themselves takes over.
         let (marked, fresh) =
             self.0.get(&ward).map_or((0.0, 0.0), |&(level, at)| (level, freshness(turn.now, at)));
@@ -54,12 +55,5 @@ fn freshness(now: Time, at: Time) -> f32 {
 
 /// When a batch whose orders came at these times leaves, if no more come.
 pub fn departure(now: Time, arrivals: impl Iterator<Item = Time>, patience: Duration) -> Time {
-    let waits = arrivals.map(|at| now.since(at).as_secs_f32());
-    let (count, sum, squares) =
-        waits.fold((0.0, 0.0, 0.0), |(n, sum, squares), it| (n + 1.0, sum + it, squares + it * it));
-    let left = patience.as_secs_f32() * patience.as_secs_f32() - squares;
-    if left <= 0.0 || count == 0.0 {
-        return now;
-    }
-    now + Duration::from_secs_f32(((libm::sqrtf(sum * sum + count * left) - sum) / count).max(0.0))
+    arrivals.min().unwrap_or(now) + patience
 }

@@ -274,8 +274,7 @@ impl Witness {
         let past_them = |trip: Trip| (0..SEATS).filter(|seat| silent >> seat & 1 == 1).fold(trip, Trip::past);
         match (message.clone(), self.seat_of(to)) {
             (Message::Token { token, .. } | Message::Batch { token: Some(token), .. }, _) => {
-                let is_first = matches!(message, Message::Batch { .. });
-                self.pass_token(turn, Token { trip: past_them(token.trip), ..token }, is_first);
+                self.pass_token(turn, Token { trip: past_them(token.trip), ..token });
             }
             (Message::Inquiry { opening, asker, trip, reports }, _) => {
                 self.pass_inquiry(turn, opening, asker, past_them(trip), reports);

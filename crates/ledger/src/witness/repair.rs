@@ -79,7 +79,7 @@ impl Witness {
                 aggregator: known.aggregator,
                 token: None,
             };
-            turn.send(self.address_of(peer), Class::Expedited, &message);
+            turn.send(self.address_of(peer), Class::Expedited, &message).copy_to = Some(self.ward);
         }
         let mut keys = BTreeSet::new();
         for &(payer, next, held) in want.accounts.iter().take(ACCOUNTS_MAX) {
@@ -101,7 +101,8 @@ impl Witness {
                 }
                 _ => Message::Show { record: record.clone() },
             };
-            turn.send(to, turn.class, &message);
+            // What one seat has missed, its neighbours have most likely missed too.
+            turn.send(to, turn.class, &message).copy_to = self.seat_of(to).map(|_| self.ward);
         }
     }
 }

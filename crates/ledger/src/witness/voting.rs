@@ -8,13 +8,13 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Class, Congestion, QUORUM};
+use harrow_charter::{Address, Class, Congestion, QUORUM, SEATS};
 
 use super::Witness;
 use super::batches::Known;
 use super::terms::Footing;
-use crate::message::{Message, Token, Trip, Want};
-use crate::papers::{Certificate, Closing, Objections, Record, Reference, Seat, Submission, Tally};
+use crate::message::{Message, Subject, Token, Trip, Want};
+use crate::papers::{Certificate, Closing, Objections, Record, Reference, Seat, Seats, Submission, Tally};
 use crate::params::{FETCH_WAIT, REPEAT_WAIT};
 use crate::turn::Turn;
 
@@ -56,7 +56,7 @@ impl Witness {
             self.hear_token(
                 turn,
                 None,
-                Token { batch, trip, is_from_waking: false, tally: Tally::default() },
+                Token { batch, trip, reached: Seats::default(), is_from_waking: false, tally: Tally::default() },
             );
         }
     }
@@ -88,7 +88,9 @@ impl Witness {
         match self.batches.get(batch) {
             Some(known) => {
                 let certificate = Certificate { batch: known.submission.batch.clone(), tally };
-                self.learn(turn, Record::Certificate(certificate));
+                if self.learn(turn, Record::Certificate(certificate)) {
+                    (0..Trip::LAPS).for_each(|lap| turn.cancel(Subject::Token(batch, lap).key()));
+                }
             }
             None => self.batches.add_early(batch, tally),
         }
@@ -132,8 +134,11 @@ impl Witness {
         );
     }
 
-    pub(super) fn overhear_token(&mut self, turn: &Turn, from: Option<Seat>, token: &Token) {
-        self.trips.is_ahead(turn.now, token.batch, token.trip, token.trip.visited.count());
+    pub(super) fn overhear_token(&mut self, turn: &mut Turn, from: Option<Seat>, token: &Token) {
+        // The token has gone further, so it does not matter whether this seat's hop was acked.
+        if self.trips.is_ahead(turn.now, token.batch, token.trip, token.trip.visited.count()) {
+            turn.cancel(Subject::Token(token.batch, token.trip.lap).key());
+        }
         if let Some(peer) =
             from.filter(|&peer| token.is_from_waking || self.catch_up.is_waking(turn.now, peer))
         {
@@ -161,7 +166,7 @@ impl Witness {
             self.waiting.extend((self.waiting.len() < WAITING_MAX).then_some(waiting));
             return;
         }
-        let Waiting { mut token, congestion, abstains, from, .. } = waiting;
+        let Waiting { mut token, congestion, abstains, .. } = waiting;
         if let Some(submission) = known.as_ref().filter(|_| !abstains) {
             if !token.tally.votes.is_empty()
                 && !token.tally.is_genuine(&submission.batch, turn.charter, turn.verifier)
@@ -174,7 +179,7 @@ impl Witness {
         token.is_from_waking = abstains || !self.is_awake() && !self.is_lying();
         self.trips.is_ahead(turn.now, batch, token.trip, token.trip.visited.count());
         turn.congestion = turn.congestion.max(congestion);
-        self.pass_token(turn, token, from.is_none());
+        self.pass_token(turn, token);
     }
 
     fn can_be_spared(&self, turn: &Turn, token: &Token) -> bool {
@@ -246,6 +251,7 @@ impl Witness {
                 want
             }
         };
+        harrow_base::trace!("want w{} seat {} {:?}", self.ward.0, self.seat, if want.batch.is_some() { "batch" } else if !want.uncertified.is_empty() { "votes" } else if want.accounts.iter().any(|it| self.books.account(it.0).next == submission.unwrap().batch.orders.iter().find(|o| o.payer == it.0).unwrap().seq) { "funds" } else { "cert" }); // PROBE
         let anyone = || self.next_stop(turn, waiting.token.trip, 1);
         let Some(to) = waiting.from.map(|peer| self.address_of(peer)).or_else(anyone) else { return false };
         turn.send(to, Class::Expedited, &Message::Want { ward: self.ward, want }).deadline = Some(FETCH_WAIT);
@@ -253,7 +259,7 @@ impl Witness {
         true
     }
 
-    pub(super) fn pass_token(&mut self, turn: &mut Turn, token: Token, is_first: bool) {
+    pub(super) fn pass_token(&mut self, turn: &mut Turn, mut token: Token) {
         let Token { batch, trip, ref tally, .. } = token;
         let orders = self.batches.get(batch).map_or(&[][..], |known| &known.submission.batch.orders);
         let lacking: Vec<_> = (orders.iter().enumerate())
@@ -268,21 +274,26 @@ impl Witness {
         // A seat that could not get the batch cannot reply either, so it passes the token on in any case.
         let needed =
             if orders.is_empty() { Some(1) } else { lacking.into_iter().filter(|&it| it <= left).max() };
-        match needed.and_then(|needed| self.next_stop(turn, trip, needed)) {
-            Some(to) => {
-                let congestion = turn.congestion;
-                let message = match self.batches.get(batch).filter(|_| is_first).cloned() {
-                    Some(Known { submission, aggregator, .. }) => {
-                        Message::Batch { submission, aggregator, token: Some(token) }
-                    }
-                    None => Message::Token { ward: self.ward, token },
-                };
-                let parcel = turn.send(to, Class::Expedited, &message);
-                parcel.copy_to = is_first.then_some(self.ward);
-                parcel.congestion = congestion;
-            }
-            None => self.end_voting(turn, token),
+        let Some(Address::AnySeat { ward, seats }) = needed.and_then(|it| self.next_stop(turn, trip, it)) else {
+            return self.end_voting(turn, token);
+        };
+        // A ward is often too wide for one multicast. A later seat sends the batch again if that reaches all the rest,
+        // or if no seat that has it is left.
+        let (reached, reach) = (token.reached.bits(), turn.carrier.multicast_reach(ward));
+        let unreached = trip.visited.others().bits() & !reached;
+        let is_due = reached == 0 || seats & reached == 0 || unreached != 0 && unreached & !reach == 0;
+        let known = self.batches.get(batch).filter(|_| is_due).cloned();
+        if known.is_some() {
+            token.reached = (0..SEATS).filter(|seat| (reached | reach) >> seat & 1 == 1).collect();
         }
+        let seats = Some(seats & token.reached.bits()).filter(|&it| it != 0 && known.is_none()).unwrap_or(seats);
+        let (congestion, copy_to) = (turn.congestion, known.is_some().then_some(ward));
+        let message = match known {
+            Some(Known { submission, aggregator, .. }) => Message::Batch { submission, aggregator, token: Some(token) },
+            None => Message::Token { ward, token },
+        };
+        let parcel = turn.send(Address::AnySeat { ward, seats }, Class::Expedited, &message);
+        (parcel.congestion, parcel.copy_to) = (congestion, copy_to);
     }
 
     /// A token that merely ran out of seats has nothing to tell the aggregator.

@@ -89,6 +89,6 @@ impl Acks {
                 (owed.sendings, owed.due) = (owed.sendings + 1, owed.due.max(next_due));
             }
         }
-        self.0.retain(|owed| owed.missed > MISSED_ENOUGH && owed.sendings < SENDINGS_MAX);
+        self.0.retain(|owed| owed.missed > MISSED_ENOUGH.min(owed.tolerated) && owed.sendings < SENDINGS_MAX);
     }
 }

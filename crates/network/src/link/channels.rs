@@ -7,6 +7,7 @@ use harrow_charter::{HandsetId, SiteId};
 use rand::Rng;
 
 use crate::Atlas;
+use crate::wire::{Entry, Packet};
 
 pub const COMMON: u8 = 0;
 const TRADE: u8 = 1;
@@ -36,6 +37,18 @@ pub fn number(atlas: &Atlas, channel: Channel) -> u8 {
             first + (ward.0 % u16::from(last - first + 1)) as u8
         }
     }
+}
+
+/// The channel for one of the copies that crowds make of a multicast. The crowds cannot sense each other, so the
+/// copies of one parcel take the channels in turn.
+pub fn for_copy(atlas: &Atlas, packet: &Packet, copy: usize) -> u8 {
+    let last = atlas.band().channels - 1;
+    let first = FIRST_RENDEZVOUS.min(last);
+    let start = match packet.fragment {
+        Some(it) => usize::from(it.parcel) + usize::from(it.index) * Entry::REPEATERS_MAX,
+        None => usize::from(packet.id() as u16),
+    };
+    first + ((start + copy) % usize::from(last - first + 1)) as u8
 }
 
 /// A channel for a frame that only relays need to hear.

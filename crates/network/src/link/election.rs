@@ -3,6 +3,7 @@
 //! Each waits for a slot of its own, and senses the channel meanwhile. The first finds it clear and sends an
 //! ack, which is its claim. The rest hear or sense that, and withdraw.
 
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use harrow_base::{Dice, Duration, Time};
@@ -16,6 +17,9 @@ const POLL: Duration = Duration::from_millis(36);
 /// The largest crowd that random slots can sort out.
 const CROWD_MAX: f32 = 500.0;
 const DUTIES_MAX: usize = 32;
+/// A claim is remembered for as long as the sender's quick tries take.
+const CLAIM_MEMORY: Duration = Duration::from_secs(20);
+const CLAIMS_MAX: usize = 8;
 
 /// `T` is what the winner is to do.
 pub struct Election<T> {
@@ -26,11 +30,14 @@ pub struct Election<T> {
     next_sense: Time,
     /// When the channel was found busy, if the frame on it has not been decoded yet.
     busy_at: Option<Time>,
+    /// What others of the crowd have lately claimed, the latest first.
+    claims: VecDeque<(AckId, Time)>,
 }
 
 impl<T> Default for Election<T> {
     fn default() -> Self {
-        Self { duties: Vec::new(), slot: 0, began: Time::ZERO, next_sense: Time::ZERO, busy_at: None }
+        let (duties, claims) = Default::default();
+        Self { duties, slot: 0, began: Time::ZERO, next_sense: Time::ZERO, busy_at: None, claims }
     }
 }
 
@@ -58,6 +65,16 @@ impl<T> Election<T> {
 
     pub fn withdraw(&mut self, id: AckId) -> Option<T> {
         Some(self.duties.remove(self.duties.iter().position(|(other, _)| *other == id)?).1)
+    }
+
+    pub fn note_claim(&mut self, now: Time, id: AckId) {
+        self.claims.truncate(CLAIMS_MAX - 1);
+        self.claims.push_front((id, now));
+    }
+
+    /// Few of a crowd hear a faint frame, and all hear its claim. So the winner of a second try may know only that.
+    pub fn was_claimed(&self, now: Time, id: AckId) -> bool {
+        self.claims.iter().any(|&(other, at)| other == id && now.since(at) < CLAIM_MEMORY)
     }
 
     pub fn is_running(&self) -> bool {

@@ -134,7 +134,7 @@ impl Hop {
 
 /// For a hop on which one try is heard and acknowledged with this chance.
 pub fn risk_s(chance: f32) -> f32 {
-    FAILURE_S * power(1.0 - chance, crate::params::QUICK_TRIES) + HOP_S
+    harrow_base::knob(17, FAILURE_S) * power(1.0 - chance, crate::params::QUICK_TRIES) + HOP_S
 }
 
 fn power(base: f32, exponent: u32) -> f32 {

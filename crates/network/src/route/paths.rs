@@ -201,7 +201,7 @@ impl Router<'_> {
             return DOWN_PRICE;
         }
         let pressure = match request.class {
-            Class::Expedited => CONGESTION_WEIGHT * load.congestion() + LOAD_WEIGHT * load.share(),
+            Class::Expedited => harrow_base::knob(15, 2.0) * load.congestion() + LOAD_WEIGHT * load.share(),
             Class::Standard | Class::Bulk => load.share(),
         };
         let draw = (request.plane ^ u64::from(site.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
@@ -255,6 +255,9 @@ impl Router<'_> {
         let chance = |rank: usize| {
             hops[rank].map_or(0.0, |hop| hop.chance / self.links.cost_factor(self.now, candidates[rank].site))
         };
+        if (0..candidates.len()).any(|rank| chance(rank) < harrow_base::knob(14, 0.15)) {
+            return f32::INFINITY;
+        }
         let (mut missed, mut acked, mut onward) = (1.0, 0.0, 0.0);
         for (rank, it) in candidates.iter().enumerate() {
             let (takes, mut unacked) =
@@ -284,5 +287,5 @@ impl Router<'_> {
 }
 
 fn delay_price(class: Class) -> f32 {
-    if class == Class::Expedited { EXPEDITED_DELAY_PRICE } else { STANDARD_DELAY_PRICE }
+    if class == Class::Expedited { harrow_base::knob(16, EXPEDITED_DELAY_PRICE) } else { STANDARD_DELAY_PRICE }
 }

@@ -3,6 +3,7 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf9, Sf10};
 use harrow_charter::{SiteId, WardId};
 
@@ -10,14 +11,19 @@ use super::paths::Router;
 use crate::link::hop::Radios;
 use crate::wire::Entry;
 
-/// A repeater sends one copy at each of these. The first is quick, and the second carries furthest.
-pub const COPIES: [SpreadingFactor; 2] = [Sf9, Sf10];
+/// A repeater's copies, and how long each waits. The first is quick, the second carries furthest, and the last is
+/// for seats that were sending or hearing something else.
+pub const COPIES: [(SpreadingFactor, Duration); 3] =
+    [(Sf9, Duration::ZERO), (Sf10, Duration::ZERO), (Sf10, Duration::from_secs(6))];
 /// A crowd is asked if it is expected to reach this many more seats.
 const GAIN_MIN: f32 = 0.2;
+/// A seat counts as reached if it is expected to miss every copy less often than this.
+const MISSED_MAX: f32 = 0.3;
 
 impl Router<'_> {
     /// Greedily, the crowds that reach most of the seats which would miss this node's own frame.
-    pub fn repeaters(&self, ward: WardId) -> Vec<SiteId> {
+    /// With them, the seats that will most likely hear one or the other, a bit for each.
+    pub fn repeaters(&self, ward: WardId) -> (Vec<SiteId>, u8) {
         let (atlas, band) = (self.atlas, self.atlas.band());
         let seats = atlas.charter().ward(ward).seats.map(SiteId::from);
         let misses = |from, seat, bias_db, sf| {
@@ -33,19 +39,19 @@ impl Router<'_> {
                 for (missed, &seat) in after.iter_mut().zip(&seats) {
                     *missed *= 1.0
                         - hears
-                            * (1.0 - COPIES.iter().map(|&sf| misses(crowd, seat, 0.0, sf)).product::<f32>());
+                            * (1.0 - COPIES.iter().map(|&(sf, _)| misses(crowd, seat, 0.0, sf)).product::<f32>());
                 }
                 Some((after.iter().sum::<f32>(), crowd, after))
             };
             let crowds = atlas.spots().filter(|it| atlas.is_transit(*it) && !chosen.contains(it));
             let best = crowds.filter_map(with).min_by(|one, other| one.0.total_cmp(&other.0));
-            let Some((_, crowd, after)) = best.filter(|best| best.0 < missed.iter().sum::<f32>() - GAIN_MIN)
+            let Some((_, crowd, after)) = best.filter(|best| best.0 < missed.iter().sum::<f32>() - harrow_base::knob(11, GAIN_MIN))
             else {
                 break;
             };
             missed = after;
             chosen.push(crowd);
         }
-        chosen
+        (chosen, (0..).zip(missed).fold(0, |reached, (seat, it)| reached | u8::from(it < harrow_base::knob(18, MISSED_MAX)) << seat))
     }
 }

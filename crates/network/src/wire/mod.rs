@@ -28,7 +28,7 @@ fn parse_site(from: &mut Reader, atlas: &Atlas) -> Result<SiteId, Malformed> {
 /// What is left of a frame after the longest header, and one packet's longest fields.
 pub(crate) fn payload_bytes_max(charter: &Charter) -> usize {
     let site = width(charter.capacity().sites);
-    let frame = 14 + site;
+    let frame = 15 + site;
     let end = 4 + site + width(charter.capacity().handsets).max(16);
     let hop = 5 + site * (Entry::CANDIDATES_MAX + Entry::REPEATERS_MAX) as u32;
     let packet = 10 + 2 * end + 12 + 17 + 11;

@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::SiteId;
+use harrow_charter::parcel::Congestion;
 
 use super::{emit_site, parse_site};
 use crate::Atlas;
@@ -15,18 +16,18 @@ use harrow_base::Duration;
 pub struct Load {
     /// Up to [`Self::FULL`], the tenths of its budget that it is using. Above that, its backlog doubles with each level.
     pub level: u8,
-    /// Its congestion for expedited packets, in sevenths.
+    /// Its congestion for expedited packets, in fifteenths.
     expedited: u8,
 }
 
 impl Load {
     pub const FULL: u8 = 10;
-    pub const DOWN: Self = Self { level: 15, expedited: 7 };
+    pub const DOWN: Self = Self { level: 15, expedited: 15 };
     /// In a report, a relay that the speaker has no news of.
     const UNKNOWN: Self = Self { level: 15, expedited: 0 };
 
     pub fn new(level: u8, congestion: f32) -> Self {
-        Self { level: level.min(Self::DOWN.level - 1), expedited: ((7.0 * congestion + 0.5) as u8).min(7) }
+        Self { level: level.min(Self::DOWN.level - 1), expedited: Congestion::from_share(congestion).0 }
     }
 
     /// 1 when the budget is just spent.
@@ -41,16 +42,16 @@ impl Load {
     }
 
     pub fn congestion(self) -> f32 {
-        f32::from(self.expedited) / 7.0
+        Congestion(self.expedited).share()
     }
 
     pub(super) fn emit(self, to: &mut Writer) {
         to.fixed(self.level.into(), 4);
-        to.fixed(self.expedited.into(), 3);
+        to.fixed(self.expedited.into(), Congestion::BITS);
     }
 
     pub(super) fn parse(from: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self { level: from.fixed(4)? as u8, expedited: from.fixed(3)? as u8 })
+        Ok(Self { level: from.fixed(4)? as u8, expedited: from.fixed(Congestion::BITS)? as u8 })
     }
 }
 

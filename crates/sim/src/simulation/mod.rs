@@ -98,7 +98,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             troubles: Troubles::default(),
         };
         let start = if simulation.mischief.is_warm { Start::Founding } else { Start::Restart };
-        let start = if harrow_base::knob(81, 0.0) > 0.0 { Start::Founding } else { start }; // PROBE
+        let start = if harrow_base::knob(0, 0.0) > 0.0 { Start::Founding } else { start }; // PROBE
         for id in scenario.node_ids().filter(|&id| !matches!(scenario.node(id).part, Part::Clone(_))) {
             scenario.set_up(id).apply_to(&mut simulation.stations[id.index()].disk);
             simulation.switch_on(id, start);

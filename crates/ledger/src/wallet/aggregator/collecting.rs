@@ -48,7 +48,7 @@ impl Collection {
 
     /// Whether another whole chain might not fit.
     fn is_full(&self) -> bool {
-        self.size() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
+        self.size() + SignedOrder::AHEAD_MAX >= harrow_base::knob(4, 64.0) as usize
     }
 }
 
@@ -82,7 +82,8 @@ impl Aggregator {
         }
         let arrivals = collection.orders.iter().map(|&(_, at, _)| at);
         if collection.ready_at.is_none() {
-            collection.leaves_at = collection.leaves_at.min(departure(now, arrivals, collection.patience));
+            let patience = collection.patience.mul_f32(if collection.is_full() { harrow_base::knob(2, 0.25) } else { 1.0 });
+            collection.leaves_at = collection.leaves_at.min(departure(now, arrivals, patience).max(now));
         }
         collection.ack_due.get_or_insert(now + ACK_DELAY.mul_f32(turn.dice.random_range(0.3..1.0)));
         self.leases.push(Lease { payer, until: collection.leaves_at + collection.trip_allowance });
