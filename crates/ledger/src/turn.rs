@@ -141,7 +141,7 @@ impl Turn<'_> {
         let first = match class {
             Class::Expedited => {
                 let Path { delay, congestion } = self.carrier.path(to);
-                ANSWER_TIME
+                ANSWER_TIME.mul_f32(harrow_base::knob(5, 1.0))
                     + delay.mul_f32(ROUND_TRIP_MARGIN)
                     + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
             }

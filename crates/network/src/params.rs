@@ -62,7 +62,7 @@ pub const BACKPRESSURE_WAIT: Duration = secs(60);
 // Sharing a relay's airtime.
 
 /// What only acks may spend. A relay that cannot ack has its neighbours send everything again.
-pub const ACK_RESERVE: Duration = millis(400);
+pub const ACK_RESERVE: Duration = millis(1000);
 /// What only expedited packets may spend: the least, and the most once they use `RESERVE_FULL_PACE` of the budget.
 pub const RESERVE_MIN: Duration = secs(2);
 pub const RESERVE_MAX: Duration = secs(8);

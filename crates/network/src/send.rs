@@ -65,7 +65,10 @@ impl Network {
             let held = Held::new(now, packet, way);
             let expires = deadline.map_or(held.expires, |deadline| now + deadline);
             self.seen.note(now, held.id, &held.packet);
-            self.queue.push(Held { key, purpose, copy_to, expires, is_guess, parcel: whole.take(), ..held });
+            // The next hop would pass one fragment on just as the next came, and spoil it.
+            let place = fragment.filter(|_| way == Way::Routed).map_or(0, |it| it.index.into());
+            let ready = now + harrow_base::Duration::from_secs_f32(harrow_base::knob(19, 2.5)) * place;
+            self.queue.push(Held { ready, key, purpose, copy_to, expires, is_guess, parcel: whole.take(), ..held });
         }
     }
 

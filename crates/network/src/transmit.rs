@@ -211,7 +211,8 @@ impl Network {
                 continue;
             };
             if held.packet.class == Class::Expedited || !self.is_relay() {
-                self.radio.listening_until = ends + CANDIDATE_SLOT * route.candidates.len() as u32;
+                let slots = route.candidates.len() as u32 + if held.packet.class == Class::Expedited { harrow_base::knob(20, 2.0) as u32 } else { 0 };
+                self.radio.listening_until = ends + CANDIDATE_SLOT * slots;
             }
             let timeout = self.ack_timeout(now, held, &route);
             let overdue = ends + timeout.mul_f32(self.dice.random_range(1.0..1.3));

@@ -25,7 +25,7 @@ impl Record {
         let mut hasher = blake3::Hasher::new();
         let stamp = match self {
             Self::Certificate(certificate) => {
-                let places = certificate.certified().fold(0u64, |places, (place, _)| places | 1 << place);
+                let places = certificate.certified().fold(0u128, |places, (place, _)| places | 1 << place);
                 hasher.update(&certificate.batch.digest()).update(&places.to_be_bytes());
                 certificate.batch.stamp
             }

@@ -48,7 +48,7 @@ impl Collection {
 
     /// Whether another whole chain might not fit.
     fn is_full(&self) -> bool {
-        self.size() + SignedOrder::AHEAD_MAX >= harrow_base::knob(4, 64.0) as usize
+        self.size() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX.min(harrow_base::knob(4, 64.0) as usize)
     }
 }
 

@@ -35,7 +35,7 @@ impl Aggregator {
             self.repeat(turn, Channel::Rendezvous(self.ward), message, &ANNOUNCEMENTS[..2]);
         }
         let (is_shared, message) = (renewal.payers.len() > 1, Message::Delayed { renewal });
-        if is_shared {
+        if is_shared && (harrow_base::knob(6, 0.0) == 0.0 || !turn.carrier.is_at_market()) {
             turn.send(Address::Broadcast(Channel::Common), Class::Standard, &message);
         }
         if turn.carrier.is_at_market() {
