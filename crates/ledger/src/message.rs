@@ -106,7 +106,7 @@ messages! {
 
     /// A key holder to their ward, or a witness to a peer that wanted this paper.
     18 Open Retries { opening: Opening }
-    /// A witness to the next, round all seven seats.
+    /// A witness to the next.
     13 Inquiry Retries { opening: Opening, asker: Address, trip: Trip, reports: Option<Reports> }
     /// The last witness to the key holder.
     14 Reported Retries { reports: Reports }

@@ -74,10 +74,14 @@ pub const REPEAT_WAIT: Duration = millis(2500);
 pub const FETCH_WAIT: Duration = secs(4);
 /// A witness sends one certificate to one spot at most once in this long, however many ask for it there.
 pub const ANSWER_MEMORY: Duration = secs(180);
-/// A witness starts one thing round its ward in this long when it, or the fifth best seat, is out of airtime. With
-/// less congestion the gap is less, by this power of it.
-pub const ADMISSION_WAIT_MAX: Duration = secs(400);
-pub const ADMISSION_POWER: f32 = 16.0;
+/// A witness starts something round its ward when it has the first of these in hand, and otherwise once in the second.
+pub const ADMISSION: (Duration, Duration) = (secs(2), secs(150));
+/// The same while fewer than five seats seem to be up, awake and able to send.
+pub const ADMISSION_IN_DOUBT: (Duration, Duration) = (secs(6), secs(400));
+/// A request that serves one payer needs this much more in hand, and one that serves many needs a share of it.
+pub const LONE_HEADROOM: Duration = secs(2);
+/// Each payer counts as having waited this long already, so a large batch goes before a lone request that came first.
+pub const ADMISSION_HEAD_START: Duration = secs(300);
 /// How often what waits is looked at.
 pub const ADMISSION_POLL: Duration = secs(5);
 

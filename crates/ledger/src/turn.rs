@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, Class, Congestion, Key, Parcel, Path, RelayId, WardId};
+use harrow_charter::{Address, Charter, Class, Congestion, Key, Parcel, Path, QUORUM, RelayId, WardId};
 use rand::Rng;
 
 use crate::message::Message;
@@ -53,6 +53,11 @@ pub trait Carrier {
     /// How long it takes this node to earn the airtime that it has lately spent.
     fn airtime_debt(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// How long this node could send for at once.
+    fn headroom(&self) -> Duration {
+        Duration::MAX
     }
 
     /// Whether this is a handset within earshot of a market.
@@ -141,6 +146,10 @@ impl Turn<'_> {
         let first = match class {
             Class::Expedited => {
                 let Path { delay, congestion } = self.carrier.path(to);
+                let congestion = match to {
+                    Address::Ward(ward) => congestion.max(self.congestion_in(ward)),
+                    _ => congestion,
+                };
                 ANSWER_TIME.mul_f32(harrow_base::knob(5, 1.0))
                     + delay.mul_f32(ROUND_TRIP_MARGIN)
                     + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
@@ -152,6 +161,16 @@ impl Turn<'_> {
         let longest =
             IDLE_RETRY_WAIT_MAX.max(RETRY_WAIT_MAX.mul_f32(self.carrier.load().min(1.0))).max(first);
         self.after_about(Backoff { first, longest: longest.min(RETRY_WAIT_MAX) }.after(tries))
+    }
+
+    /// That of the fifth best of a ward's seats, since nothing is signed without it. A seat that is down is the worst.
+    pub(crate) fn congestion_in(&self, ward: WardId) -> Congestion {
+        let of = |relay| {
+            if self.carrier.seems_down(relay) { Congestion::MAX } else { self.carrier.congestion_of(relay) }
+        };
+        let mut congestions = self.charter.ward(ward).seats.map(of);
+        congestions.sort();
+        congestions[QUORUM - 1]
     }
 
     /// Between one and one and a half times `wait` from now, so that nodes do not act in step.

@@ -265,6 +265,11 @@ impl Network {
         self.view.usual_load(now).share()
     }
 
+    /// How long the duty cycle lets this node send for at once.
+    pub fn headroom(&self, now: Time) -> Duration {
+        self.airtime.headroom(now)
+    }
+
     /// How long it takes this node to earn back all that it could spend at once.
     pub fn airtime_debt(&self, now: Time) -> Duration {
         self.airtime.debt(now)

@@ -60,6 +60,10 @@ impl Carrier for NetworkAt<'_> {
         self.0.airtime_debt(self.1)
     }
 
+    fn headroom(&self) -> Duration {
+        self.0.headroom(self.1)
+    }
+
     fn is_at_market(&self) -> bool {
         self.0.is_at_open_market(self.1)
     }

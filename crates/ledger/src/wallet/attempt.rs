@@ -30,6 +30,9 @@ const WARY_FROM_TRY: u32 = 4;
 const WARY_CHANCE: f64 = 0.05;
 /// After this long it always does, unless the relays are busy enough to explain the delay.
 const TRUST_MAX: Duration = Duration::from_secs(1200);
+const EXCUSING_CONGESTION: f32 = 0.5;
+/// A handset that has just started takes this long to find out whether it is at a market.
+const BEARINGS_WAIT: Duration = Duration::from_secs(40);
 /// However often it is renewed, another handset's lease ends this long after the try began.
 const RENEWALS_MAX: Duration = Duration::from_secs(3000);
 const STUCK_AFTER: Duration = Duration::from_secs(60);
@@ -151,14 +154,18 @@ impl Purse {
         let must_unlock =
             self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now, must_unlock));
+        if attempt.tries == 0 && core::mem::take(&mut self.has_order_from_disk) {
+            attempt.due = turn.now + BEARINGS_WAIT;
+        }
         if turn.now < attempt.due {
             return;
         }
         if attempt.inquire(turn, &order) {
             return;
         }
-        let has_no_excuse =
-            turn.now.since(attempt.since) >= TRUST_MAX && pacing.patience(turn, self.ward) < TRUST_MAX / 4;
+        let has_no_excuse = turn.now.since(attempt.since) >= TRUST_MAX
+            && pacing.patience(turn, self.ward) < TRUST_MAX / 4
+            && turn.congestion_in(self.ward).share() < EXCUSING_CONGESTION;
         let is_wary = has_no_excuse || attempt.tries >= WARY_FROM_TRY && turn.dice.random_bool(WARY_CHANCE);
         attempt.tried_at = turn.now;
         (attempt.tries, attempt.began, attempt.asks_nearby) = (attempt.tries + 1, Some(turn.date), 0);
@@ -188,8 +195,10 @@ impl Purse {
             if until < turn.now && attempt.due < Time::NEVER {
                 return;
             }
-            attempt.due =
-                until + turn.after_about(REORDER.after(attempt.tries.saturating_sub(1))).since(turn.now);
+            // At a market another offer costs the relays nothing.
+            let tries =
+                if turn.carrier.is_at_market() { attempt.tries.min(WARY_FROM_TRY) } else { attempt.tries };
+            attempt.due = until + turn.after_about(REORDER.after(tries.saturating_sub(1))).since(turn.now);
         }
     }
 
@@ -224,7 +233,7 @@ impl Purse {
         }
         // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
         if objections.contains(&Objection::Behind) && is_repeated {
-            self.show_last(turn, Address::Ward(self.ward));
+            self.show_last(turn, Address::Ward(self.ward), Class::Expedited);
         }
     }
 
@@ -244,7 +253,7 @@ impl Purse {
         let to = if tries % 2 == 1 { ward } else { Address::Relay(any_seat) };
         // Witnesses that missed the number before cannot report on this one.
         if tries % 3 == 0 {
-            self.show_last(turn, to);
+            self.show_last(turn, to, Class::Expedited);
             self.ask_if_closed(turn);
         }
         turn.send(to, Class::Expedited, &Message::Open { opening }).key =

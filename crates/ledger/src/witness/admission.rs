@@ -9,7 +9,8 @@ use harrow_charter::{Address, Class, Congestion, MemberId, QUORUM};
 
 use super::Witness;
 use crate::message::Message;
-use crate::params::{ADMISSION_POLL, ADMISSION_POWER, ADMISSION_WAIT_MAX};
+use crate::papers::{Seat, Seats};
+use crate::params::{ADMISSION, ADMISSION_HEAD_START, ADMISSION_IN_DOUBT, ADMISSION_POLL, LONE_HEADROOM};
 use crate::turn::Turn;
 
 const WAITING_MAX: usize = 64;
@@ -34,7 +35,7 @@ impl Request {
     /// How many payers wait for it.
     fn worth(&self) -> usize {
         if let Message::Submit { submission, .. } = &self.message {
-            submission.batch.chains().count()
+            submission.batch.chains().count().max(1)
         } else {
             1
         }
@@ -70,23 +71,32 @@ impl Witness {
         self.admit(turn);
     }
 
+    /// Every trip costs each seat about the same, so this seat's airtime in hand stands for the others' too. A trip that
+    /// serves few, or seems unable to find five seats with airtime, is begun only with more to spare.
+    fn has_room(&self, turn: &Turn, worth: usize) -> bool {
+        let has_airtime = |&seat: &Seat| turn.carrier.congestion_of(self.seats[seat]) < Congestion::MAX;
+        let ready = self.ready_peers(turn, Seats::default()).iter().filter(has_airtime).count();
+        let (headroom, wait) = match ready + usize::from(self.is_awake()) {
+            QUORUM.. => ADMISSION,
+            _ => ADMISSION_IN_DOUBT,
+        };
+        let is_overdue = turn.now.since(self.admission.admitted_at) >= wait + 2 * wait / worth as u32;
+        is_overdue || turn.carrier.headroom() >= headroom + LONE_HEADROOM / worth as u32
+    }
+
     pub(super) fn admit(&mut self, turn: &mut Turn) {
         if self.admission.due.take_if(|due| *due <= turn.now).is_none() {
             return;
         }
-        let (now, mut congestions) = (turn.now, self.seats.map(|relay| turn.carrier.congestion_of(relay)));
-        let own = congestions[self.seat];
-        congestions.sort();
-        let congestion = own.max(congestions[QUORUM - 1]).share();
-        let gap = ADMISSION_WAIT_MAX.mul_f32(libm::powf(congestion, ADMISSION_POWER));
-        let has_room = now.since(self.admission.admitted_at) >= gap;
+        let now = turn.now;
         // Each payer's wait counts, so nothing is passed over for ever.
         let claim = |it: &Request| {
-            (it.class == Class::Expedited, (now.since(it.since) + ADMISSION_POLL) * it.worth() as u32)
+            (it.class == Class::Expedited, (now.since(it.since) + ADMISSION_HEAD_START) * it.worth() as u32)
         };
         let best =
             (0..self.admission.waiting.len()).max_by_key(|&place| claim(&self.admission.waiting[place]));
-        if let Some(place) = best.filter(|_| has_room) {
+        if let Some(place) = best.filter(|&place| self.has_room(turn, self.admission.waiting[place].worth()))
+        {
             let Request { from, message, class, congestion, .. } = self.admission.waiting.remove(place);
             (turn.class, turn.congestion, self.admission.admitted_at) = (class, congestion, now);
             self.handle_member(turn, from, message);

@@ -1,4 +1,4 @@
-//! The first half of an unlocking round: the key holder's opening goes round all seven seats, and each
+//! The first half of an unlocking round: the key holder's opening goes round the seats, and each
 //! promises and reports.
 
 use harrow_charter::{Address, Class, QUORUM};
@@ -64,7 +64,8 @@ impl Witness {
         }
     }
 
-    /// A split may need all seven reports, but five are not kept waiting for a seat that may be off.
+    /// Five reports with no vote in them are enough. To release an order or settle a split may take all seven, but five
+    /// are not kept waiting for a seat that may be off.
     pub(super) fn pass_inquiry(
         &self,
         turn: &mut Turn,
@@ -74,9 +75,11 @@ impl Witness {
         reports: Option<Reports>,
     ) {
         let has_quorum = reports.as_ref().is_some_and(|reports| reports.by_seat.len() >= QUORUM);
+        let has_votes = reports.as_ref().is_some_and(|reports| !reports.latest_votes().is_empty());
         // Seats that seem to be down are dear to look for, so that waits until the asker has had to ask again.
-        let is_worth_it =
-            !has_quorum || trip.lap < Trip::RETRY_LAPS || self.ready_peers(turn, trip.visited).count() > 0;
+        let is_worth_it = !has_quorum
+            || trip.lap < Trip::RETRY_LAPS
+            || has_votes && self.ready_peers(turn, trip.visited).count() > 0;
         let next = self.next_stop(turn, trip, 1).filter(|_| is_worth_it);
         let is_next_doubtful = self.preferred_peers(turn, trip).count() == 0;
         if let Some(reports) = reports.clone().filter(|_| next.is_none() || is_next_doubtful && has_quorum) {

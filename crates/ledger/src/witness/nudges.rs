@@ -16,11 +16,15 @@ use crate::turn::{Backoff, Turn};
 /// The seats take turns, this far apart, so that one nudge is usually all that is sent.
 const SEAT_GAP: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(300 * SEATS as u64, 6 * 3600);
+/// A nudge is put off while the relays around use more than this share of their airtime, but only so often.
+const LOAD_MAX: f32 = 0.7;
+const PUT_OFFS_MAX: u32 = 12;
 
 struct Watch {
     seq: Seq,
     due: Time,
     sent: u32,
+    put_offs: u32,
 }
 
 #[derive(Default)]
@@ -57,7 +61,7 @@ impl Witness {
         match self.nudges.0.get_mut(&payer).filter(|watch| watch.seq == seq) {
             // Some device of the member's is still at it.
             Some(watch) => watch.due = watch.due.max(due),
-            None => _ = self.nudges.0.insert(payer, Watch { seq, due, sent: 0 }),
+            None => _ = self.nudges.0.insert(payer, Watch { seq, due, sent: 0, put_offs: 0 }),
         }
     }
 
@@ -66,7 +70,9 @@ impl Witness {
         for (&payer, watch) in self.nudges.0.iter_mut().filter(|(_, watch)| watch.due <= now) {
             // The number may only seem open, because this witness missed its certificate.
             self.catch_up.suspect_gap(turn);
-            if !is_awake {
+            // While the relays are busy, an open number is most likely waiting its turn.
+            if !is_awake || turn.carrier.load() > LOAD_MAX && watch.put_offs < PUT_OFFS_MAX {
+                watch.put_offs += u32::from(is_awake);
                 watch.due = now + SEAT_GAP * 2;
                 continue;
             }

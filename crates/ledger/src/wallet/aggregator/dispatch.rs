@@ -86,6 +86,7 @@ impl Aggregator {
     ) {
         if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.date), turn.charter) {
             let is_from_market = turn.carrier.is_at_market();
+            #[rustfmt::skip] harrow_base::count("closed", orders.len().min(3) as u32 + 10 * u32::from(is_from_market), 0.0); // PROBE
             let place = if leaves_at + CLAIM_WAIT < turn.now { Place::Waiting } else { Place::Free };
             self.dispatch(
                 turn,
@@ -128,7 +129,9 @@ impl Aggregator {
             let held_until = self.held_until(turn, ready_at);
             let batch = &mut self.batches[place];
             let payers: Vec<_> = batch.submission.batch.chains().map(|chain| chain[0].payer).collect();
-            if sendings == BATCH_SENDINGS {
+            // A lone order whose payer has since found itself at a market is better off in the next batch there.
+            let is_astray = !batch.is_from_market && batch.orders.len() == 1 && turn.carrier.is_at_market();
+            if sendings == BATCH_SENDINGS || sendings > 0 && is_astray {
                 // It is kept, since votes that come late still make its certificate.
                 batch.due = Time::NEVER;
                 turn.cancel(Subject::Batch(reference).key());

@@ -66,6 +66,7 @@ impl Aggregator {
             Handover::Ballot(submission) => self.dispatch(turn, Batch::of_ballot(turn.now, submission)),
             Handover::Order { order, is_alone, is_repeated } => {
                 let patience = pacing.patience(turn, self.ward);
+                #[rustfmt::skip] harrow_base::count("handover", u32::from(is_alone) + 2 * u32::from(patience < PATIENCE_USEFUL) + 10 * u32::from(turn.carrier.is_at_market()) + 100 * u32::from(is_repeated), 0.0); // PROBE
                 if !is_alone && self.collect(turn, order) {
                 } else if is_alone || patience < PATIENCE_USEFUL {
                     self.close(

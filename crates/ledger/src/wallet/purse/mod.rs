@@ -38,7 +38,7 @@ use super::pacing::Pacing;
 use super::payments::{Keyed, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
-use crate::message::{Message, Nonce};
+use crate::message::{Message, Nonce, Subject};
 use crate::papers::{Certificate, Order, Record, SignedOrder, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
@@ -86,6 +86,8 @@ pub struct Purse {
     pub(super) account: Account,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
+    /// The open number's order was signed before the start, and has not been taken up since.
+    pub(super) has_order_from_disk: bool,
     /// What is ready for the handset's aggregator to take.
     pub(super) handover: Option<Handover>,
     telling: telling::Telling,
@@ -138,6 +140,7 @@ impl Purse {
             ward,
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
+            has_order_from_disk: account.signed.is_some(),
             account,
             first_fresh: payments.count(),
             payments,
@@ -338,17 +341,20 @@ impl Purse {
             return;
         }
         self.nudged_at = Some(turn.now);
-        if seq >= self.account.next {
+        if seq == self.account.next && self.account.signed.is_some() {
+            // This device is at work on that number already, and will hear of any rival from the ward.
+        } else if seq >= self.account.next {
             self.fence_at = Some(turn.now);
             self.account.must_read_first = true;
         } else if matches!(witness, Address::Relay(_)) {
-            self.show_last(turn, witness);
+            self.show_last(turn, witness, Class::Bulk);
         }
     }
 
-    pub(super) fn show_last(&self, turn: &mut Turn, to: Address) {
+    pub(super) fn show_last(&self, turn: &mut Turn, to: Address, class: Class) {
         if let Some(certificate) = self.account.last.clone() {
-            turn.send(to, Class::Expedited, &Message::Show { record: Record::Certificate(certificate) });
+            let key = Subject::Certified(certificate.batch.reference(), to).key();
+            turn.send(to, class, &Message::Show { record: Record::Certificate(certificate) }).key = Some(key);
         }
     }
 

@@ -34,7 +34,7 @@ const ROUTINE_GAP: Duration = Duration::from_secs(3600);
 /// It grows with each comparison in a row that brings nothing.
 const SUSPICION_GAP: Backoff = Backoff::secs(120, 900);
 /// How long a peer is taken to be waking after it said so.
-const WAKING_MEMORY: Duration = Duration::from_secs(120);
+const WAKING_MEMORY: Duration = Duration::from_secs(480);
 
 pub struct CatchUp {
     is_waking: bool,
