@@ -102,6 +102,7 @@ impl Medium {
         }
     }
 
+    #[rustfmt::skip]    pub fn site_of(&self, id: RadioId) -> harrow_charter::SiteId { self.radios[id.0 as usize].site } // PROBE
     pub fn fade(&mut self, db: f32) {
         self.terrain.fade_db = db;
     }

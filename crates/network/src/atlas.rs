@@ -11,14 +11,15 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use harrow_base::radio::{Band, SpreadingFactor};
-use harrow_charter::{Charter, HandsetId, RelayId, SiteId};
+use harrow_charter::{Charter, HandsetId, RelayId, SiteId, estimate_snr_db};
 
 use crate::link::hop::{Hop, Radios};
 use crate::params::{EXPEDITED_DELAY_PRICE, REPORTED_RELAYS};
 use crate::wire::{self, FrameKey};
 
-/// What a link that the survey did not find counts as.
+/// What a link that the survey did not find counts as. A long one counts as less: the map's estimate, and this margin for hills.
 const UNHEARD_DB: f32 = -24.0;
+const HILLS_DB: f32 = 4.0;
 /// Handsets at two spots this well linked hear nearly all that the others say.
 const EARSHOT_DB: f32 = 2.0;
 /// The share of a spot's residents that are taken to be at home and listening.
@@ -97,7 +98,7 @@ impl Atlas {
             atlas.snr_db[from.index() * count + to.index()] = sum / pairs;
         }
         for &spot in markets.iter().flatten() {
-            let best = |from| atlas.pair_snrs(SiteId::at(from), spot).fold(UNHEARD_DB, f32::max);
+            let best = |from| atlas.pair_snrs(SiteId::at(from), spot).fold(f32::MIN, f32::max);
             atlas.sites[spot.index()].best_snrs_db = (0..count).map(best).collect();
         }
         for &site in &sites {
@@ -162,6 +163,7 @@ impl Atlas {
         ranks
     }
 
+    #[rustfmt::skip]    pub fn with_ranks(mut self, other: Self) -> Self { self.distances = other.distances; self } // PROBE
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
     }
@@ -259,7 +261,11 @@ impl Atlas {
 
     fn pair_snrs(&self, from: SiteId, to: SiteId) -> impl Iterator<Item = f32> {
         let (from, to) = (&self.sites[from.index()].merged, &self.sites[to.index()].merged);
-        let snr_db = |from, to| self.charter.survey.link(from, to).map_or(UNHEARD_DB, |link| link.snr_db);
+        let snr_db = |from, to| {
+            let roofs = usize::from(self.is_relay(from)) + usize::from(self.is_relay(to));
+            let unheard_db = || UNHEARD_DB.min(estimate_snr_db(self.km(from, to).into(), roofs) + HILLS_DB);
+            self.charter.survey.link(from, to).map_or_else(unheard_db, |link| link.snr_db)
+        };
         from.iter().flat_map(move |&from| to.iter().map(move |&to| snr_db(from, to)))
     }
 

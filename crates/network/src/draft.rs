@@ -208,6 +208,10 @@ impl Network {
             let bits = frame.bits(&network.atlas);
             bits <= bits_max && network.airtime_of(tuning.sf, bits) <= headroom
         };
+        // A beacon was paid for without its advertisements, and only at SF7 are they worth their airtime.
+        while (tuning.sf != SpreadingFactor::Sf7 || !fits(self, &draft.frame))
+            && draft.frame.report.as_mut().and_then(|report| report.advertisements.pop()).is_some()
+        {}
         let mut owed: Vec<_> = self.acks.iter().filter(|owed| owed.rides_on(tuning)).collect();
         owed.sort_by_key(|owed| (owed.sendings, owed.due));
         for owed in owed {

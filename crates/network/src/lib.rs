@@ -17,6 +17,7 @@ mod fragments;
 mod health;
 mod link;
 mod location;
+mod measure;
 mod next_hop;
 mod params;
 #[rustfmt::skip] mod probe; // PROBE
@@ -53,6 +54,7 @@ use crate::location::Location;
 use crate::queue::{Queue, Seen};
 use crate::receive::{Arrival, CrowdDuty};
 use crate::route::directory::Directory;
+use crate::route::link_state::LinkState;
 use crate::route::locator::Locator;
 use crate::route::paths::{Request, Router};
 use crate::route::view::View;
@@ -134,6 +136,7 @@ pub struct Network {
     overheard_ids: VecDeque<u64>,
 
     view: View,
+    link_state: LinkState,
     directory: Directory,
     locator: Locator,
     location: Location,
@@ -180,6 +183,7 @@ impl Network {
             overheard: Reassembly::default(),
             overheard_ids: VecDeque::new(),
             view: View::default(),
+            link_state: LinkState::default(),
             directory: Directory::default(),
             locator: Locator::default(),
             location: Location::default(),
@@ -351,6 +355,15 @@ impl Network {
 
     fn router(&self, now: Time) -> Router<'_> {
         let (atlas, view, links) = (&*self.atlas, &self.view, &self.links);
-        Router { atlas, view, links, now, site: self.site, load: self.radio.load, listens: self.listens }
+        Router {
+            atlas,
+            view,
+            links,
+            link_state: &self.link_state,
+            now,
+            site: self.site,
+            load: self.radio.load,
+            listens: self.listens,
+        }
     }
 }

@@ -103,6 +103,19 @@ pub const TIME_ASK_WAIT: Duration = secs(60);
 /// It asks again after this long, which doubles with every second try.
 pub const TIME_ASK_GAP: Duration = secs(21);
 
+// Measuring links.
+
+/// How far the survey is taken to be out, before anything has been heard.
+pub const SURVEY_DEVIATION_DB: f32 = 3.5;
+/// A link's estimate rests on about this many of the latest frames, and on none much older than `LINK_MEMORY`.
+pub const LINK_SAMPLES_MAX: f32 = 24.0;
+pub const LINK_MEMORY: Duration = minutes(6 * 60);
+/// A relay advertises a link that is this far from the survey.
+pub const ADVERTISED_ERROR_DB: f32 = 2.0;
+/// A node keeps the advertisements of this many of the nearest relays, and each for this long.
+pub const ADVERTISERS_MAX: usize = 16;
+pub const ADVERTISEMENT_MEMORY: Duration = minutes(4 * 60);
+
 // What nodes tell each other.
 
 /// A relay adds a load report to a frame this often, and sends one in a frame of its own after `BEACON_GAP`.

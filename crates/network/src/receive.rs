@@ -140,7 +140,7 @@ impl Network {
         let is_goal = |end| {
             speaker != own && (end == End::Relay(RelayId(speaker.0)) || End::spot(end) == Some(speaker))
         };
-        let mut is_any = false;
+        let (mut is_any, mut outcomes) = (false, alloc::vec::Vec::new());
         for held in self
             .queue
             .0
@@ -150,11 +150,12 @@ impl Network {
                 // An ack from elsewhere means that a later candidate took it, unless the first's needed help.
                 let is_first = speaker == route.candidates[0] || speaker == own;
                 if is_first || route.chance > ACK_HELP_CHANCE && route.candidates.contains(&speaker) {
-                    self.links.note_outcome(now, route.candidates[0], route.chance, is_first);
+                    outcomes.push((route, is_first));
                 }
             }
             is_any = true;
         }
+        outcomes.into_iter().for_each(|(route, is_acked)| self.measure_ack(now, &route, is_acked));
         is_any
     }
 
@@ -169,7 +170,8 @@ impl Network {
             self.seen.note(now, arrival.id, &self.as_taken(&arrival));
         }
         let sender = self.atlas.radios(arrival.from.site, SpreadingFactor::Sf7);
-        let snr_db = self.atlas.best_snr_db(speaker, arrival.from.site);
+        let snr_db = self.atlas.best_snr_db(speaker, arrival.from.site)
+            + self.link_state.offset_db(speaker, arrival.from.site);
         if arrival.is_last && sender.chance(self.atlas.band(), snr_db, SpreadingFactor::Sf7) < ACK_HELP_CHANCE
         {
             self.owe_ack(now, &arrival, 1.0);
@@ -459,7 +461,7 @@ impl Network {
 
     fn ack_for(&mut self, now: Time, arrival: &Arrival) -> Owed {
         let (atlas, Sender { site, listens }) = (&self.atlas, arrival.from);
-        let (band, bias_db) = (atlas.band(), self.links.bias_db(site));
+        let (band, bias_db) = (atlas.band(), self.router(now).bias_db(site));
         let radios = atlas.radios(site, listens.map_or(SpreadingFactor::Sf7, |it| it.sf));
         let snr_db = atlas.best_snr_db(self.site, site) + bias_db;
         // A handset can afford a margin.

@@ -64,8 +64,12 @@ impl Network {
             let first = route.candidates[0];
             let is_last_hop = held.packet.destination.spot() == Some(first);
             if first != self.site && blamed.replace(first) != Some(first) {
-                route.candidates.iter().for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
+                self.measure_ack(now, &route, false);
+                route.candidates[1..]
+                    .iter()
+                    .for_each(|&it| self.links.note_outcome(now, it, route.chance, false));
             }
+            let held = &mut self.queue.0[index];
             // Nobody is answering at that spot, so its other packets need not find that out again.
             let is_worth_trying =
                 held.packet.class == Class::Expedited && !matches!(self.role, crate::Role::Relay(_));

@@ -233,9 +233,10 @@ impl Network {
         let next_ack =
             if self.is_relay() { self.radio.load.hold() } else { CANDIDATE_SLOT.mul_f32(self.dice.random()) };
         self.acks.note_sent(tuning, &frame.acks, ends + next_ack);
-        if frame.report.is_some() {
-            purposes.push(Portion::overhead(Purpose::Routing, 24));
-            self.note_reported(now, tuning.channel);
+        if let Some(report) = &frame.report {
+            let links: usize = report.advertisements.iter().map(|it| 2 + it.offsets_db.len()).sum();
+            purposes.push(Portion::overhead(Purpose::Routing, 24 + links as u16));
+            self.note_reported(now, report, tuning.channel);
         }
         if let Speaker::Handset { solicits: true, .. } = frame.speaker {
             purposes.push(Portion::overhead(Purpose::Routing, 8));

@@ -12,9 +12,9 @@ use rand::Rng;
 use crate::link::channels;
 use crate::link::estimator::Estimator;
 use crate::link::hop::Radios;
-use crate::params::{BEACON_GAP, LOCATION_SETTLING, REPORT_GAP, SILENCE_MAX};
+use crate::params::{ADVERTISERS_MAX, BEACON_GAP, LOCATION_SETTLING, REPORT_GAP, SILENCE_MAX};
 use crate::queue::Way;
-use crate::wire::{Frame, Load, Report, Speaker, WeakLink};
+use crate::wire::{Frame, Load, Report, Speaker};
 use crate::{Network, Role};
 
 /// A handset that has lost the relays asks for a beacon at each of these in turn, and stays at the one answered.
@@ -34,7 +34,7 @@ pub struct Upkeep {
     reported_to_market_at: Time,
     beacon: (Time, SpreadingFactor),
     answered_at: [Option<Time>; 4],
-    weak_links_told: usize,
+    advertised: usize,
     /// A handset's.
     relay_heard_at: Option<Time>,
     solicited_at: Option<Time>,
@@ -53,7 +53,7 @@ impl Upkeep {
             reported_to_market_at: now,
             beacon: (now + BEACON_GAP.mul_f32(dice.random()), Sf7),
             answered_at: [None; 4],
-            weak_links_told: 0,
+            advertised: 0,
             relay_heard_at: None,
             solicited_at: None,
             solicitation: (now + silence, 0),
@@ -75,7 +75,9 @@ impl Network {
         let mut is_stirred = false;
         let was_hearing_market = self.hears_market(now);
         if let Some(home) = self.home {
-            let site = self.locator.note_frame(&self.atlas, now, (self.site, home), frame.site, heard);
+            let measured_db = || self.links.snr_db(frame.site, self.atlas.snr_db(frame.site, self.site));
+            let site =
+                self.locator.note_frame(&self.atlas, now, (self.site, home), frame.site, heard, measured_db);
             is_stirred = site != self.site;
             if is_stirred {
                 self.move_to(now, site);
@@ -88,10 +90,14 @@ impl Network {
         self.note_market(now, frame);
         match frame.speaker {
             Speaker::Relay(load) => {
-                self.links.note_frame(&self.atlas, now, frame.site, self.site, heard);
+                self.measure_frame(now, frame.site, heard);
                 self.view.note_load(now, frame.site, load, 0.0);
                 if let Some(report) = &frame.report {
                     self.view.note_report(&self.atlas, now, self.site, frame.site, report);
+                    for advertisement in &report.advertisements {
+                        self.link_state.note(&self.atlas, now, self.site, advertisement);
+                    }
+                    self.measure_silence(now);
                     let airtime = self.atlas.band().time_on_air(heard.tuning.sf, heard.bytes.len());
                     self.clock.note_report(now - airtime, frame.site, report.date);
                 }
@@ -109,13 +115,16 @@ impl Network {
                     self.answer_solicitation(now, heard);
                     is_stirred = true;
                 } else {
-                    self.links.note_frame(&self.atlas, now, frame.site, self.site, heard);
+                    self.measure_frame(now, frame.site, heard);
                     self.links.note_listening(frame.site, listens);
                 }
             }
             // A handset on another channel cannot hear relays, and is not lost while it hears its own crowd.
             Speaker::Handset { .. } if self.channel != Channel::Common => {
                 self.upkeep.solicitation.0 = self.upkeep.solicitation.0.max(now + BEACON_GAP);
+            }
+            Speaker::Handset { solicits: false, .. } if frame.site != self.site => {
+                self.measure_frame(now, frame.site, heard);
             }
             Speaker::Handset { .. } => {}
         }
@@ -177,13 +186,23 @@ impl Network {
         }
     }
 
-    /// Whether this is a relay, and a close neighbour has fallen silent or stopped answering.
+    /// Whether this is a relay, and a close neighbour has fallen silent or stopped answering. If others still hear
+    /// from it, only the link is bad.
     pub(crate) fn has_lost_neighbour(&self, now: Time, relay: SiteId) -> bool {
-        let snr_db = self.atlas.snr_db(relay, self.site) + self.links.bias_db(relay);
-        let is_close =
-            self.is_relay() && Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD;
-        let silence = now.since(self.links.heard_at(relay).unwrap_or(self.radio.started_at));
-        is_close && (silence > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay))
+        let heard_at = self.links.heard_at(relay).unwrap_or(self.radio.started_at);
+        let is_silent = now.since(heard_at) > BEACON_GAP * 3 || self.links.has_stopped_answering(now, relay);
+        let is_vouched_for = |at: Time| at > heard_at + BEACON_GAP;
+        if !self.is_relay() || !is_silent || self.link_state.issued_at(relay).is_some_and(is_vouched_for) {
+            return false;
+        }
+        // Its silence has lowered the link's estimate. Word of one of the nearest would have come by now, if it were up.
+        let surveyed_db = self.atlas.snr_db(relay, self.site);
+        let is_near =
+            self.atlas.reported_by(self.site).iter().take(ADVERTISERS_MAX / 2).any(|&it| relay == it.into());
+        let was_missed = is_near && now.since(heard_at) > BEACON_GAP * 12;
+        let snr_db =
+            self.links.snr_db(relay, surveyed_db).max(if was_missed { surveyed_db } else { f32::MIN });
+        Radios::Relay.chance(self.atlas.band(), snr_db, Sf7) >= SURELY_HEARD
     }
 
     /// What this node would tell others of a relay.
@@ -198,24 +217,17 @@ impl Network {
     pub(crate) fn report(&mut self, now: Time) -> Report {
         let relays = self.atlas.reported_by(self.site);
         let loads: Vec<_> = relays.iter().map(|&relay| self.load_of(now, relay.into())).collect();
-        let router = self.router(now);
-        let cost = |hop: &crate::link::hop::Hop| hop.cost(1.0, 0.0, 0.0);
-        let weak = |to: SiteId| {
-            let surveyed =
-                self.atlas.hop(self.site, to, 0.0, Sf7).filter(|hop| hop.chance * hop.ack_chance > 0.3)?;
-            let measured = router.hop_to(to, None).map_or(f32::MAX, |hop| cost(&hop));
-            let doublings = libm::log2f(measured / cost(&surveyed));
-            (doublings >= 0.8).then_some(WeakLink { to, doublings: (doublings + 0.5).min(7.0) as u8 })
-        };
-        let weak: Vec<_> = self.links.neighbours().filter_map(weak).collect();
-        let in_turn = weak.iter().cycle().skip(self.upkeep.weak_links_told % weak.len().max(1));
-        let weak_links = in_turn.take(weak.len().min(Report::WEAK_LINKS_MAX)).copied().collect();
         for (&relay, _) in relays.iter().zip(&loads).filter(|(_, load)| **load == Some(Load::DOWN)) {
             if self.view.load(now, relay.into()) != Some(Load::DOWN) {
                 self.view.note_load(now, relay.into(), Load::DOWN, 0.0);
             }
         }
-        Report { date: self.clock.date(now), is_market_open: self.is_market_open(now), loads, weak_links }
+        Report {
+            date: self.clock.date(now),
+            is_market_open: self.is_market_open(now),
+            loads,
+            advertisements: self.advertisements(now, self.upkeep.advertised),
+        }
     }
 
     /// A relay beside a market also reports on the trade channel, since most of those there hear no other.
@@ -225,14 +237,14 @@ impl Network {
             && now.since(self.upkeep.reported_to_market_at) >= REPORT_GAP
     }
 
-    pub(crate) fn note_reported(&mut self, now: Time, channel: u8) {
+    pub(crate) fn note_reported(&mut self, now: Time, report: &Report, channel: u8) {
+        self.upkeep.advertised += report.advertisements.len();
         if channel == channels::number(&self.atlas, Channel::Trade) {
             self.upkeep.reported_to_market_at = now;
         }
         if channel != channels::COMMON {
             return;
         }
-        self.upkeep.weak_links_told += Report::WEAK_LINKS_MAX;
         self.upkeep.reported_at = now;
         self.upkeep.beacon = (now + BEACON_GAP.mul_f32(self.dice.random_range(0.8..1.0)), Sf7);
     }

@@ -13,8 +13,11 @@ use crate::Atlas;
 const SAMPLES_MAX: usize = 8;
 /// How far a sample may be expected to lie from the survey, with fading and the survey's own error.
 const DEVIATION_DB: f32 = 5.5;
-/// No one sample counts against a spot by more than this, in log-likelihood.
-const PENALTY_MAX: f32 = 6.0;
+/// A survey has a few gross errors, so no one sample counts against a spot by more than this, in log-likelihood.
+const PENALTY_MAX: f32 = 5.0;
+/// But no error explains a frame that is this much too loud. If it is a relay's, that alone rules a spot out.
+const IMPOSSIBLE_DB: f32 = 26.0;
+const IMPOSSIBLE_PENALTY: f32 = 20.0;
 /// A sample that counts this much against the present spot starts a search.
 const SURPRISE: f32 = 2.0;
 /// Each later sample, and each such span of time, leaves this much of a sample's weight.
@@ -23,7 +26,7 @@ const SAMPLE_SPAN: Duration = Duration::from_secs(150);
 /// Another handset may itself be wrong about where it is.
 const HANDSET_WEIGHT: f32 = 0.6;
 /// The log-odds in favour of staying put, of being at home, and of being at a market.
-const PRIORS: (f32, f32, f32) = (1.0, 3.0, 2.5);
+const PRIORS: (f32, f32, f32) = (1.0, 4.5, 4.0);
 /// A market sends many frames a second, and one sample in this long is enough.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
 
@@ -33,6 +36,9 @@ struct Sample {
     snr_db: f32,
     /// It was barely heard, so the link's mean may be a good deal lower.
     is_faint: bool,
+    is_from_relay: bool,
+    /// What the link is taken to be at home, where the handset may have measured it.
+    at_home_db: f32,
 }
 
 #[derive(Default)]
@@ -43,7 +49,7 @@ pub struct Locator {
 }
 
 impl Locator {
-    /// The spot where the handset now thinks that it is.
+    /// The spot where the handset now thinks that it is. `measured_db` is its estimate of the link so far.
     pub fn note_frame(
         &mut self,
         atlas: &Atlas,
@@ -51,27 +57,30 @@ impl Locator {
         (site, home): (SiteId, SiteId),
         from: SiteId,
         heard: &Heard,
+        measured_db: impl FnOnce() -> f32,
     ) -> SiteId {
         if self.samples.front().is_some_and(|last| now.since(last.at) < SAMPLE_GAP) {
             return site;
         }
         let is_faint = heard.snr_db < heard.tuning.sf.snr_floor_db() + atlas.band().fading_db;
-        let sample = Sample { at: now, from, snr_db: heard.snr_db, is_faint };
-        self.doubt = if sample.penalty(atlas.snr_db(from, site)) > SURPRISE {
-            SAMPLES_MAX
-        } else {
-            self.doubt.saturating_sub(1)
-        };
+        let here_db = if site == home { measured_db() } else { atlas.snr_db(from, site) };
+        let at_home_db = if site == home { here_db } else { atlas.snr_db(from, home) };
+        let is_from_relay = atlas.is_relay(from);
+        let sample = Sample { at: now, from, snr_db: heard.snr_db, is_faint, is_from_relay, at_home_db };
+        self.doubt =
+            if sample.penalty(here_db) > SURPRISE { SAMPLES_MAX } else { self.doubt.saturating_sub(1) };
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front(sample);
         if self.doubt == 0 {
             return site;
         }
         let mut penalties = vec![0.0; atlas.snrs_at_spots_db(from).len()];
+        let mut at_home = 0.0;
         for (age, it) in self.samples.iter().enumerate() {
-            let trust = if atlas.is_relay(it.from) { 1.0 } else { HANDSET_WEIGHT };
+            let trust = if it.is_from_relay { 1.0 } else { HANDSET_WEIGHT };
             let weight =
                 trust * libm::powf(KEPT, age as f32 + now.since(it.at).div_duration_f32(SAMPLE_SPAN));
+            at_home += weight * it.penalty(it.at_home_db);
             for (penalty, &surveyed_db) in penalties.iter_mut().zip(atlas.snrs_at_spots_db(it.from)) {
                 *penalty += weight * it.penalty(surveyed_db);
             }
@@ -79,7 +88,8 @@ impl Locator {
         let misfit = |spot: SiteId| {
             let priors =
                 [(spot == site, PRIORS.0), (spot == home, PRIORS.1), (atlas.is_market(spot), PRIORS.2)];
-            let penalty = penalties[spot.index() - atlas.charter().relays.len()];
+            let penalty =
+                if spot == home { at_home } else { penalties[spot.index() - atlas.charter().relays.len()] };
             (penalty - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(), spot)
         };
         atlas
@@ -95,6 +105,11 @@ impl Sample {
         let excess_db = self.snr_db - surveyed_db;
         let excess_db =
             if self.is_faint && excess_db > 0.0 { (excess_db - DEVIATION_DB).max(0.0) } else { excess_db };
-        (excess_db * excess_db / (2.0 * DEVIATION_DB * DEVIATION_DB)).min(PENALTY_MAX)
+        let penalty = (excess_db * excess_db / (2.0 * DEVIATION_DB * DEVIATION_DB)).min(PENALTY_MAX);
+        if self.is_from_relay && self.snr_db - surveyed_db > IMPOSSIBLE_DB {
+            IMPOSSIBLE_PENALTY
+        } else {
+            penalty
+        }
     }
 }

@@ -10,6 +10,7 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_charter::SiteId;
 use harrow_charter::parcel::Class;
 
+use super::link_state::LinkState;
 use super::view::View;
 use crate::Atlas;
 use crate::link::estimator::Estimator;
@@ -40,6 +41,7 @@ pub struct Router<'a> {
     pub atlas: &'a Atlas,
     pub view: &'a View,
     pub links: &'a Estimator,
+    pub link_state: &'a LinkState,
     pub now: Time,
     pub site: SiteId,
     /// For a relay, its own load.
@@ -156,7 +158,10 @@ impl Router<'_> {
                 let turning = if request.came_from == Some(site) { RETURN_COST_S * price(site) } else { 0.0 }
                     + uphill(self.site, site);
                 // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
-                let is_last_hop = !atlas.is_relay(site) && request.goals.contains(&site);
+                // But a handset that cannot reach a neighbouring crowd has no better course than to leave that to a relay.
+                let is_last_hop = !atlas.is_relay(site)
+                    && request.goals.contains(&site)
+                    && (atlas.is_relay(self.site) || atlas.is_market(site));
                 let doubt = self.links.cost_factor(self.now, site).min(if is_last_hop {
                     LAST_HOP_DOUBT_MAX
                 } else {
@@ -167,23 +172,18 @@ impl Router<'_> {
                 least = least.min(cost);
                 neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
             }
-            let weak_links: Vec<_> = self.view.weak_links(site).collect();
-            for (from, hop) in atlas.hops_into(site) {
-                if *from == self.site || !atlas.is_transit(*from) || !follows_crowd && !atlas.is_relay(*from)
-                {
+            for (from, hop) in self.link_state.hops_into(atlas, site) {
+                if from == self.site || !atlas.is_transit(from) || !follows_crowd && !atlas.is_relay(from) {
                     continue;
                 }
                 // No hop is free, so a site with a way this cheap cannot gain by it.
                 if onward[from.index()].is_some_and(|known| known.cost <= here.cost) {
                     continue;
                 }
-                let factor = weak_links.iter().find(|(other, _)| other == from).map_or(1.0, |(_, it)| *it);
-                let cost = here.cost
-                    + uphill(*from, site)
-                    + factor * hop.cost(price(*from), price(site), delay_price);
+                let cost = here.cost + uphill(from, site) + hop.cost(price(from), price(site), delay_price);
                 if onward[from.index()].is_none_or(|known| cost < known.cost) {
                     onward[from.index()] = Some(Onward { cost, delay_s: here.delay_s + hop.delay_s, ..here });
-                    frontier.push(Reverse((cost.to_bits(), *from)));
+                    frontier.push(Reverse((cost.to_bits(), from)));
                 }
             }
         }
@@ -208,9 +208,29 @@ impl Router<'_> {
         libm::expf(PRICE_STEEPNESS * pressure + PRICE_JITTER * (draw as f32 / 128.0 - 1.0))
     }
 
+    /// Any link, as its relay has advertised it or else as surveyed.
+    pub fn snr_db(&self, from: SiteId, to: SiteId) -> f32 {
+        self.atlas.snr_db(from, to) + self.link_state.offset_db(from, to)
+    }
+
+    /// What this node would believe of the link from a site, had it measured nothing itself. A relay advertises the
+    /// result, so it must not start from what others advertise.
+    pub fn prior_db(&self, site: SiteId) -> f32 {
+        if self.atlas.is_relay(self.site) {
+            self.atlas.snr_db(site, self.site)
+        } else {
+            self.snr_db(site, self.site)
+        }
+    }
+
+    /// How much stronger than surveyed this node's own link with a site is.
+    pub fn bias_db(&self, site: SiteId) -> f32 {
+        self.links.snr_db(site, self.prior_db(site)) - self.atlas.snr_db(site, self.site)
+    }
+
     /// This node's own hop to a site, as measured: at its best spreading factor, or at the one given.
     pub fn hop_to(&self, site: SiteId, sf: Option<SpreadingFactor>) -> Option<Hop> {
-        let (atlas, bias_db) = (self.atlas, self.links.bias_db(site));
+        let (atlas, bias_db) = (self.atlas, self.bias_db(site));
         let (from, to) =
             (atlas.radios(self.site, self.listens), atlas.radios(site, self.links.listens(site)));
         let out_db = if to == Radios::Relay {
@@ -264,7 +284,7 @@ impl Router<'_> {
                 (missed * chance(rank), hops[rank].map_or(1.0, |hop| 1.0 - hop.ack_chance));
             let mut cost = it.onward.cost + rank as f32 * CANDIDATE_SLOT.as_secs_f32() * delay_price;
             for (later, backup) in candidates.iter().enumerate().skip(rank + 1) {
-                let snr_db = self.atlas.snr_db(it.site, backup.site);
+                let snr_db = self.snr_db(it.site, backup.site);
                 let is_suppressed = Radios::Relay.chance(band, snr_db, SpreadingFactor::Sf7);
                 cost += chance(later) * (1.0 - is_suppressed) * backup.onward.cost * DUPLICATE_SHARE;
                 if later == candidates.len() - 1 && unacked > 1.0 - crate::receive::ACK_HELP_CHANCE {

@@ -26,11 +26,9 @@ impl Router<'_> {
     pub fn repeaters(&self, ward: WardId) -> (Vec<SiteId>, u8) {
         let (atlas, band) = (self.atlas, self.atlas.band());
         let seats = atlas.charter().ward(ward).seats.map(SiteId::from);
-        let misses = |from, seat, bias_db, sf| {
-            1.0 - Radios::Relay.chance(band, atlas.snr_db(from, seat) + bias_db, sf)
-        };
-        let mut missed = seats
-            .map(|it| if it == self.site { 0.0 } else { misses(self.site, it, self.links.bias_db(it), Sf7) });
+        let misses = |snr_db, sf| 1.0 - Radios::Relay.chance(band, snr_db, sf);
+        let own_db = |seat| atlas.snr_db(self.site, seat) + self.bias_db(seat);
+        let mut missed = seats.map(|it| if it == self.site { 0.0 } else { misses(own_db(it), Sf7) });
         let mut chosen = Vec::new();
         while chosen.len() < Entry::REPEATERS_MAX {
             let with = |crowd: SiteId| {
@@ -39,7 +37,11 @@ impl Router<'_> {
                 for (missed, &seat) in after.iter_mut().zip(&seats) {
                     *missed *= 1.0
                         - hears
-                            * (1.0 - COPIES.iter().map(|&(sf, _)| misses(crowd, seat, 0.0, sf)).product::<f32>());
+                            * (1.0
+                                - COPIES
+                                    .iter()
+                                    .map(|&(sf, _)| misses(self.snr_db(crowd, seat), sf))
+                                    .product::<f32>());
                 }
                 Some((after.iter().sum::<f32>(), crowd, after))
             };

@@ -1,9 +1,8 @@
-//! What a node believes about the relays and links around it, from frames' headers and from load reports.
+//! What a node believes about the relays around it, from frames' headers and from load reports.
 //!
 //! News of a relay only ever travels away from it, so it cannot circle and needs no sequence number. A report
 //! covers a fixed number of relays, so its cost does not grow with the network.
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
@@ -15,7 +14,6 @@ use crate::wire::{Load, Report};
 
 /// A nearer informant is preferred for this long.
 const INFORMANT_MEMORY: Duration = REPORT_GAP.saturating_mul(2);
-const WEAK_LINKS_MAX: usize = 256;
 
 #[derive(Clone, Copy)]
 struct News {
@@ -28,8 +26,6 @@ struct News {
 #[derive(Default)]
 pub struct View {
     news: Vec<Option<News>>,
-    /// Both directions of each link that was reported weak, with how many times its cost is doubled.
-    weak_links: BTreeMap<(SiteId, SiteId), (u8, Time)>,
 }
 
 impl View {
@@ -51,11 +47,6 @@ impl View {
                 self.note_load(now, relay.into(), load, km);
             }
         }
-        self.weak_links.retain(|_, (_, at)| now.since(*at) < NEWS_MEMORY * 2);
-        for link in report.weak_links.iter().take(WEAK_LINKS_MAX.saturating_sub(self.weak_links.len()) / 2) {
-            self.weak_links.insert((speaker, link.to), (link.doublings, now));
-            self.weak_links.insert((link.to, speaker), (link.doublings, now));
-        }
     }
 
     pub fn load(&self, now: Time, relay: SiteId) -> Option<Load> {
@@ -71,11 +62,5 @@ impl View {
                 (sum.0 + 1.0, sum.1 + f32::from(it.level), sum.2 + it.congestion())
             });
         if count == 0.0 { Load::default() } else { Load::new((level / count) as u8, congestion / count) }
-    }
-
-    /// The other end of each of a site's weak links, and how many times dearer than surveyed it is.
-    pub fn weak_links(&self, site: SiteId) -> impl Iterator<Item = (SiteId, f32)> + Clone {
-        let links = self.weak_links.range((site, SiteId(0))..=(site, SiteId(u16::MAX)));
-        links.map(|(&(_, other), &(doublings, _))| (other, f32::from(1u8 << doublings)))
     }
 }

@@ -12,7 +12,7 @@ use harrow_base::bits::{Malformed, Reader, Writer, width};
 use harrow_charter::{Charter, SiteId};
 pub use opened::Opened;
 pub use packet::{End, Fragment, Packet};
-pub use report::{Date, Load, Report, WeakLink};
+pub use report::{Advertisement, Date, Load, Report};
 pub use seal::{FrameKey, TAG_BYTES};
 
 use crate::Atlas;

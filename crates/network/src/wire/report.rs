@@ -55,11 +55,46 @@ impl Load {
     }
 }
 
-/// A link of the speaker's that costs two to the power `doublings` times what the survey says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WeakLink {
-    pub to: SiteId,
-    pub doublings: u8,
+/// A relay's word on those of its links that are not as surveyed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Advertisement {
+    pub relay: SiteId,
+    pub age_minutes: u8,
+    /// The other end of each, in rising order, and how much stronger than surveyed the link is.
+    pub offsets_db: Vec<(SiteId, i8)>,
+}
+
+impl Advertisement {
+    pub const LINKS_MAX: usize = 20;
+
+    fn emit(&self, to: &mut Writer, atlas: &Atlas) {
+        emit_site(to, self.relay, atlas);
+        to.number(self.age_minutes.into(), 3);
+        to.number(self.offsets_db.len() as u64, 1);
+        let mut next = 0;
+        for &(site, offset_db) in &self.offsets_db {
+            to.number((site.index() - next) as u64, 1);
+            to.flag(offset_db < 0);
+            to.number(offset_db.unsigned_abs().into(), 3);
+            next = site.index() + 1;
+        }
+    }
+
+    fn parse(from: &mut Reader, atlas: &Atlas) -> Result<Self, Malformed> {
+        let (relay, age_minutes, count) = (parse_site(from, atlas)?, from.small(3)?, from.small::<usize>(1)?);
+        let (mut offsets_db, mut next) = (Vec::new(), 0);
+        for _ in 0..count {
+            let index = next + usize::from(from.small::<u16>(1)?);
+            let (is_weaker, size_db) = (from.flag()?, from.small::<i8>(3)?);
+            if index >= atlas.site_count() || SiteId::at(index) == relay {
+                return Err(Malformed);
+            }
+            offsets_db.push((SiteId::at(index), if is_weaker { -size_db } else { size_db }));
+            next = index + 1;
+        }
+        let is_sound = atlas.is_relay(relay) && count <= Self::LINKS_MAX;
+        is_sound.then_some(Self { relay, age_minutes, offsets_db }).ok_or(Malformed)
+    }
 }
 
 /// The speaker's idea of the time.
@@ -78,22 +113,19 @@ pub struct Report {
     pub is_market_open: bool,
     /// One for each of the relays nearest to the speaker, in an order that all work out from the charter.
     pub loads: Vec<Option<Load>>,
-    pub weak_links: Vec<WeakLink>,
+    pub advertisements: Vec<Advertisement>,
 }
 
 impl Report {
-    pub const WEAK_LINKS_MAX: usize = 3;
+    pub const ADVERTISEMENTS_MAX: usize = 3;
 
     pub(super) fn emit(&self, to: &mut Writer, atlas: &Atlas) {
         to.fixed(self.date.time_s.into(), 32);
         to.flag(self.date.is_known);
         to.flag(self.is_market_open);
         self.loads.iter().for_each(|load| load.unwrap_or(Load::UNKNOWN).emit(to));
-        to.index(self.weak_links.len(), Self::WEAK_LINKS_MAX + 1);
-        for link in &self.weak_links {
-            emit_site(to, link.to, atlas);
-            to.fixed(link.doublings.into(), 3);
-        }
+        to.index(self.advertisements.len(), Self::ADVERTISEMENTS_MAX + 1);
+        self.advertisements.iter().for_each(|advertisement| advertisement.emit(to, atlas));
     }
 
     pub(super) fn parse(from: &mut Reader, speaker: SiteId, atlas: &Atlas) -> Result<Self, Malformed> {
@@ -101,8 +133,9 @@ impl Report {
         let is_market_open = from.flag()?;
         let load = |_| Ok(Some(Load::parse(from)?).filter(|&load| load != Load::UNKNOWN));
         let loads = atlas.reported_by(speaker).iter().map(load).collect::<Result<_, _>>()?;
-        let count = from.index(Self::WEAK_LINKS_MAX + 1)?;
-        let link = |_| Ok(WeakLink { to: parse_site(from, atlas)?, doublings: from.fixed(3)? as u8 });
-        Ok(Self { date, is_market_open, loads, weak_links: (0..count).map(link).collect::<Result<_, _>>()? })
+        let count = from.index(Self::ADVERTISEMENTS_MAX + 1)?;
+        let advertisements =
+            (0..count).map(|_| Advertisement::parse(from, atlas)).collect::<Result<_, _>>()?;
+        Ok(Self { date, is_market_open, loads, advertisements })
     }
 }

@@ -110,7 +110,10 @@ fn the_congestion_mark_rises_with_the_expedited_load() {
                 );
                 valley.run(gap_s);
             }
-            marks.push(valley.arrivals.last().unwrap().congestion);
+            // One parcel may have gone by an idle way, so this is the median of the latest.
+            let mut latest: Vec<_> = valley.arrivals.iter().rev().take(25).map(|it| it.congestion).collect();
+            latest.sort();
+            marks.push(latest[latest.len() / 2]);
         }
         assert!(marks[0] <= Congestion(3) && marks[1] >= Congestion(10), "{marks:?}");
     });

@@ -6,6 +6,7 @@ mod congestion;
 mod custody;
 mod duty;
 mod faults;
+mod links;
 mod mobility;
 mod parcels;
 mod terrain;

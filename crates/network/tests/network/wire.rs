@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_charter::{HandsetId, MemberId, RelayId, SiteId, WardId};
 use harrow_network::wire::{
-    Ack, AckId, End, Entry, Fragment, Frame, FrameKey, Load, Packet, Report, Speaker, WeakLink,
+    Ack, AckId, Advertisement, End, Entry, Fragment, Frame, FrameKey, Load, Packet, Report, Speaker,
 };
 use harrow_network::{Atlas, Port};
 use proptest::collection::vec;
@@ -74,14 +74,23 @@ prop_compose! {
 }
 
 prop_compose! {
+    fn advertisement()(
+        relay in (0..RELAYS).prop_map(SiteId::at),
+        age_minutes: u8,
+        links in proptest::collection::btree_map(site(), -60..60i8, 0..8),
+    ) -> Advertisement {
+        Advertisement { relay, age_minutes, offsets_db: links.into_iter().filter(|it| it.0 != relay).collect() }
+    }
+}
+
+prop_compose! {
     fn report()(
         time_s: u32,
         is_known: bool,
         loads in vec(option::of(load()), RELAYS - 1),
-        weak_links in vec((site(), 0..8u8), 0..=Report::WEAK_LINKS_MAX),
+        advertisements in vec(advertisement(), 0..=Report::ADVERTISEMENTS_MAX),
     ) -> Report {
-        let weak_links = weak_links.into_iter().map(|(to, doublings)| WeakLink { to, doublings }).collect();
-        Report { date: harrow_network::wire::Date { time_s, is_known }, is_market_open: time_s % 2 == 1, loads, weak_links }
+        Report { date: harrow_network::wire::Date { time_s, is_known }, is_market_open: time_s % 2 == 1, loads, advertisements }
     }
 }
 

@@ -130,6 +130,7 @@ impl<W: Watcher> Simulation<'_, W> {
                     &self.atlas,
                 );
                 self.watcher.watch(self.now, Some(id), Happening::Commanded(&command));
+                #[rustfmt::skip] let () = if harrow_base::knob(139, 0.0) > 0.0 && let harrow_base::radio::Command::Send(f) = &command && let Ok(f) = harrow_network::wire::Frame::open(&f.bytes, &self.atlas) && f.site.index() >= self.scenario.charter.relays.len() { let (t, s) = (self.medium.site_of(RadioId(id.0)), &self.scenario.charter.survey); let (tm, bm) = (s.site(t).is_market, s.site(f.site).is_market); let k = if t == f.site || tm && bm { 0 } else if s.km(t, f.site) < 0.7 { 1 } else if s.km(t, f.site) < 2.0 { 2 } else { 3 }; harrow_base::count(if tm { "place at market" } else { "place elsewhere" }, k + 10 * u32::from(bm && !tm), 1.0); if k > 0 { harrow_base::trace!("PLACE {} at {} thinks {}", self.scenario.node(id).name, s.site(t).name, s.site(f.site).name); } }; // PROBE
                 if let Err(refusal) = self.medium.handle_command(self.now, RadioId(id.0), command) {
                     self.trouble(id, format!("the medium refused a node: {refusal}"));
                 }

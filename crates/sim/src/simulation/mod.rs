@@ -77,6 +77,8 @@ impl<'a, W: Watcher> Simulation<'a, W> {
         let station =
             |id| Station::new(scenario, id, &mut dice, Meter::new(verifier.clone(), meters_now.clone()));
         let stations = scenario.node_ids().map(station).collect();
+        #[rustfmt::skip] let of = |k| harrow_node::Atlas::new(if harrow_base::knob(k, 0.0) > 0.0 { Arc::new(harrow_charter::Charter { survey: scenario.terrain.clone(), ..(*founding).clone() }) } else { founding.clone() });
+        let oracle = Arc::new(of(138).with_ranks(of(137))); // PROBE
         let mut simulation = Self {
             scenario,
             mischief,
@@ -97,6 +99,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             record: Record::default(),
             troubles: Troubles::default(),
         };
+        simulation.atlas = oracle; // PROBE
         let start = if simulation.mischief.is_warm { Start::Founding } else { Start::Restart };
         let start = if harrow_base::knob(0, 0.0) > 0.0 { Start::Founding } else { start }; // PROBE
         for id in scenario.node_ids().filter(|&id| !matches!(scenario.node(id).part, Part::Clone(_))) {
