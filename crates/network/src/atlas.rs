@@ -45,6 +45,10 @@ pub struct Atlas {
     snr_db: Vec<f32>,
     /// What it costs an idle network to get from each site to each, by goal and then start.
     distances: Vec<f32>,
+    /// For each site, what a second of its airtime is worth while it is idle.
+    idle_prices: Vec<f32>,
+    /// For each site, infinity if routes may pass through it, and otherwise zero.
+    first_bounds: Vec<f32>,
     /// For each handset, its place among the residents of its spot.
     ranks: Vec<u32>,
     pub(crate) key: FrameKey,
@@ -75,6 +79,8 @@ impl Atlas {
             spots: Vec::new(),
             snr_db: vec![UNHEARD_DB; count * count],
             distances: Vec::new(),
+            idle_prices: Vec::new(),
+            first_bounds: Vec::new(),
             ranks: Vec::new(),
             key: FrameKey::new(&charter.network_key),
             payload_bytes_max: wire::payload_bytes_max(&charter),
@@ -119,12 +125,16 @@ impl Atlas {
             entry.is_transit = is_transit;
             (entry.hops_in, entry.reported, entry.nearest_market) = (hops_in, reported, nearest_market);
         }
+        let all = (0..count).map(SiteId::at);
+        atlas.idle_prices =
+            all.clone().map(|it| atlas.radios(it, SpreadingFactor::Sf7).idle_price()).collect();
+        atlas.first_bounds = all.map(|it| if atlas.is_transit(it) { f32::INFINITY } else { 0.0 }).collect();
         atlas.distances = (0..count).flat_map(|goal| atlas.distances_to(SiteId::at(goal))).collect();
         atlas
     }
 
     fn distances_to(&self, goal: SiteId) -> Vec<f32> {
-        let price = |site| self.radios(site, SpreadingFactor::Sf7).idle_price();
+        let price = |site: SiteId| self.idle_prices[site.index()];
         let mut distances = vec![f32::MAX; self.sites.len()];
         distances[goal.index()] = 0.0;
         let mut frontier = BinaryHeap::from([Reverse((0, goal))]);
@@ -164,6 +174,15 @@ impl Atlas {
     }
 
     #[rustfmt::skip]    pub fn with_ranks(mut self, other: Self) -> Self { self.distances = other.distances; self } // PROBE
+    pub(crate) fn idle_prices(&self) -> &[f32] {
+        &self.idle_prices
+    }
+
+    /// What a search for a route starts from: the cost that a way from each site has to beat.
+    pub(crate) fn first_bounds(&self) -> &[f32] {
+        &self.first_bounds
+    }
+
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
     }

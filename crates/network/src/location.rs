@@ -175,13 +175,14 @@ impl Network {
     /// Where a packet's recipient has gone, if the packet is still making for their home.
     pub(crate) fn better_place(&self, now: Time, packet: &Packet) -> Option<SiteId> {
         let End::Handset(handset, spot) = packet.destination else { return None };
-        let known = self.directory.find(now, handset).filter(|_| !packet.was_missed)?;
+        if packet.was_missed || spot != self.atlas.home(handset) {
+            return None;
+        }
         // A relay's expedited packet answers one that has just come from there, which is later news than any here.
         if packet.class == Class::Expedited && matches!(packet.source, End::Relay(_)) && spot != self.site {
             return None;
         }
-        Some(known)
-            .filter(|&known| spot == self.atlas.home(handset) && !self.atlas.is_in_earshot(known, spot))
+        self.directory.find(now, handset).filter(|&known| !self.atlas.is_in_earshot(known, spot))
     }
 
     /// Whether a neighbour is looking for a recipient here in vain.

@@ -186,7 +186,8 @@ impl Network {
         let rank = candidates.iter().position(|&site| site == self.site);
         let is_seeking = self.knows_better(now, from.site, packet, candidates);
         let repeater = repeaters.iter().position(|&site| site == self.site);
-        let may_concern = is_recipient || rank.is_some() || is_seeking || repeater.is_some() || self.is_relay();
+        let may_concern =
+            is_recipient || rank.is_some() || is_seeking || repeater.is_some() || self.is_relay();
         if !may_concern && self.queue.0.iter().all(|held| held.id != id) {
             return is_stirred;
         }
@@ -374,10 +375,14 @@ impl Network {
             }
             CrowdDuty::RepeatPacket(..) if self.election.was_claimed(now, id) => {}
             CrowdDuty::RepeatPacket(packet, place) => {
-                for (copy, (sf, wait)) in COPIES.into_iter().enumerate().take(harrow_base::knob(10, 3.0) as usize) {
-                    let channel = channels::for_copy(&self.atlas, &packet, place + copy * Entry::REPEATERS_MAX);
+                for (copy, (sf, wait)) in
+                    COPIES.into_iter().enumerate().take(harrow_base::knob(10, 3.0) as usize)
+                {
+                    let channel =
+                        channels::for_copy(&self.atlas, &packet, place + copy * Entry::REPEATERS_MAX);
                     let held = Held::new(now, packet.clone(), Way::Broadcast(Some(channel), sf));
-                    self.queue.push(Held { ready: now + wait.mul_f32(self.dice.random_range(1.0..2.0)), ..held });
+                    self.queue
+                        .push(Held { ready: now + wait.mul_f32(self.dice.random_range(1.0..2.0)), ..held });
                 }
             }
             CrowdDuty::RepeatAck => {}

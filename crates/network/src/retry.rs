@@ -38,7 +38,10 @@ impl Network {
             ELECTION + if is_crowd { ELECTION } else { SLOW_ACK }
         } else if held.packet.class == Class::Expedited {
             let is_dry = self.is_dry(now, first) && held.tries > 0;
-            CANDIDATE_SLOT * (1 + route.candidates.len() as u32) + repeat + Duration::from_secs_f32(if is_crowd { 0.0 } else { harrow_base::knob(13, 0.5) }) + DRY_ACK * u32::from(is_dry)
+            CANDIDATE_SLOT * (1 + route.candidates.len() as u32)
+                + repeat
+                + Duration::from_secs_f32(if is_crowd { 0.0 } else { harrow_base::knob(13, 0.5) })
+                + DRY_ACK * u32::from(is_dry)
         } else {
             let level = self.view.load(now, first).map_or(Load::FULL / 2, |load| load.level + 1);
             // A relay waits for the ack's second ride, since its own second try is dear.

@@ -68,7 +68,16 @@ impl Network {
             // The next hop would pass one fragment on just as the next came, and spoil it.
             let place = fragment.filter(|_| way == Way::Routed).map_or(0, |it| it.index.into());
             let ready = now + harrow_base::Duration::from_secs_f32(harrow_base::knob(19, 2.5)) * place;
-            self.queue.push(Held { ready, key, purpose, copy_to, expires, is_guess, parcel: whole.take(), ..held });
+            self.queue.push(Held {
+                ready,
+                key,
+                purpose,
+                copy_to,
+                expires,
+                is_guess,
+                parcel: whole.take(),
+                ..held
+            });
         }
     }
 

@@ -211,7 +211,12 @@ impl Network {
                 continue;
             };
             if held.packet.class == Class::Expedited || !self.is_relay() {
-                let slots = route.candidates.len() as u32 + if held.packet.class == Class::Expedited { harrow_base::knob(20, 2.0) as u32 } else { 0 };
+                let slots = route.candidates.len() as u32
+                    + if held.packet.class == Class::Expedited {
+                        harrow_base::knob(20, 2.0) as u32
+                    } else {
+                        0
+                    };
                 self.radio.listening_until = ends + CANDIDATE_SLOT * slots;
             }
             let timeout = self.ack_timeout(now, held, &route);

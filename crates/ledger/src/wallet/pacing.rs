@@ -37,7 +37,9 @@ impl Pacing {
     }
 
     pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
-        if turn.carrier.is_at_market() && harrow_base::knob(1, 0.0) > 0.0 { return Duration::from_secs_f32(harrow_base::knob(1, 0.0)); } // PROBE
+        if turn.carrier.is_at_market() && harrow_base::knob(1, 0.0) > 0.0 {
+            return Duration::from_secs_f32(harrow_base::knob(1, 0.0));
+        } // PROBE
         // As the replies' marks grow old, what the relays nearby say of themselves takes over.
         let (marked, fresh) =
             self.0.get(&ward).map_or((0.0, 0.0), |&(level, at)| (level, freshness(turn.now, at)));

@@ -56,7 +56,13 @@ impl Witness {
             self.hear_token(
                 turn,
                 None,
-                Token { batch, trip, reached: Seats::default(), is_from_waking: false, tally: Tally::default() },
+                Token {
+                    batch,
+                    trip,
+                    reached: Seats::default(),
+                    is_from_waking: false,
+                    tally: Tally::default(),
+                },
             );
         }
     }
@@ -251,7 +257,22 @@ impl Witness {
                 want
             }
         };
-        harrow_base::trace!("want w{} seat {} {:?}", self.ward.0, self.seat, if want.batch.is_some() { "batch" } else if !want.uncertified.is_empty() { "votes" } else if want.accounts.iter().any(|it| self.books.account(it.0).next == submission.unwrap().batch.orders.iter().find(|o| o.payer == it.0).unwrap().seq) { "funds" } else { "cert" }); // PROBE
+        harrow_base::trace!(
+            "want w{} seat {} {:?}",
+            self.ward.0,
+            self.seat,
+            if want.batch.is_some() {
+                "batch"
+            } else if !want.uncertified.is_empty() {
+                "votes"
+            } else if want.accounts.iter().any(|it| self.books.account(it.0).next
+                == submission.unwrap().batch.orders.iter().find(|o| o.payer == it.0).unwrap().seq)
+            {
+                "funds"
+            } else {
+                "cert"
+            }
+        ); // PROBE
         let anyone = || self.next_stop(turn, waiting.token.trip, 1);
         let Some(to) = waiting.from.map(|peer| self.address_of(peer)).or_else(anyone) else { return false };
         turn.send(to, Class::Expedited, &Message::Want { ward: self.ward, want }).deadline = Some(FETCH_WAIT);
@@ -274,7 +295,8 @@ impl Witness {
         // A seat that could not get the batch cannot reply either, so it passes the token on in any case.
         let needed =
             if orders.is_empty() { Some(1) } else { lacking.into_iter().filter(|&it| it <= left).max() };
-        let Some(Address::AnySeat { ward, seats }) = needed.and_then(|it| self.next_stop(turn, trip, it)) else {
+        let Some(Address::AnySeat { ward, seats }) = needed.and_then(|it| self.next_stop(turn, trip, it))
+        else {
             return self.end_voting(turn, token);
         };
         // A ward is often too wide for one multicast. A later seat sends the batch again if that reaches all the rest,
@@ -286,10 +308,13 @@ impl Witness {
         if known.is_some() {
             token.reached = (0..SEATS).filter(|seat| (reached | reach) >> seat & 1 == 1).collect();
         }
-        let seats = Some(seats & token.reached.bits()).filter(|&it| it != 0 && known.is_none()).unwrap_or(seats);
+        let seats =
+            Some(seats & token.reached.bits()).filter(|&it| it != 0 && known.is_none()).unwrap_or(seats);
         let (congestion, copy_to) = (turn.congestion, known.is_some().then_some(ward));
         let message = match known {
-            Some(Known { submission, aggregator, .. }) => Message::Batch { submission, aggregator, token: Some(token) },
+            Some(Known { submission, aggregator, .. }) => {
+                Message::Batch { submission, aggregator, token: Some(token) }
+            }
             None => Message::Token { ward, token },
         };
         let parcel = turn.send(Address::AnySeat { ward, seats }, Class::Expedited, &message);

@@ -76,9 +76,13 @@ pub struct Hop {
 }
 
 impl Hop {
+    pub fn is_hopeless(band: &Band, out_db: f32) -> bool {
+        out_db < SpreadingFactor::Sf10.snr_floor_db() - band.fading_db
+    }
+
     /// At the spreading factor that costs least.
     pub fn best(band: &Band, from: Radios, to: Radios, out_db: f32, back_db: f32) -> Option<Self> {
-        if out_db < SpreadingFactor::Sf10.snr_floor_db() - band.fading_db {
+        if Self::is_hopeless(band, out_db) {
             return None;
         }
         let is_heard = |sf: &SpreadingFactor| !matches!(to, Radios::Crowd { listens, .. } if listens != *sf);
@@ -128,7 +132,7 @@ impl Hop {
         self.sender_s * sender_price
             + self.receiver_s * receiver_price
             + self.delay_s * delay_price
-            + self.risk_s * sender_price.max(receiver_price).max(1.0)
+            + self.risk_s * greater(sender_price, greater(receiver_price, 1.0))
     }
 }
 
@@ -139,4 +143,9 @@ pub fn risk_s(chance: f32) -> f32 {
 
 fn power(base: f32, exponent: u32) -> f32 {
     (0..exponent).map(|_| base).product()
+}
+
+/// `f32::max` also minds NaN, which is dear in the innermost loop of routing.
+fn greater(one: f32, other: f32) -> f32 {
+    if one > other { one } else { other }
 }

@@ -1,15 +1,14 @@
 //! Where other handsets were last known to be, from their location updates and from where their packets came.
 
-use alloc::collections::BTreeMap;
-
 use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, SiteId};
+use hashbrown::HashMap;
 
 const ENTRIES_MAX: usize = 4096;
 
 /// Each place with the time until which it is believed.
 #[derive(Default)]
-pub struct Directory(BTreeMap<HandsetId, (SiteId, Time)>);
+pub struct Directory(HashMap<HandsetId, (SiteId, Time)>);
 
 impl Directory {
     pub fn learn(&mut self, now: Time, handset: HandsetId, spot: SiteId, memory: Duration) {

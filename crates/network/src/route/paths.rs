@@ -83,6 +83,20 @@ struct Onward {
     delay_s: f32,
 }
 
+/// A site's place in the search, the cheapest first. Costs are never negative, so their bits sort as they do.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Turn(Reverse<u64>);
+
+impl Turn {
+    fn new(cost: f32, site: SiteId) -> Self {
+        Self(Reverse(u64::from(cost.to_bits()) << 32 | u64::from(site.0)))
+    }
+
+    fn parts(self) -> (f32, SiteId) {
+        (f32::from_bits((self.0.0 >> 32) as u32), SiteId(self.0.0 as u16))
+    }
+}
+
 /// A neighbour that could be the next hop.
 struct Neighbour {
     site: SiteId,
@@ -120,28 +134,29 @@ impl Router<'_> {
     fn neighbours(&self, request: &Request) -> Vec<Neighbour> {
         let (atlas, usual) = (self.atlas, self.view.usual_load(self.now));
         let delay_price = delay_price(request.class);
-        let mut prices = vec![f32::NAN; atlas.site_count()];
-        let mut price = |site: SiteId| {
-            if prices[site.index()].is_nan() {
-                prices[site.index()] = self.price(site, usual, request);
-            }
-            prices[site.index()]
-        };
+        let mut prices = atlas.idle_prices().to_vec();
+        for (relay, price) in prices[..atlas.charter().relays.len()].iter_mut().enumerate() {
+            *price = self.price(SiteId::at(relay), usual, request);
+        }
+        let price = |site: SiteId| prices[site.index()];
+        // What a way from each site has to beat. Nothing does where a path may not pass through.
+        let mut bounds = atlas.first_bounds().to_vec();
+        bounds[self.site.index()] = 0.0;
         let ranks = atlas.ranks_for(request.goals);
         let uphill = |from: SiteId, to: SiteId| {
             if ranks[to.index()] < ranks[from.index()] { 0.0 } else { UPHILL_COST_S }
         };
         let mut onward: Vec<Option<Onward>> = vec![None; atlas.site_count()];
-        let mut frontier = BinaryHeap::new();
+        let mut frontier = BinaryHeap::with_capacity(atlas.site_count());
         for &goal in request.goals {
             let cost = if atlas.is_relay(goal) { ANSWER_S * price(goal) } else { 0.0 };
             onward[goal.index()] = Some(Onward { cost, goal, level: 0, congestion: 0.0, delay_s: 0.0 });
-            frontier.push(Reverse((cost.to_bits(), goal)));
+            bounds[goal.index()] = bounds[goal.index()].min(cost);
+            frontier.push(Turn::new(cost, goal));
         }
         let (mut neighbours, mut least) = (Vec::new(), f32::INFINITY);
-        // Costs are never negative, so their bits sort as they do.
-        while let Some(Reverse((bits, site))) = frontier.pop().filter(|it| f32::from_bits(it.0.0) < least) {
-            let Some(mut here) = onward[site.index()].filter(|it| it.cost.to_bits() == bits) else {
+        while let Some((cost, site)) = frontier.pop().map(Turn::parts).filter(|&(cost, _)| cost < least) {
+            let Some(mut here) = onward[site.index()].filter(|it| it.cost == cost) else {
                 continue;
             };
             if let Some(load) = self.view.load(self.now, site).filter(|&load| load != Load::DOWN) {
@@ -172,20 +187,15 @@ impl Router<'_> {
                 least = least.min(cost);
                 neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
             }
-            for (from, hop) in self.link_state.hops_into(atlas, site) {
-                if from == self.site || !atlas.is_transit(from) || !follows_crowd && !atlas.is_relay(from) {
-                    continue;
-                }
-                // No hop is free, so a site with a way this cheap cannot gain by it.
-                if onward[from.index()].is_some_and(|known| known.cost <= here.cost) {
-                    continue;
-                }
+            let hops = self.link_state.hops_into(atlas, site);
+            hops.filter(|&(from, _)| follows_crowd || atlas.is_relay(from)).for_each(|(from, hop)| {
                 let cost = here.cost + uphill(from, site) + hop.cost(price(from), price(site), delay_price);
-                if onward[from.index()].is_none_or(|known| cost < known.cost) {
+                if cost < bounds[from.index()] && cost < least {
+                    bounds[from.index()] = cost;
                     onward[from.index()] = Some(Onward { cost, delay_s: here.delay_s + hop.delay_s, ..here });
-                    frontier.push(Reverse((cost.to_bits(), from)));
+                    frontier.push(Turn::new(cost, from));
                 }
-            }
+            });
         }
         neighbours
     }
@@ -231,14 +241,13 @@ impl Router<'_> {
     /// This node's own hop to a site, as measured: at its best spreading factor, or at the one given.
     pub fn hop_to(&self, site: SiteId, sf: Option<SpreadingFactor>) -> Option<Hop> {
         let (atlas, bias_db) = (self.atlas, self.bias_db(site));
+        let out_db = atlas.best_snr_db(self.site, site) + bias_db;
+        if sf.is_none() && Hop::is_hopeless(atlas.band(), out_db) {
+            return None;
+        }
         let (from, to) =
             (atlas.radios(self.site, self.listens), atlas.radios(site, self.links.listens(site)));
-        let out_db = if to == Radios::Relay {
-            atlas.snr_db(self.site, site)
-        } else {
-            atlas.best_snr_db(self.site, site)
-        };
-        let (out_db, back_db) = (out_db + bias_db, atlas.best_snr_db(site, self.site) + bias_db);
+        let back_db = atlas.best_snr_db(site, self.site) + bias_db;
         match sf {
             Some(sf) => Hop::at(sf, atlas.band(), from, to, out_db, back_db),
             None => Hop::best(atlas.band(), from, to, out_db, back_db),
@@ -307,5 +316,9 @@ impl Router<'_> {
 }
 
 fn delay_price(class: Class) -> f32 {
-    if class == Class::Expedited { harrow_base::knob(16, EXPEDITED_DELAY_PRICE) } else { STANDARD_DELAY_PRICE }
+    if class == Class::Expedited {
+        harrow_base::knob(16, EXPEDITED_DELAY_PRICE)
+    } else {
+        STANDARD_DELAY_PRICE
+    }
 }

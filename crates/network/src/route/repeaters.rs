@@ -47,13 +47,19 @@ impl Router<'_> {
             };
             let crowds = atlas.spots().filter(|it| atlas.is_transit(*it) && !chosen.contains(it));
             let best = crowds.filter_map(with).min_by(|one, other| one.0.total_cmp(&other.0));
-            let Some((_, crowd, after)) = best.filter(|best| best.0 < missed.iter().sum::<f32>() - harrow_base::knob(11, GAIN_MIN))
+            let Some((_, crowd, after)) =
+                best.filter(|best| best.0 < missed.iter().sum::<f32>() - harrow_base::knob(11, GAIN_MIN))
             else {
                 break;
             };
             missed = after;
             chosen.push(crowd);
         }
-        (chosen, (0..).zip(missed).fold(0, |reached, (seat, it)| reached | u8::from(it < harrow_base::knob(18, MISSED_MAX)) << seat))
+        (
+            chosen,
+            (0..).zip(missed).fold(0, |reached, (seat, it)| {
+                reached | u8::from(it < harrow_base::knob(18, MISSED_MAX)) << seat
+            }),
+        )
     }
 }

@@ -82,7 +82,11 @@ impl Aggregator {
         }
         let arrivals = collection.orders.iter().map(|&(_, at, _)| at);
         if collection.ready_at.is_none() {
-            let patience = collection.patience.mul_f32(if collection.is_full() { harrow_base::knob(2, 0.25) } else { 1.0 });
+            let patience = collection.patience.mul_f32(if collection.is_full() {
+                harrow_base::knob(2, 0.25)
+            } else {
+                1.0
+            });
             collection.leaves_at = collection.leaves_at.min(departure(now, arrivals, patience).max(now));
         }
         collection.ack_due.get_or_insert(now + ACK_DELAY.mul_f32(turn.dice.random_range(0.3..1.0)));

@@ -242,7 +242,9 @@ impl Aggregator {
         self.repeat(turn, channel, message(None), &ANNOUNCEMENTS[2..]);
         if channel == Channel::Trade && congestion.is_some() {
             // A market's lookouts stay on the common channel while they wait.
-            if harrow_base::knob(6, 0.0) == 0.0 { self.repeat(turn, Channel::Common, message(None), &ANNOUNCEMENTS[1..]); }
+            if harrow_base::knob(6, 0.0) == 0.0 {
+                self.repeat(turn, Channel::Common, message(None), &ANNOUNCEMENTS[1..]);
+            }
             let ward = certificate.batch.ward;
             self.repeat(
                 turn,

@@ -238,7 +238,9 @@ impl Purse {
 
     /// Whether a certificate or a receipt may be broadcast for it at any moment.
     pub(super) fn awaits_broadcast(&self) -> bool {
-        harrow_base::knob(6, 0.0) > 0.0 && self.attempt.as_ref().is_some_and(|it| !it.is_unlocking()) || self.attempt.as_ref().is_some_and(Attempt::awaits_broadcast) || self.deliveries.awaits_broadcast()
+        harrow_base::knob(6, 0.0) > 0.0 && self.attempt.as_ref().is_some_and(|it| !it.is_unlocking())
+            || self.attempt.as_ref().is_some_and(Attempt::awaits_broadcast)
+            || self.deliveries.awaits_broadcast()
     }
 
     /// Takings go to the member's own handset, so a guest's balance never is.
