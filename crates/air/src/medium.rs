@@ -238,6 +238,7 @@ impl Medium {
         let mut ended = self.on_air.iter_mut().find_map(|channel| {
             Some(channel.remove(channel.iter().position(|transmission| transmission.sender == sender)?))
         })?;
+        if harrow_base::knob(30, 0.0) > 0.0 { let (k, own, ch) = (harrow_base::knob(30, 0.0) as u8, ended.signal.site.0, ended.frame.tuning.channel); let m = |s: u16| (166..169).contains(&s); ended.overlaps.retain(|it| match k { 1 => false, 2 => !m(it.site.0), 3 => ch != 0, 4 => ch == 0, _ => m(it.site.0) && m(own) }); } // PROBE
         ended.keep_survivors(&self.terrain, &self.radios);
         self.schedule(now, sender, Step::Answer(Answer::Sent));
         Some(Event::Ended { sender, frame: ended.frame, receptions: ended.receptions })
