@@ -28,13 +28,10 @@ pub const RETRY_WAIT_MAX: Duration = secs(2400);
 
 // The batch interval, in `wallet/pacing.rs`.
 
-/// How long a lone order waits for company when the busiest relay on its path is half used by payments.
-pub const PATIENCE_AT_HALF: Duration = secs(100);
-/// It grows as this power of the congestion, up to the most.
-pub const PATIENCE_POWER: f32 = 3.0;
-pub const PATIENCE_MAX: Duration = secs(900);
-/// The least at a market. Trade there starts faster than its congestion can be measured.
-pub const MARKET_PATIENCE_MIN: Duration = secs(120);
+/// How long a batch collects orders when a relay on its path has no airtime left. It falls with the square of the congestion.
+pub const CONGESTED_PATIENCE: Duration = secs(200);
+/// And this much longer at a market, where trade starts faster than its congestion can be measured.
+pub const MARKET_PATIENCE: Duration = secs(45);
 /// With less patience than this it is not worth looking for an aggregator.
 pub const PATIENCE_USEFUL: Duration = secs(4);
 /// The weight of each reply's congestion mark, and how long what was learnt takes to fade.

@@ -65,7 +65,7 @@ pub const BACKPRESSURE_WAIT: Duration = secs(60);
 pub const ACK_RESERVE: Duration = millis(1000);
 /// What only expedited packets may spend: the least, and the most once they use `RESERVE_FULL_PACE` of the budget.
 pub const RESERVE_MIN: Duration = secs(2);
-pub const RESERVE_MAX: Duration = secs(8);
+pub const RESERVE_MAX: Duration = secs(11);
 pub const RESERVE_FULL_PACE: f32 = 0.2;
 /// Load is a moving average over this long.
 pub const LOAD_MEMORY: Duration = minutes(10);

@@ -10,9 +10,7 @@ use alloc::collections::BTreeMap;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Congestion, WardId};
 
-use crate::params::{
-    CONGESTION_GAIN, CONGESTION_MEMORY, MARKET_PATIENCE_MIN, PATIENCE_AT_HALF, PATIENCE_MAX, PATIENCE_POWER,
-};
+use crate::params::{CONGESTED_PATIENCE, CONGESTION_GAIN, CONGESTION_MEMORY, MARKET_PATIENCE};
 use crate::turn::Turn;
 
 /// The congestion that each ward's latest replies were marked with, as a moving average.
@@ -45,9 +43,8 @@ impl Pacing {
             self.0.get(&ward).map_or((0.0, 0.0), |&(level, at)| (level, freshness(turn.now, at)));
         let reported = turn.carrier.path(Address::Ward(ward)).congestion.share();
         let congestion = marked * fresh + reported * (1.0 - fresh);
-        let patience =
-            PATIENCE_AT_HALF.mul_f32(libm::powf(2.0 * congestion, PATIENCE_POWER)).min(PATIENCE_MAX);
-        if turn.carrier.is_at_market() { patience.max(MARKET_PATIENCE_MIN) } else { patience }
+        let floor = if turn.carrier.is_at_market() { MARKET_PATIENCE.mul_f32(harrow_base::knob(7, 1.0)) } else { Duration::ZERO };
+        floor + CONGESTED_PATIENCE.mul_f32(congestion * congestion * harrow_base::knob(8, 1.0))
     }
 }
 

@@ -74,11 +74,11 @@ impl Airtime {
     }
 
     /// From 0 to 1. The expedited pace takes it up to half way, which spreads steady trade among the relays. The rest
-    /// comes as the airtime in hand is spent, and it is 1 when none is left.
+    /// comes as the reserve is spent, and it is 1 when none is left.
     pub fn congestion(&self, now: Time) -> f32 {
         let pace = (self.expedited_pace * self.kept(now)).min(1.0) / 2.0;
-        let used = (1.0 - self.headroom(now).div_duration_f32(self.duty.burst())).max(0.0);
-        pace + (1.0 - pace) * used * used
+        let left = self.headroom(now).div_duration_f32(self.reserve(now, Class::Standard).max(RESERVE_MIN));
+        pace + (1.0 - pace) * (1.0 - left).max(0.0)
     }
 
     /// `backlog` is the airtime of the standard packets that are ready to go.
