@@ -11,6 +11,7 @@
 extern crate alloc;
 
 mod atlas;
+mod carry;
 mod clock;
 mod draft;
 mod fragments;
@@ -43,6 +44,7 @@ use harrow_charter::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use health::Trouble;
 use rand::Rng;
 
+use crate::carry::Spares;
 use crate::clock::Clock;
 use crate::fragments::Reassembly;
 use crate::link::access::Access;
@@ -128,6 +130,7 @@ pub struct Network {
     standing_by: Vec<(Time, Arrival)>,
 
     queue: Queue,
+    spares: Spares,
     seen: Seen,
     /// The contents of this node's latest packets, each with the serial that it last had.
     serials: VecDeque<(u64, u8)>,
@@ -177,6 +180,7 @@ impl Network {
             prompt_acks: None,
             standing_by: Vec::new(),
             queue: Queue::default(),
+            spares: Spares::default(),
             seen: Seen::default(),
             serials: VecDeque::new(),
             arriving: Reassembly::default(),

@@ -11,7 +11,8 @@ use rand::Rng;
 use crate::link::channels;
 use crate::params::{LOCATION_MEMORY, LOCATION_REFRESH, MARKET_OPEN_MEMORY, SIGHTING_MEMORY};
 use crate::queue::{Held, Way};
-use crate::wire::{End, Frame, Packet};
+use crate::route::paths::{Request, Route};
+use crate::wire::{End, Frame, Load, Packet};
 use crate::{Network, Port, Role};
 
 /// Handsets keep word of those who live this near.
@@ -23,6 +24,7 @@ const ANNOUNCEMENT_GAP: Duration = Duration::from_secs(4);
 const ROUNDS_BEFORE_MARKET: u32 = 1;
 pub const ROUNDS_AWAY: u32 = 2;
 const ROUNDS_AT_HOME: u32 = 4;
+const GUESS_TRIES: u32 = 2;
 /// Each search adds detours. With this many a packet stays at its recipient's home, who is most likely switched off.
 const SEARCH_DETOURS_MAX: u8 = 2 * Packet::DETOURS_MAX / 3;
 
@@ -36,6 +38,8 @@ pub struct Location {
     told: Option<(SiteId, Time)>,
     /// When there was last a sign of life from the nearest market.
     market_open_at: Option<Time>,
+    /// What a relay nearer to it last said of the queues on the way.
+    to_market: Load,
 }
 
 impl Network {
@@ -46,15 +50,39 @@ impl Network {
 
     /// Word that a market is open only travels away from it, so it dies out when the market does.
     pub(crate) fn note_market(&mut self, now: Time, frame: &Frame) {
-        let is_told = frame.report.as_ref().is_some_and(|report| report.is_market_open);
+        let told = frame.report.as_ref().and_then(|report| report.to_market);
         let Some(market) = self.atlas.nearest_market(self.site) else { return };
         let is_outward = || {
             self.atlas.nearest_market(frame.site) == Some(market)
                 && (!self.is_relay() || self.atlas.km(frame.site, market) < self.atlas.km(self.site, market))
         };
-        if frame.site == market || is_told && is_outward() {
-            self.location.market_open_at = Some(now);
+        if let Some(load) = told.filter(|_| is_outward()) {
+            (self.location.market_open_at, self.location.to_market) = (Some(now), load);
+        } else if frame.site == market {
+            (self.location.market_open_at, self.location.to_market) = (Some(now), Load::default());
         }
+    }
+
+    /// The queueing on a route to this goal. Load reports reach only so far, so for a market it is passed on outwards.
+    pub(crate) fn queueing_s(&self, now: Time, route: &Route) -> f32 {
+        let is_told = self.atlas.nearest_market(self.site) == Some(route.goal) && self.is_market_open(now);
+        route.queueing_s.max(if is_told { self.location.to_market.queueing_s() } else { 0.0 })
+    }
+
+    pub(crate) fn load_to_market(&self, now: Time) -> Option<Load> {
+        let market = self.atlas.nearest_market(self.site).filter(|_| self.is_market_open(now))?;
+        let request =
+            Request { goals: &[market], class: Class::Standard, plane: now.as_secs(), came_from: None };
+        let route = self.router(now).route(&request);
+        Some(Load::with_queueing(route.map_or(0.0, |route| self.queueing_s(now, &route))))
+    }
+
+    /// Three in four of those whom a text is for are not at the market, and its channel is dear. So a text looks
+    /// there only briefly, and just once, for travellers to overhear, if its reader was lately heard from elsewhere.
+    pub(crate) fn has_guessed_enough(&self, now: Time, held: &Held) -> bool {
+        let End::Handset(handset, _) = held.packet.destination else { return false };
+        let tries = if self.directory.find(now, handset).is_some() { 1 } else { GUESS_TRIES };
+        held.is_guess && held.packet.port == Port::Texts && held.tries >= tries
     }
 
     /// A round of paging has gone unanswered. Sends the packet on to the next place to look, if it is time to.
@@ -78,6 +106,7 @@ impl Network {
         } else if let Some(market) =
             self.atlas.nearest_market(home).filter(|&it| is_market_open && it != home)
             && (rounds >= ROUNDS_BEFORE_MARKET || is_expedited)
+            && held.packet.class != Class::Bulk
             && held.packet.detours < SEARCH_DETOURS_MAX
         {
             held.redirect(now, market);
@@ -90,6 +119,7 @@ impl Network {
         else {
             return;
         };
+        self.deliver_spares(now);
         let (atlas, home, site) = (self.atlas.clone(), self.atlas.home(id), self.site);
         let is_here = |spot: SiteId| atlas.is_in_earshot(site, spot);
         let has_moved = !self.location.settled_at.replace(site).is_some_and(is_here);
@@ -162,11 +192,6 @@ impl Network {
         if self.is_relay() || is_awaited || self.directory.find(now, handset).is_some() || is_neighbour() {
             // One who sends an update will send another when they leave.
             let memory = if packet.port == Port::Location { LOCATION_MEMORY } else { SIGHTING_MEMORY };
-            let memory = if packet.port == Port::Location {
-                memory
-            } else {
-                memory.mul_f32(harrow_base::knob(50, 1.0))
-            }; // PROBE
             self.directory.learn(now, handset, spot, memory);
         }
         is_awaited
@@ -182,7 +207,13 @@ impl Network {
         if packet.class == Class::Expedited && matches!(packet.source, End::Relay(_)) && spot != self.site {
             return None;
         }
-        self.directory.find(now, handset).filter(|&known| !self.atlas.is_in_earshot(known, spot))
+        let is_followed = |&known: &SiteId| packet.class != Class::Bulk || self.is_worth_following(known);
+        self.directory.find(now, handset).filter(|&it| !self.atlas.is_in_earshot(it, spot)).filter(is_followed)
+    }
+
+    /// A bulk packet would rather wait at home for one who is at a market than cross the busiest relays.
+    pub(crate) fn is_worth_following(&self, spot: SiteId) -> bool {
+        !self.atlas.is_market(spot) || self.atlas.is_in_earshot(self.site, spot)
     }
 
     /// Whether a neighbour is looking for a recipient here in vain.

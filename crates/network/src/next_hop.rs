@@ -9,7 +9,8 @@ use rand::Rng;
 
 use crate::link::channels;
 use crate::params::{
-    BACKPRESSURE_WAIT, BULK_LEVEL_MAX, CANDIDATE_SLOT, HOP_LEVEL_MAX, QUICK_TRIES, STANDARD_LEVEL_MAX,
+    ADMISSION_BYTES, ADMISSION_WAIT_MAX, BACKPRESSURE_WAIT, BULK_LEVEL_MAX, CANDIDATE_SLOT, HOP_LEVEL_MAX,
+    QUEUEING_ACCEPTED_S, QUICK_TRIES,
 };
 use crate::queue::{Held, Way};
 use crate::route::paths::{Request, Route};
@@ -20,6 +21,8 @@ use crate::{Network, Port};
 const HANDOVER_TRIES: u32 = 2;
 /// A market that has cost this many times more tries than its link should is tried on the trade channel first.
 const LOOKOUT_DOUBT: f32 = 3.0;
+/// At a market, one in so many tries at a text's reader is made on the channel where they are less likely to be.
+const TEXT_PAGING_PERIOD: u32 = 6;
 
 impl Network {
     /// How a packet is to be sent: its entry, route, spreading factor and channel. One that has no way on rests.
@@ -47,8 +50,11 @@ impl Network {
             return Some((entry, None, sf, channel.or(repeaters_channel)));
         }
         let Some(mut route) = self.route(now, held) else {
-            let rest =
-                if held.packet.class == Class::Expedited { CANDIDATE_SLOT * 4 } else { BACKPRESSURE_WAIT };
+            let rest = match held.packet.class {
+                Class::Expedited => CANDIDATE_SLOT * 4,
+                _ if self.is_relay() => BACKPRESSURE_WAIT,
+                _ => (now.since(held.since) / 2).clamp(BACKPRESSURE_WAIT, ADMISSION_WAIT_MAX),
+            };
             self.queue.0[index].ready = now + rest.mul_f32(self.dice.random_range(0.5..1.5));
             self.radio.wake_by(self.queue.0[index].ready);
             return None;
@@ -68,7 +74,9 @@ impl Network {
             false if is_last_hop && self.atlas.is_market(first) && route.sf == SpreadingFactor::Sf7 => {
                 let is_lookout = matches!(held.packet.destination, crate::wire::End::Handset(id, _) if channels::is_lookout(id));
                 let is_likely_trade = !is_lookout || held.packet.port == Port::Payments;
-                let channel = if is_likely_trade == held.tries.is_multiple_of(2) {
+                // A text keeps to the likely channel for longer, since it would drown relays on the common one.
+                let period = if held.packet.port == Port::Texts { TEXT_PAGING_PERIOD } else { 2 };
+                let channel = if is_likely_trade != (held.tries + 1).is_multiple_of(period) {
                     Channel::Trade
                 } else {
                     Channel::Common
@@ -85,6 +93,9 @@ impl Network {
                 let lacks_lookouts = self.links.cost_factor(now, first) > LOOKOUT_DOUBT;
                 let is_trade =
                     held.tries % 3 == if lacks_lookouts { 0 } else { 2 } && route.sf == SpreadingFactor::Sf7;
+                // What can wait is left to the lookouts, since an ack on the trade channel is seldom heard outside.
+                let is_trade =
+                    is_trade && (held.packet.class == Class::Expedited || held.tries > QUICK_TRIES);
                 Some(channels::number(&self.atlas, if is_trade { Channel::Trade } else { Channel::Common }))
             }
             false => Some(channels::COMMON),
@@ -104,11 +115,15 @@ impl Network {
             chance: 1.0,
             goal: self.site,
             level: 0,
+            queueing_s: 0.0,
             congestion: 0.0,
             delay_s: 0.0,
         };
         if goals.contains(&self.site) {
             return (!self.is_relay()).then_some(within_crowd);
+        }
+        if held.is_spare {
+            return None;
         }
         let (plane, came_from) = (held.id >> 8, held.came_from.map(|(site, _)| site));
         // It may be only the ack that was lost. The same candidates know the packet again, where others would double it.
@@ -120,11 +135,14 @@ impl Network {
             self.router(now).route(&Request { goals: &goals, class: packet.class, plane, came_from })
         })?;
         let first = route.candidates[0];
+        let is_at_source = held.is_at_source && !self.is_relay() && held.tries == 0;
         let is_held_back = match packet.class {
             _ if packet.port == Port::Location => false,
             Class::Expedited => false,
-            Class::Standard if is_own && route.level >= STANDARD_LEVEL_MAX => true,
-            Class::Bulk if is_own && route.level >= BULK_LEVEL_MAX => true,
+            Class::Standard if is_at_source && self.queueing_s(now, &route) > accepted_queueing_s(held) => {
+                true
+            }
+            Class::Bulk if is_at_source && route.level >= BULK_LEVEL_MAX => true,
             _ => self.view.load(now, first).is_some_and(|load| load.level == HOP_LEVEL_MAX),
         };
         if is_held_back {
@@ -147,4 +165,14 @@ impl Network {
         }
         Some(route)
     }
+}
+
+/// Admission control. The draw makes the share that is let in fall smoothly as the queues grow, as in random early
+/// detection, and short packets on short paths are the last to be turned away.
+fn accepted_queueing_s(held: &Held) -> f32 {
+    let draw = ((held.id ^ held.ready.as_micros()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as f32 / 256.0;
+    let bytes = held.packet.payload.len().min(2 * ADMISSION_BYTES) + crate::draft::PACKET_HEADER_BYTES;
+    let (least, most) = QUEUEING_ACCEPTED_S;
+    let (least, most) = (least * harrow_base::knob(60, 1.0), most * harrow_base::knob(60, 1.0)); // PROBE
+    least * libm::powf(most / least, draw) * ADMISSION_BYTES as f32 / bytes as f32
 }

@@ -87,10 +87,20 @@ pub const DOWN_PRICE: f32 = 100.0;
 pub const PRICE_JITTER: f32 = 0.25;
 /// Links are planned as if this share of frames escaped loss and collision.
 pub const CLEAR_SHARE: f32 = 0.88;
-/// A packet is not sent to a relay at this load level, nor from its source through one at the next two.
+
+// Admission of standard and bulk packets.
+
+/// A backlog of this long is one load level above full, and each doubling is one more.
+pub const BACKLOG_UNIT_S: f32 = 60.0;
+/// A packet is not sent to a relay at this load level, nor a bulk one from its source through a relay at the next.
 pub const HOP_LEVEL_MAX: u8 = 14;
-pub const STANDARD_LEVEL_MAX: u8 = 13;
 pub const BULK_LEVEL_MAX: u8 = 8;
+/// Each time that a standard packet is considered at its source, it draws how much queueing it will accept, evenly on a
+/// logarithmic scale between these. They are for a packet of `ADMISSION_BYTES`, and a shorter one accepts more.
+pub const QUEUEING_ACCEPTED_S: (f32, f32) = (40.0, 320.0);
+pub const ADMISSION_BYTES: usize = 30;
+/// One that is turned away waits for half its age, from `BACKPRESSURE_WAIT` up to this.
+pub const ADMISSION_WAIT_MAX: Duration = minutes(20);
 
 // The time.
 

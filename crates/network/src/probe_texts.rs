@@ -8,6 +8,7 @@ use crate::{Network, Port};
 
 pub fn sent(net: &Network, frame: &Frame, packets: &[(usize, Option<Route>)], tuning: Tuning, airtime: Duration) {
     let (atlas, s, sf) = (&*net.atlas, airtime.as_secs_f64(), tuning.sf as u32);
+    harrow_base::trace!("F {} {} {} {} {:?} {:?}", net.site.0, net.is_relay(), tuning.channel, sf, frame.acks.iter().map(|a| a.id.0).collect::<alloc::vec::Vec<_>>(), frame.entries.iter().filter(|e| !e.candidates.is_empty()).map(|e| [crate::wire::AckId::of(e.packet.id(), net.site, e.packet.detours).0 as u64, e.packet.id() >> 30, e.candidates[0].0 as u64, e.packet.port as u64]).collect::<alloc::vec::Vec<_>>());
     if !net.is_relay() { count(if packets.is_empty() { "T handset acks" } else { "T handset data" }, sf, s); }
     let per_bit = (net.airtime_of(tuning.sf, 1600) - net.airtime_of(tuning.sf, 160)).as_secs_f64() / 1440.0;
     let mut rest = s;
@@ -42,4 +43,5 @@ pub fn sent(net: &Network, frame: &Frame, packets: &[(usize, Option<Route>)], tu
     count("T reports", 0, report);
     count(if !packets.is_empty() { "T overhead data" } else if frame.acks.is_empty() { "T overhead beacon" } else { "T overhead ack" }, sf, rest - acks - report);
     count("T total", sf, s);
+    harrow_base::trace!("Q {} level {} held {} ready {} n {} acks {} s {:.3} sf{}", net.site.0, net.radio.load.level, net.queue.0.len(), net.queue.0.iter().filter(|h| h.tries == 0).count(), packets.len(), frame.acks.len(), s, sf);
 }

@@ -42,6 +42,10 @@ pub struct Held {
     pub last_route: Option<Route>,
     /// Its destination is only its sender's first guess.
     pub is_guess: bool,
+    /// A copy that is only for paging its recipient here. Another node has custody.
+    pub is_spare: bool,
+    /// It sets out for its destination from this node, so this is where it waits while the way is busy.
+    pub is_at_source: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +76,8 @@ impl Held {
             flight: None,
             last_route: None,
             is_guess: false,
+            is_spare: false,
+            is_at_source: true,
         }
     }
 
@@ -93,10 +99,13 @@ impl Held {
 
     /// Starts it towards another spot.
     pub fn redirect(&mut self, now: Time, spot: SiteId) {
-        if let End::Handset(_, to) = &mut self.packet.destination {
+        if self.is_spare {
+            self.expires = now;
+        } else if let End::Handset(_, to) = &mut self.packet.destination {
             *to = spot;
             self.packet.detours = (self.packet.detours + 1).min(Packet::DETOURS_MAX);
             (self.tries, self.flight, self.ready, self.is_guess) = (0, None, now, false);
+            self.is_at_source = true;
         }
     }
 }

@@ -105,6 +105,7 @@ impl Network {
     }
 
     fn hear_ack(&mut self, now: Time, speaker: SiteId, ack: Ack) -> bool {
+        self.spares.note_ack(ack.id);
         // An ack's name is short, and other packets share it by chance. So it counts only while one may be on its way,
         // and only from a node that was asked. A handset may be wrong about its spot, so any crowd stands for another.
         let (relays, own) = (self.atlas.charter().relays.len(), self.site);
@@ -183,6 +184,10 @@ impl Network {
         let Entry { packet, candidates, repeaters } = entry;
         let mut is_stirred = self.learn_place(now, from.site, packet);
         let is_recipient = self.is_recipient(packet, candidates);
+        let is_paging = *candidates == [from.site] && packet.destination.spot() == Some(from.site);
+        if is_paging && !is_recipient {
+            self.keep_spare(now, id, packet);
+        }
         let rank = candidates.iter().position(|&site| site == self.site);
         let is_seeking = self.knows_better(now, from.site, packet, candidates);
         let repeater = repeaters.iter().position(|&site| site == self.site);
@@ -200,7 +205,8 @@ impl Network {
             let id = arrival.ack_id().for_repeater();
             is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone(), place));
         }
-        if !candidates.is_empty() {
+        // One who pages may have only a spare copy.
+        if !candidates.is_empty() && (!is_paging || packet.class == Class::Expedited) {
             is_stirred |= self.hear_forwarding(now, &arrival);
         }
         if is_recipient {
@@ -447,7 +453,12 @@ impl Network {
         packet.congestion = self.mark(now, &packet);
         self.queue.0.retain(|held| held.id != arrival.id || held.way != Way::Routed);
         let came_from = Some((arrival.from.site, arrival.ack_id()));
-        self.queue.push(Held { came_from, ready, ..Held::new(now, packet, Way::Routed) });
+        self.queue.push(Held {
+            came_from,
+            ready,
+            is_at_source: false,
+            ..Held::new(now, packet, Way::Routed)
+        });
     }
 
     /// A handset's first ack goes at once, which also tells its own crowd to stand down.
@@ -485,9 +496,9 @@ impl Network {
             channel: listens.map(|it| it.channel),
             chances: SpreadingFactor::ALL.map(|sf| radios.chance(band, snr_db, sf)),
             due: now + wait,
-            tolerated: match (self.is_relay(), listens, arrival.packet.class) {
+            tolerated: match (self.is_relay(), listens) {
                 (true, ..) => RELAY_TOLERANCE,
-                (false, None, Class::Expedited) => harrow_base::knob(12, 0.01),
+                (false, None) => harrow_base::knob(12, 0.01),
                 (false, ..) => HANDSET_TOLERANCE,
             },
             expires: now

@@ -29,9 +29,16 @@ impl Network {
         let (mut destination, mut is_guess) = (self.end_of(now, parcel.to), false);
         match (&mut destination, parcel.to) {
             // Anyone may be at the market, and it costs no relay anything to look.
-            (End::Handset(handset, spot), Address::Handset(_)) if self.atlas.is_market(self.site) => {
+            (End::Handset(handset, spot), Address::Handset(_))
+                if self.atlas.is_market(self.site) && (port, parcel.class) != (Port::Texts, Class::Bulk) =>
+            {
                 let is_sighted = *spot == self.site && parcel.class != Class::Expedited;
                 (is_guess, *spot) = (self.atlas.home(*handset) != self.site && !is_sighted, self.site);
+            }
+            (End::Handset(handset, spot), Address::Handset(_))
+                if parcel.class == Class::Bulk && !self.is_worth_following(*spot) =>
+            {
+                *spot = self.atlas.home(*handset);
             }
             // Fragments go to the nearest seat that they name, so the nearer ones that cost more are left out.
             (End::Seats(..), _) if parts.len() > 1 && way == Way::Routed => {

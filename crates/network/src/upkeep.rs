@@ -224,7 +224,7 @@ impl Network {
         }
         Report {
             date: self.clock.date(now),
-            is_market_open: self.is_market_open(now),
+            to_market: self.load_to_market(now),
             loads,
             advertisements: self.advertisements(now, self.upkeep.advertised),
         }

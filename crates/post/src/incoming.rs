@@ -122,8 +122,7 @@ impl Incoming {
 
     /// Texts come in bursts, and one challenge serves them all. If it is lost, the sender's probe draws the next.
     pub fn may_challenge(&self, now: Time, is_for_text: bool) -> bool {
-        let gap =
-            if is_for_text && self.nonce.is_some() { self.pace.probe_wait(u32::MAX) } else { REPEAT_GAP };
+        let gap = if is_for_text && self.nonce.is_some() { self.pace.probe_wait(1) } else { REPEAT_GAP };
         self.challenged_at.is_none_or(|at| now.since(at) >= gap)
     }
 

@@ -35,6 +35,8 @@ struct Timer {
     since: Time,
     /// Probes since the recipient was last heard from.
     probes: u32,
+    /// As it was at the last probe.
+    pace: Pace,
     review_at: Time,
 }
 
@@ -183,10 +185,13 @@ impl Outgoing {
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Class)> {
         let (unacked, is_holding_up) = (self.unacked()?, self.sent().position < self.written());
         let timer = self.timer.as_mut().filter(|timer| timer.review_at <= now)?;
+        if self.pace.has_eased_since(timer.pace) {
+            timer.probes = 0;
+        }
         let is_due = timer.since + self.pace.probe_wait(timer.probes) <= now;
         let pressing = is_holding_up || timer.probes >= BULK_PROBES_MAX;
         if is_due {
-            (timer.since, timer.probes) = (now, timer.probes.saturating_add(1));
+            (timer.since, timer.probes, timer.pace) = (now, timer.probes.saturating_add(1), self.pace);
         }
         timer.review_at = (timer.since + self.pace.probe_wait(timer.probes)).min(now + PROBE_REVIEW);
         let class = if pressing { Class::Standard } else { Class::Bulk };
@@ -207,7 +212,12 @@ impl Outgoing {
         let wait = self.pace.probe_wait(0);
         let is_sooner = |timer: &Timer| now + wait < timer.since + self.pace.probe_wait(timer.probes);
         if !self.is_settled() && self.timer.as_ref().is_none_or(is_sooner) {
-            self.timer = Some(Timer { since: now, probes: 0, review_at: now + wait.min(PROBE_REVIEW) });
+            self.timer = Some(Timer {
+                since: now,
+                probes: 0,
+                pace: self.pace,
+                review_at: now + wait.min(PROBE_REVIEW),
+            });
         }
     }
 }

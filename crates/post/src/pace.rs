@@ -6,23 +6,24 @@
 
 use harrow_base::Duration;
 
-/// The timeout while the relays are idle, and the most that any wait grows to.
+/// The timeout while the relays are idle, and the most that it grows to. A probe that is too early costs little,
+/// since it is a bulk parcel and stays in its sender's queue while the way is busy.
 const TIMEOUT_MIN: Duration = Duration::from_secs(200);
-const TIMEOUT_MAX: Duration = Duration::from_secs(6 * 3600);
+const TIMEOUT_MAX: Duration = Duration::from_secs(3000);
+const PROBE_WAIT_MAX: Duration = Duration::from_secs(4 * 3600);
 /// The timeout doubles with each such step of the load. The load is a mean over the relays around, and the busiest
 /// relay on a text's way is full when that is about a half.
-const LOAD_PER_DOUBLING: f32 = 0.08;
+const LOAD_PER_DOUBLING: f32 = 0.15;
 /// How many timeouts pass before the first probe, the second, and so on. The last is repeated.
-const PROBE_TIMEOUTS: [u32; 4] = [1, 3, 9, 15];
+const PROBE_TIMEOUTS: [u32; 4] = [1, 2, 6, 15];
 /// After so many unanswered probes, the next and its answer travel as fast as texts. Bulk parcels can starve, and the
 /// promise must not.
 pub const BULK_PROBES_MAX: u32 = 3;
 /// A probe that the load has put off is considered again this often.
-pub const PROBE_REVIEW: Duration = Duration::from_secs(1500);
+pub const PROBE_REVIEW: Duration = Duration::from_secs(200);
 
-/// How long an ack that needs no relay waits for a further text to cover, and the most that any ack waits for a reply.
+/// How long an ack that needs no relay waits for a further text to cover.
 const DIRECT_ACK_HOLD: Duration = Duration::from_secs(5);
-const ACK_HOLD_MAX: Duration = Duration::from_secs(1200);
 
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
@@ -55,7 +56,7 @@ impl Pace {
         match reach {
             Reach::SameHandset => Duration::ZERO,
             Reach::Direct => DIRECT_ACK_HOLD,
-            Reach::Relayed => (self.timeout / 6).min(ACK_HOLD_MAX),
+            Reach::Relayed => self.timeout / 3,
         }
     }
 
@@ -65,8 +66,13 @@ impl Pace {
         self.timeout * 3 / 10
     }
 
+    /// Whether the relays have cleared so much since then that silence at that time says nothing now.
+    pub fn has_eased_since(self, earlier: Self) -> bool {
+        self.timeout * 2 < earlier.timeout
+    }
+
     /// From the last sign of progress, after so many unanswered probes.
     pub fn probe_wait(self, probes: u32) -> Duration {
-        (self.timeout * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)]).min(TIMEOUT_MAX)
+        (self.timeout * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)]).min(PROBE_WAIT_MAX)
     }
 }

@@ -8,11 +8,9 @@ use harrow_base::radio::Band;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::parcel::Class;
 
-use crate::params::{ACK_RESERVE, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
+use crate::params::{ACK_RESERVE, BACKLOG_UNIT_S, LOAD_MEMORY, RESERVE_FULL_PACE, RESERVE_MAX, RESERVE_MIN};
 use crate::wire::Load;
 
-/// A backlog of this long is one load level above full, and each doubling is one more.
-const BACKLOG_UNIT_S: f32 = 60.0;
 /// What a backlog is taken to drain at, at the least, as a share of the budget.
 const DRAIN_SHARE_MIN: f32 = 0.15;
 
@@ -56,7 +54,8 @@ impl Airtime {
             return ACK_RESERVE;
         }
         let share = (self.expedited_pace * self.kept(now) / RESERVE_FULL_PACE).min(1.0);
-        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.8))
+        #[rustfmt::skip] let share = (self.expedited_pace * self.kept(now) / harrow_base::knob(67, RESERVE_FULL_PACE)).min(1.0) * (harrow_base::knob(66, 8.0) - 2.0) / 6.0 + 0.0 * share; // PROBE
+        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.9))
     }
 
     /// How long it takes, at the least, to earn this much more.

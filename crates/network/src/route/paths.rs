@@ -16,7 +16,8 @@ use crate::Atlas;
 use crate::link::estimator::Estimator;
 use crate::link::hop::{Hop, Radios, TYPICAL_BYTES};
 use crate::params::{
-    CANDIDATE_SLOT, DOWN_PRICE, EXPEDITED_DELAY_PRICE, PRICE_JITTER, PRICE_STEEPNESS, STANDARD_DELAY_PRICE,
+    CANDIDATE_SLOT, DOWN_PRICE, EXPEDITED_DELAY_PRICE, MARKET_SILENCE, PRICE_JITTER, PRICE_STEEPNESS,
+    STANDARD_DELAY_PRICE,
 };
 use crate::wire::{Entry, Load};
 
@@ -69,6 +70,8 @@ pub struct Route {
     pub goal: SiteId,
     /// The worst of each kind among the relays on the path.
     pub level: u8,
+    /// How long a standard packet would wait in the queues on the path, as far as this node has news of them.
+    pub queueing_s: f32,
     pub congestion: f32,
     pub delay_s: f32,
 }
@@ -79,6 +82,7 @@ struct Onward {
     cost: f32,
     goal: SiteId,
     level: u8,
+    queueing_s: f32,
     congestion: f32,
     delay_s: f32,
 }
@@ -118,13 +122,14 @@ impl Router<'_> {
             chosen = lists.fold(chosen, |best, list| if list.0 < best.0 { list } else { best });
         }
         let (first, last) = (chosen.1[0], chosen.1[chosen.1.len() - 1]);
-        let Onward { goal, level, congestion, delay_s, .. } = first.onward;
+        let Onward { goal, level, queueing_s, congestion, delay_s, .. } = first.onward;
         Some(Route {
             candidates: chosen.1.iter().map(|it| it.site).collect(),
             sf: last.hop.sf,
             chance: first.hop.chance * first.hop.ack_chance,
             goal,
             level,
+            queueing_s,
             congestion,
             delay_s: delay_s + first.hop.delay_s,
         })
@@ -150,7 +155,8 @@ impl Router<'_> {
         let mut frontier = BinaryHeap::with_capacity(atlas.site_count());
         for &goal in request.goals {
             let cost = if atlas.is_relay(goal) { ANSWER_S * price(goal) } else { 0.0 };
-            onward[goal.index()] = Some(Onward { cost, goal, level: 0, congestion: 0.0, delay_s: 0.0 });
+            onward[goal.index()] =
+                Some(Onward { cost, goal, level: 0, queueing_s: 0.0, congestion: 0.0, delay_s: 0.0 });
             bounds[goal.index()] = bounds[goal.index()].min(cost);
             frontier.push(Turn::new(cost, goal));
         }
@@ -162,6 +168,7 @@ impl Router<'_> {
             if let Some(load) = self.view.load(self.now, site).filter(|&load| load != Load::DOWN) {
                 (here.level, here.congestion) =
                     (here.level.max(load.level), here.congestion.max(load.congestion()));
+                here.queueing_s += load.queueing_s();
             }
             // A hop between two crowds gains little ground and costs next to nothing, so small differences of view
             // would make loops of them. A path has one only at either end.
@@ -174,7 +181,10 @@ impl Router<'_> {
                     + uphill(self.site, site);
                 // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
                 // But a handset that cannot reach a neighbouring crowd has no better course than to leave that to a relay.
+                // And a packet that can wait need not take silence for absence when the crowd has just been heard.
+                let is_heard = self.links.heard_at(site).is_some_and(|at| self.now.since(at) < MARKET_SILENCE);
                 let is_last_hop = !atlas.is_relay(site)
+                    && (request.class == Class::Expedited || !is_heard)
                     && request.goals.contains(&site)
                     && (atlas.is_relay(self.site) || atlas.is_market(site));
                 let doubt = self.links.cost_factor(self.now, site).min(if is_last_hop {

@@ -8,7 +8,7 @@ use harrow_charter::parcel::Congestion;
 
 use super::{emit_site, parse_site};
 use crate::Atlas;
-use crate::params::{HOLD_MAX, HOLD_MIN};
+use crate::params::{BACKLOG_UNIT_S, HOLD_MAX, HOLD_MIN};
 use harrow_base::Duration;
 
 /// How busy a relay is.
@@ -38,7 +38,19 @@ impl Load {
     /// How long a relay with this load holds an ack or a standard packet, so that it shares a frame.
     pub fn hold(self) -> Duration {
         let share = self.share().min(1.0);
+        #[rustfmt::skip] let share = libm::powf(share, harrow_base::knob(55, 2.0) / 2.0) * libm::sqrtf(harrow_base::knob(54, 1.0)); // PROBE
         HOLD_MIN + HOLD_MAX.mul_f32(share * share)
+    }
+
+    /// About how long a standard packet waits for this relay to earn its airtime.
+    pub fn queueing_s(self) -> f32 {
+        self.level.checked_sub(Self::FULL).map_or(0.0, |above| BACKLOG_UNIT_S * f32::from(1u8 << above))
+    }
+
+    /// The load of one relay at which a packet would wait about this long.
+    pub fn with_queueing(queueing_s: f32) -> Self {
+        let above = libm::log2f(queueing_s.max(1.0) / BACKLOG_UNIT_S);
+        Self::new(if above < 0.0 { 0 } else { Self::FULL + (above + 0.5) as u8 }, 0.0)
     }
 
     pub fn congestion(self) -> f32 {
@@ -109,8 +121,8 @@ pub struct Date {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     pub date: Date,
-    /// Whether the market that is nearest to the speaker is open.
-    pub is_market_open: bool,
+    /// If the market that is nearest to the speaker is open, the queues on the way there, as if they were one relay's.
+    pub to_market: Option<Load>,
     /// One for each of the relays nearest to the speaker, in an order that all work out from the charter.
     pub loads: Vec<Option<Load>>,
     pub advertisements: Vec<Advertisement>,
@@ -122,7 +134,8 @@ impl Report {
     pub(super) fn emit(&self, to: &mut Writer, atlas: &Atlas) {
         to.fixed(self.date.time_s.into(), 32);
         to.flag(self.date.is_known);
-        to.flag(self.is_market_open);
+        to.flag(self.to_market.is_some());
+        self.to_market.inspect(|load| load.emit(to));
         self.loads.iter().for_each(|load| load.unwrap_or(Load::UNKNOWN).emit(to));
         to.index(self.advertisements.len(), Self::ADVERTISEMENTS_MAX + 1);
         self.advertisements.iter().for_each(|advertisement| advertisement.emit(to, atlas));
@@ -130,12 +143,12 @@ impl Report {
 
     pub(super) fn parse(from: &mut Reader, speaker: SiteId, atlas: &Atlas) -> Result<Self, Malformed> {
         let date = Date { time_s: from.fixed(32)? as u32, is_known: from.flag()? };
-        let is_market_open = from.flag()?;
+        let to_market = from.flag()?.then(|| Load::parse(from)).transpose()?;
         let load = |_| Ok(Some(Load::parse(from)?).filter(|&load| load != Load::UNKNOWN));
         let loads = atlas.reported_by(speaker).iter().map(load).collect::<Result<_, _>>()?;
         let count = from.index(Self::ADVERTISEMENTS_MAX + 1)?;
         let advertisements =
             (0..count).map(|_| Advertisement::parse(from, atlas)).collect::<Result<_, _>>()?;
-        Ok(Self { date, is_market_open, loads, advertisements })
+        Ok(Self { date, to_market, loads, advertisements })
     }
 }

@@ -45,7 +45,7 @@ fn tell_time(valley: &mut Valley, node: usize, relay: usize, ahead_s: i64) {
     let date = Date { time_s: (valley.now.as_secs() as i64 + ahead_s) as u32, is_known: true };
     let report = Some(Report {
         date,
-        is_market_open: false,
+        to_market: None,
         loads: vec![None; RELAYS - 1],
         advertisements: Vec::new(),
     });

@@ -90,7 +90,7 @@ prop_compose! {
         loads in vec(option::of(load()), RELAYS - 1),
         advertisements in vec(advertisement(), 0..=Report::ADVERTISEMENTS_MAX),
     ) -> Report {
-        Report { date: harrow_network::wire::Date { time_s, is_known }, is_market_open: time_s % 2 == 1, loads, advertisements }
+        Report { date: harrow_network::wire::Date { time_s, is_known }, to_market: (time_s % 2 == 1).then(|| Load::new(time_s as u8 % 15, 0.0)), loads, advertisements }
     }
 }
 
