@@ -150,7 +150,7 @@ impl Turn<'_> {
                     Address::Ward(ward) => congestion.max(self.congestion_in(ward)),
                     _ => congestion,
                 };
-                ANSWER_TIME.mul_f32(harrow_base::knob(5, 1.0))
+                ANSWER_TIME.mul_f32(if self.carrier.is_at_market() { harrow_base::knob(5, 3.0) } else { 1.0 })
                     + delay.mul_f32(ROUND_TRIP_MARGIN)
                     + DRY_WAIT.mul_f32(libm::powf(congestion.share(), 8.0))
             }
