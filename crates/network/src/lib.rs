@@ -131,8 +131,6 @@ pub struct Network {
 
     queue: Queue,
     spares: Spares,
-    /// Packets to offer to travellers. They join the queue once the frame that is being drafted has left.
-    offers: Vec<Packet>,
     seen: Seen,
     /// The contents of this node's latest packets, each with the serial that it last had.
     serials: VecDeque<(u64, u8)>,
@@ -183,7 +181,6 @@ impl Network {
             standing_by: Vec::new(),
             queue: Queue::default(),
             spares: Spares::default(),
-            offers: Vec::new(),
             seen: Seen::default(),
             serials: VecDeque::new(),
             arriving: Reassembly::default(),

@@ -60,10 +60,7 @@ impl Network {
             (self.location.market_open_at, self.location.to_market) = (Some(now), load);
         } else if frame.site == market {
             (self.location.market_open_at, self.location.to_market) = (Some(now), Load::default());
-        } else {
-            return;
         }
-        self.airtime.rush_expected_until = now + MARKET_OPEN_MEMORY;
     }
 
     /// The queueing on a route to this goal. Load reports reach only so far, so for a market it is passed on outwards.

@@ -10,10 +10,9 @@ use rand::Rng;
 use crate::link::channels;
 use crate::params::{
     ADMISSION_BYTES, ADMISSION_WAIT_MAX, BACKPRESSURE_WAIT, BULK_LEVEL_MAX, CANDIDATE_SLOT, HOP_LEVEL_MAX,
-    PAYMENTS_QUEUEING_ACCEPTED_S, QUEUEING_ACCEPTED_S, QUICK_TRIES,
+    QUEUEING_ACCEPTED_S, QUICK_TRIES,
 };
 use crate::queue::{Held, Way};
-use crate::receive::CROWD_HEADROOM_MIN;
 use crate::route::paths::{Request, Route};
 use crate::wire::Entry;
 use crate::{Network, Port};
@@ -39,11 +38,6 @@ impl Network {
             self.queue.0[index].redirect(now, spot);
         }
         let held = &self.queue.0[index];
-        if held.is_spare && self.airtime.headroom(now) < CROWD_HEADROOM_MIN {
-            self.queue.0[index].ready = now + BACKPRESSURE_WAIT;
-            self.radio.wake_by(now + BACKPRESSURE_WAIT);
-            return None;
-        }
         let repeaters = held
             .copy_to
             .filter(|_| held.tries < 2)
@@ -58,12 +52,11 @@ impl Network {
         let Some(mut route) = self.route(now, held) else {
             let rest = match held.packet.class {
                 Class::Expedited => CANDIDATE_SLOT * 4,
-                _ if self.is_relay() || held.packet.port != Port::Texts => BACKPRESSURE_WAIT,
+                _ if self.is_relay() => BACKPRESSURE_WAIT,
                 _ => (now.since(held.since) / 2).clamp(BACKPRESSURE_WAIT, ADMISSION_WAIT_MAX),
             };
             self.queue.0[index].ready = now + rest.mul_f32(self.dice.random_range(0.5..1.5));
             self.radio.wake_by(self.queue.0[index].ready);
-            self.offer_to_travellers(now, index);
             return None;
         };
         let first = route.candidates[0];
@@ -129,6 +122,9 @@ impl Network {
         if goals.contains(&self.site) {
             return (!self.is_relay()).then_some(within_crowd);
         }
+        if held.is_spare {
+            return None;
+        }
         let (plane, came_from) = (held.id >> 8, held.came_from.map(|(site, _)| site));
         // It may be only the ack that was lost. The same candidates know the packet again, where others would double it.
         let last = held
@@ -174,9 +170,6 @@ impl Network {
 /// Admission control. The draw makes the share that is let in fall smoothly as the queues grow, as in random early
 /// detection, and short packets on short paths are the last to be turned away.
 fn accepted_queueing_s(held: &Held) -> f32 {
-    if held.packet.port != Port::Texts {
-        return PAYMENTS_QUEUEING_ACCEPTED_S;
-    }
     let draw = ((held.id ^ held.ready.as_micros()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as f32 / 256.0;
     let bytes = held.packet.payload.len().min(2 * ADMISSION_BYTES) + crate::draft::PACKET_HEADER_BYTES;
     let (least, most) = QUEUEING_ACCEPTED_S;

@@ -95,11 +95,9 @@ pub const BACKLOG_UNIT_S: f32 = 60.0;
 /// A packet is not sent to a relay at this load level, nor a bulk one from its source through a relay at the next.
 pub const HOP_LEVEL_MAX: u8 = 14;
 pub const BULK_LEVEL_MAX: u8 = 8;
-/// Each time that a text is considered at its source, it draws how much queueing it will accept, evenly on a
+/// Each time that a standard packet is considered at its source, it draws how much queueing it will accept, evenly on a
 /// logarithmic scale between these. They are for a packet of `ADMISSION_BYTES`, and a shorter one accepts more.
 pub const QUEUEING_ACCEPTED_S: (f32, f32) = (40.0, 320.0);
-/// Payments' own standard packets accept this much, so texts are turned away well before they are.
-pub const PAYMENTS_QUEUEING_ACCEPTED_S: f32 = 1000.0;
 pub const ADMISSION_BYTES: usize = 30;
 /// One that is turned away waits for half its age, from `BACKPRESSURE_WAIT` up to this.
 pub const ADMISSION_WAIT_MAX: Duration = minutes(20);

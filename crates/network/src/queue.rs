@@ -42,10 +42,8 @@ pub struct Held {
     pub last_route: Option<Route>,
     /// Its destination is only its sender's first guess.
     pub is_guess: bool,
-    /// A copy for travellers, or from one. Another node has custody, and it goes after all else.
+    /// A copy that is only for paging its recipient here. Another node has custody.
     pub is_spare: bool,
-    /// When it may next be offered to travellers.
-    pub offer_from: Time,
     /// It sets out for its destination from this node, so this is where it waits while the way is busy.
     pub is_at_source: bool,
 }
@@ -79,7 +77,6 @@ impl Held {
             last_route: None,
             is_guess: false,
             is_spare: false,
-            offer_from: now,
             is_at_source: true,
         }
     }
@@ -95,16 +92,16 @@ impl Held {
         Portion { purpose: self.purpose, bytes, is_repeat: self.tries > 0, packet: Some(name) }
     }
 
-    /// Word of a move goes before the packets that it may turn round, payments before texts, and a short parcel
-    /// before a long one.
-    fn rank(&self) -> (bool, Class, bool, bool, bool) {
-        let Packet { class, port, fragment, .. } = self.packet;
-        (self.is_spare, class, port != Port::Location, port == Port::Texts, fragment.is_some())
+    /// Word of a move goes before the packets that it may turn round, and a short parcel before a long one.
+    fn rank(&self) -> (Class, bool, bool) {
+        (self.packet.class, self.packet.port != Port::Location, self.packet.fragment.is_some())
     }
 
     /// Starts it towards another spot.
     pub fn redirect(&mut self, now: Time, spot: SiteId) {
-        if let End::Handset(_, to) = &mut self.packet.destination {
+        if self.is_spare {
+            self.expires = now;
+        } else if let End::Handset(_, to) = &mut self.packet.destination {
             *to = spot;
             self.packet.detours = (self.packet.detours + 1).min(Packet::DETOURS_MAX);
             (self.tries, self.flight, self.ready, self.is_guess) = (0, None, now, false);

@@ -25,7 +25,7 @@ const HANDSET_TOLERANCE: f32 = 0.1;
 /// With less airtime than this a node leaves a packet to other candidates.
 const HEADROOM_MIN: Duration = Duration::from_millis(800);
 const ACK_HEADROOM: Duration = Duration::from_millis(90);
-pub const CROWD_HEADROOM_MIN: Duration = Duration::from_secs(5);
+const CROWD_HEADROOM_MIN: Duration = Duration::from_secs(5);
 /// A handset has been looking for a recipient for some minutes when their packet shows so many detours.
 const SEARCH_DETOURS: u8 = 2;
 /// An ack that has not left after this long is dropped.
@@ -185,8 +185,8 @@ impl Network {
         let mut is_stirred = self.learn_place(now, from.site, packet);
         let is_recipient = self.is_recipient(packet, candidates);
         let is_paging = *candidates == [from.site] && packet.destination.spot() == Some(from.site);
-        if (is_paging || candidates.is_empty()) && !is_recipient {
-            self.keep_spare(now, id, packet, is_paging);
+        if is_paging && !is_recipient {
+            self.keep_spare(now, id, packet);
         }
         let rank = candidates.iter().position(|&site| site == self.site);
         let is_seeking = self.knows_better(now, from.site, packet, candidates);
@@ -205,7 +205,8 @@ impl Network {
             let id = arrival.ack_id().for_repeater();
             is_stirred |= self.contend(now, id, CrowdDuty::RepeatPacket(arrival.packet.clone(), place));
         }
-        if !candidates.is_empty() {
+        // One who pages may have only a spare copy.
+        if !candidates.is_empty() && (!is_paging || packet.class == Class::Expedited) {
             is_stirred |= self.hear_forwarding(now, &arrival);
         }
         if is_recipient {
@@ -239,10 +240,7 @@ impl Network {
             (End::Anyone, _) => true,
             (End::Seats(ward, 0), Role::Relay(id)) => self.atlas.charter().ward(ward).seats.contains(&id),
             (End::Seats(..), _) => false,
-            (destination, _) => {
-                (!candidates.is_empty() || packet.port == Port::Texts)
-                    && destination.name() == self.own_end().name()
-            }
+            (destination, _) => !candidates.is_empty() && destination.name() == self.own_end().name(),
         }
     }
 

@@ -6,6 +6,7 @@ use harrow_charter::SiteId;
 use harrow_charter::parcel::Class;
 use rand::Rng;
 
+use crate::carry::SPARE_TRIES;
 use crate::location::ROUNDS_AWAY;
 use crate::params::{
     CANDIDATE_SLOT, ELECTION_SLOTS, EXPEDITED_REST, EXPEDITED_TRIES_MAX, QUICK_TRIES, REST_GROWTH, REST_MAX,
@@ -64,6 +65,10 @@ impl Network {
         for index in 0..self.queue.0.len() {
             let held = &mut self.queue.0[index];
             let Some(route) = (held.ready <= now).then(|| held.flight.take()).flatten() else { continue };
+            if held.is_spare {
+                held.expires = if held.tries < SPARE_TRIES { held.expires } else { now };
+                continue;
+            }
             let first = route.candidates[0];
             let is_last_hop = held.packet.destination.spot() == Some(first);
             if first != self.site && blamed.replace(first) != Some(first) {

@@ -90,9 +90,6 @@ impl Network {
             return None;
         }
         self.radio.wake = None;
-        for packet in core::mem::take(&mut self.offers) {
-            self.broadcast_spare(now, packet);
-        }
         if let Some(command) = self.prompt_frame(now).or_else(|| self.retune(now)) {
             return Some(command);
         }

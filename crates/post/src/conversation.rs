@@ -173,7 +173,7 @@ impl Conversation {
             };
             let parcel = self.envelope.parcel(&message, &compress(text.body), Class::Standard, purpose);
             text.parcel.clone_from(&parcel.bytes);
-            effects.parcels.push(Parcel { key: Some(self.pair.text_key(text.at.position)), ..parcel });
+            effects.parcels.push(parcel);
         }
         if let Some((probe, class)) = self.outgoing.poll_probe(now) {
             let parcel = self.envelope.parcel(&probe, &[], class, Purpose::Retries);

@@ -119,7 +119,6 @@ impl Outgoing {
         let newly = &self.outbox[self.acked as usize..position as usize];
         effects.notices.extend(newly.iter().map(|written| Notice::Acked(written.request)));
         self.flights.drain(..newly.len().min(self.flights.len()));
-        effects.cancelled.extend((self.acked..position).map(|it| self.pair.text_key(it)));
         self.acked = position;
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);

@@ -19,14 +19,10 @@ pub struct Pair {
     pub peer: MemberId,
 }
 
-/// A conversation has one lone ack, one probe and one copy of each text in its handset's queue at most.
+/// A conversation has one lone ack and one probe in its handset's queue at most.
 impl Pair {
     pub fn ack_key(self) -> Key {
         Key::of(&("text ack", self))
-    }
-
-    pub fn text_key(self, position: u64) -> Key {
-        Key::of(&("text", self, position))
     }
 
     pub fn probe_key(self) -> Key {

@@ -21,14 +21,12 @@ pub struct Airtime {
     pace: f32,
     expedited_pace: f32,
     reckoned_at: Time,
-    /// The whole reserve is kept until then, however little has been expedited so far.
-    pub rush_expected_until: Time,
 }
 
 impl Airtime {
     pub fn new(band: &Band, is_relay: bool, start: Start, now: Time) -> Self {
         let duty = Duty::new(band, start, now);
-        Self { duty, has_reserve: is_relay, pace: 0.0, expedited_pace: 0.0, reckoned_at: now, rush_expected_until: now }
+        Self { duty, has_reserve: is_relay, pace: 0.0, expedited_pace: 0.0, reckoned_at: now }
     }
 
     pub fn spend(&mut self, now: Time, airtime: Duration, expedited_share: f32) {
@@ -56,8 +54,8 @@ impl Airtime {
             return ACK_RESERVE;
         }
         let share = (self.expedited_pace * self.kept(now) / RESERVE_FULL_PACE).min(1.0);
-        let share = if now < self.rush_expected_until { 1.0 } else { share };
-        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.95))
+        #[rustfmt::skip] let share = (self.expedited_pace * self.kept(now) / harrow_base::knob(67, RESERVE_FULL_PACE)).min(1.0) * (harrow_base::knob(66, 8.0) - 2.0) / 6.0 + 0.0 * share; // PROBE
+        (RESERVE_MIN + (RESERVE_MAX - RESERVE_MIN).mul_f32(share)).min(self.duty.burst().mul_f32(0.9))
     }
 
     /// How long it takes, at the least, to earn this much more.
@@ -86,10 +84,8 @@ impl Airtime {
     pub fn load(&self, now: Time, backlog: Duration) -> Load {
         let kept = self.kept(now);
         let drain = (1.0 - self.expedited_pace * kept).max(DRAIN_SHARE_MIN) * self.duty.even_share();
-        let (headroom, reserve) = (self.headroom(now), self.reserve(now, Class::Standard));
-        // What expedited packets have taken from the reserve has to be earned back before any other can leave.
-        let wait_s = (backlog + reserve.saturating_sub(headroom)).as_secs_f32() / drain;
-        let is_spent = headroom < reserve + Duration::from_millis(400);
+        let wait_s = backlog.as_secs_f32() / drain;
+        let is_spent = self.headroom(now) < self.reserve(now, Class::Standard) + Duration::from_millis(400);
         let level = if is_spent {
             f32::from(Load::FULL) + libm::log2f(wait_s / BACKLOG_UNIT_S).max(0.0)
         } else {
