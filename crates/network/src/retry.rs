@@ -128,9 +128,15 @@ impl Network {
     }
 
     /// When a spot has not answered this relay, the next try goes by its home relay. Packets and word of their
-    /// recipient's move then meet, from whichever side they came.
+    /// recipient's move then meet, from whichever side they came. So does a handset's own packet for a neighbour who does not
+    /// answer, since one of the two may be wrong about its spot.
     pub(crate) fn home_relay_for(&self, held: &Held) -> Option<SiteId> {
-        let spot = held.packet.destination.spot().filter(|_| self.is_relay() && held.tries >= QUICK_TRIES)?;
+        let is_for_neighbour = |spot| spot == self.site && held.came_from.is_none() && !held.is_guess;
+        let is_time = |&spot: &SiteId| match self.is_relay() {
+            true => held.tries >= QUICK_TRIES,
+            false => held.tries > QUICK_TRIES + ROUNDS_AWAY && is_for_neighbour(spot),
+        };
+        let spot = held.packet.destination.spot().filter(is_time)?;
         let was_last_hop = held.last_route.as_ref()?.candidates[0] == spot;
         self.atlas.home_relay(spot).filter(|&relay| was_last_hop && relay != self.site)
     }
@@ -156,6 +162,8 @@ impl Network {
             .max(held.packet.detours);
         if is_last_hop && held.packet.port != Port::Location {
             let is_last_chance = held.tries + 2 >= tries_max;
+            // It may be only this relay that the recipient cannot hear, so the search does not end with it.
+            let rounds = if has_other_way && held.packet.class != Class::Expedited { 0 } else { rounds };
             self.search_on(now, index, rounds, is_last_chance);
         } else if is_last_hop && rounds > if has_other_way { ROUNDS_AWAY } else { 0 } {
             // Word of a move is for those who are there.
