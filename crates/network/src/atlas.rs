@@ -254,7 +254,7 @@ impl Atlas {
 
     /// The relay that hears a spot best. It is the home agent while nobody is at home there.
     pub(crate) fn home_relay(&self, spot: SiteId) -> Option<SiteId> {
-        let relays = self.charter.relays_in_service().map(SiteId::from).filter(|_| !self.is_market(spot));
+        let relays = self.charter.relays_in_service().map(SiteId::from);
         relays.max_by(|&one, &other| self.snr_db(spot, one).total_cmp(&self.snr_db(spot, other)))
     }
 

@@ -208,7 +208,10 @@ impl Network {
             return None;
         }
         let is_followed = |&known: &SiteId| packet.class != Class::Bulk || self.is_worth_following(known);
-        self.directory.find(now, handset).filter(|&it| !self.atlas.is_in_earshot(it, spot)).filter(is_followed)
+        self.directory
+            .find(now, handset)
+            .filter(|&it| !self.atlas.is_in_earshot(it, spot))
+            .filter(is_followed)
     }
 
     /// A bulk packet would rather wait at home for one who is at a market than cross the busiest relays.

@@ -108,7 +108,8 @@ impl Network {
     /// `None` if there is none, or if backpressure keeps the packet here for now.
     fn route(&self, now: Time, held: &Held) -> Option<Route> {
         let (packet, is_own) = (&held.packet, held.came_from.is_none());
-        let goals = self.home_relay_for(held).map_or_else(|| self.goals_of(packet), |relay| [relay].into());
+        let goals =
+            self.home_relay_for(now, held).map_or_else(|| self.goals_of(packet), |relay| [relay].into());
         let within_crowd = Route {
             candidates: [self.site].into(),
             sf: self.listens,

@@ -130,7 +130,7 @@ impl Network {
     /// When a spot has not answered this relay, the next try goes by its home relay. Packets and word of their
     /// recipient's move then meet, from whichever side they came. So does a handset's own packet for a neighbour who does not
     /// answer, since one of the two may be wrong about its spot.
-    pub(crate) fn home_relay_for(&self, held: &Held) -> Option<SiteId> {
+    pub(crate) fn home_relay_for(&self, now: Time, held: &Held) -> Option<SiteId> {
         let is_for_neighbour = |spot| spot == self.site && held.came_from.is_none() && !held.is_guess;
         let is_time = |&spot: &SiteId| match self.is_relay() {
             true => held.tries >= QUICK_TRIES,
@@ -138,14 +138,17 @@ impl Network {
         };
         let spot = held.packet.destination.spot().filter(is_time)?;
         let was_last_hop = held.last_route.as_ref()?.candidates[0] == spot;
-        self.atlas.home_relay(spot).filter(|&relay| was_last_hop && relay != self.site)
+        // A market's best relay is its busiest, and is troubled only when there seems to be no crowd to take packets.
+        let is_needed =
+            was_last_hop && (!self.atlas.is_market(spot) || self.links.has_stopped_answering(now, spot));
+        is_needed.then(|| self.atlas.home_relay(spot))?.filter(|&relay| relay != self.site)
     }
 
     fn end_round(&mut self, now: Time, index: usize, is_last_hop: bool) {
         if !is_last_hop {
             self.upkeep.note_failure(now);
         }
-        let has_other_way = self.home_relay_for(&self.queue.0[index]).is_some();
+        let has_other_way = self.home_relay_for(now, &self.queue.0[index]).is_some();
         let tries_max = if self.is_relay() { EXPEDITED_TRIES_MAX } else { 2 * EXPEDITED_TRIES_MAX };
         let held = &mut self.queue.0[index];
         let rounds = held.tries - QUICK_TRIES;

@@ -21,12 +21,20 @@ pub struct Airtime {
     pace: f32,
     expedited_pace: f32,
     reckoned_at: Time,
+    started_at: Time,
 }
 
 impl Airtime {
     pub fn new(band: &Band, is_relay: bool, start: Start, now: Time) -> Self {
         let duty = Duty::new(band, start, now);
-        Self { duty, has_reserve: is_relay, pace: 0.0, expedited_pace: 0.0, reckoned_at: now }
+        Self {
+            duty,
+            has_reserve: is_relay,
+            pace: 0.0,
+            expedited_pace: 0.0,
+            reckoned_at: now,
+            started_at: now,
+        }
     }
 
     pub fn spend(&mut self, now: Time, airtime: Duration, expedited_share: f32) {
@@ -51,7 +59,9 @@ impl Airtime {
         if !self.has_reserve {
             return Duration::ZERO;
         } else if class == Class::Expedited {
-            return ACK_RESERVE;
+            // A relay that has just started has nothing, and must be heard before anyone will send to it.
+            let earned = now.since(self.started_at).mul_f32(self.duty.even_share());
+            return ACK_RESERVE.min(earned / 8);
         }
         let share = (self.expedited_pace * self.kept(now) / RESERVE_FULL_PACE).min(1.0);
         #[rustfmt::skip] let share = (self.expedited_pace * self.kept(now) / harrow_base::knob(67, RESERVE_FULL_PACE)).min(1.0) * (harrow_base::knob(66, 8.0) - 2.0) / 6.0 + 0.0 * share; // PROBE

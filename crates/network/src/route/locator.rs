@@ -29,6 +29,8 @@ const HANDSET_WEIGHT: f32 = 0.6;
 const PRIORS: (f32, f32, f32) = (1.0, 4.5, 4.0);
 /// A market sends many frames a second, and one sample in this long is enough.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
+/// Four beacons.
+const HOME_SILENCE: Duration = Duration::from_secs(1200);
 
 struct Sample {
     at: Time,
@@ -46,6 +48,10 @@ pub struct Locator {
     samples: VecDeque<Sample>,
     /// For how many more samples to search.
     doubt: usize,
+    /// The relay that is loudest at home, and when it was last heard or the handset last came to think itself there.
+    home_relay: Option<(SiteId, Time)>,
+    /// Other relays have been heard for a long while without that one, so what sounds like home may be somewhere else.
+    is_home_silent: bool,
 }
 
 impl Locator {
@@ -59,11 +65,15 @@ impl Locator {
         heard: &Heard,
         measured_db: impl FnOnce() -> f32,
     ) -> SiteId {
+        if atlas.is_relay(from) {
+            self.note_relay(atlas, now, (site, home), from);
+        }
         if self.samples.front().is_some_and(|last| now.since(last.at) < SAMPLE_GAP) {
             return site;
         }
         let is_faint = heard.snr_db < heard.tuning.sf.snr_floor_db() + atlas.band().fading_db;
-        let here_db = if site == home { measured_db() } else { atlas.snr_db(from, site) };
+        let here_db =
+            if site == home && !self.is_home_silent { measured_db() } else { atlas.snr_db(from, site) };
         let at_home_db = if site == home { here_db } else { atlas.snr_db(from, home) };
         let is_from_relay = atlas.is_relay(from);
         let sample = Sample { at: now, from, snr_db: heard.snr_db, is_faint, is_from_relay, at_home_db };
@@ -86,8 +96,11 @@ impl Locator {
             }
         }
         let misfit = |spot: SiteId| {
-            let priors =
-                [(spot == site, PRIORS.0), (spot == home, PRIORS.1), (atlas.is_market(spot), PRIORS.2)];
+            let priors = [
+                (spot == site, PRIORS.0),
+                (spot == home && !self.is_home_silent, PRIORS.1),
+                (atlas.is_market(spot), PRIORS.2),
+            ];
             let penalty =
                 if spot == home { at_home } else { penalties[spot.index() - atlas.charter().relays.len()] };
             (penalty - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(), spot)
@@ -97,6 +110,16 @@ impl Locator {
             .map(misfit)
             .min_by(|one, other| one.0.total_cmp(&other.0))
             .map_or(site, |(_, spot)| spot)
+    }
+
+    fn note_relay(&mut self, atlas: &Atlas, now: Time, (site, home): (SiteId, SiteId), from: SiteId) {
+        let (relay, heard_at) =
+            self.home_relay.get_or_insert_with(|| (atlas.home_relay(home).unwrap_or(from), now));
+        if from == *relay || site != home {
+            (*heard_at, self.is_home_silent) = (now, self.is_home_silent && from != *relay);
+        } else if now.since(*heard_at) > HOME_SILENCE {
+            (self.is_home_silent, self.doubt) = (true, SAMPLES_MAX);
+        }
     }
 }
 

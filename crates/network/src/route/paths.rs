@@ -182,7 +182,8 @@ impl Router<'_> {
                 // Where nobody answers at the last hop, it is far likelier that nobody is there than that the link is bad.
                 // But a handset that cannot reach a neighbouring crowd has no better course than to leave that to a relay.
                 // And a packet that can wait need not take silence for absence when the crowd has just been heard.
-                let is_heard = self.links.heard_at(site).is_some_and(|at| self.now.since(at) < MARKET_SILENCE);
+                let is_heard =
+                    self.links.heard_at(site).is_some_and(|at| self.now.since(at) < MARKET_SILENCE);
                 let is_last_hop = !atlas.is_relay(site)
                     && (request.class == Class::Expedited || !is_heard)
                     && request.goals.contains(&site)

@@ -43,12 +43,8 @@ fn a_relay_with_a_wrong_clock_is_put_right_and_misleads_nobody_for_long() {
 /// Has a node hear a report in a relay's name, with the time so far ahead.
 fn tell_time(valley: &mut Valley, node: usize, relay: usize, ahead_s: i64) {
     let date = Date { time_s: (valley.now.as_secs() as i64 + ahead_s) as u32, is_known: true };
-    let report = Some(Report {
-        date,
-        to_market: None,
-        loads: vec![None; RELAYS - 1],
-        advertisements: Vec::new(),
-    });
+    let report =
+        Some(Report { date, to_market: None, loads: vec![None; RELAYS - 1], advertisements: Vec::new() });
     let (site, speaker) = (SiteId::at(relay), Speaker::Relay(Load::default()));
     valley.inject_frame(node, &Frame { site, speaker, report, acks: Vec::new(), entries: Vec::new() });
 }
