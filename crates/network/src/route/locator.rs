@@ -29,6 +29,8 @@ const HANDSET_WEIGHT: f32 = 0.6;
 const PRIORS: (f32, f32, f32) = (1.0, 4.5, 4.0);
 /// A market sends many frames a second, and one sample in this long is enough.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
+/// A spot out of earshot must fit the samples this much better than the present one.
+const MOVE_EVIDENCE: f32 = 1.0;
 /// Four beacons.
 const HOME_SILENCE: Duration = Duration::from_secs(1200);
 
@@ -95,18 +97,27 @@ impl Locator {
                 *penalty += weight * it.penalty(surveyed_db);
             }
         }
+        let penalty = |spot: SiteId| {
+            if spot == home { at_home } else { penalties[spot.index() - atlas.charter().relays.len()] }
+        };
+        // Evidence fades, and without this the priors alone would draw a handset home from wherever it is.
+        let is_borne_out =
+            |&spot: &SiteId| penalty(spot) + MOVE_EVIDENCE < penalty(site) || atlas.is_in_earshot(site, spot);
         let misfit = |spot: SiteId| {
             let priors = [
                 (spot == site, PRIORS.0),
                 (spot == home && !self.is_home_silent, PRIORS.1),
                 (atlas.is_market(spot), PRIORS.2),
             ];
-            let penalty =
-                if spot == home { at_home } else { penalties[spot.index() - atlas.charter().relays.len()] };
-            (penalty - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(), spot)
+            (
+                penalty(spot)
+                    - priors.iter().filter(|(holds, _)| *holds).map(|(_, prior)| prior).sum::<f32>(),
+                spot,
+            )
         };
         atlas
             .spots()
+            .filter(is_borne_out)
             .map(misfit)
             .min_by(|one, other| one.0.total_cmp(&other.0))
             .map_or(site, |(_, spot)| spot)
