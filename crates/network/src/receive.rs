@@ -112,10 +112,10 @@ impl Network {
         let is_speaker = |&site: &SiteId| site == speaker || site.min(speaker).index() >= relays;
         let is_released = self.release(now, speaker, |held, is_goal| {
             let is_candidate =
-                held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
-            let was_asked = is_goal || is_candidate || is_speaker(&own);
-            let is_for_this_hop =
-                was_asked && now.since(held.sent_at) < ACK_LIFETIME && held.sent.contains(&ack.id);
+                || held.last_route.as_ref().is_some_and(|it| it.candidates.iter().any(is_speaker));
+            let is_for_this_hop = now.since(held.sent_at) < ACK_LIFETIME
+                && held.sent.contains(&ack.id)
+                && (is_goal || is_speaker(&own) || is_candidate());
             // A recipient that overheard the hop before has acked that one.
             let is_for_hop_before = held.came_from.is_some_and(|it| it.1 == ack.id && it.0 != speaker);
             is_for_this_hop || is_goal && is_for_hop_before && now.since(held.since) < HOLD_MAX

@@ -108,17 +108,14 @@ impl LinkState {
         corrections.binary_search_by_key(&from, |it| it.from).map_or(0.0, |it| corrections[it].offset_db)
     }
 
-    /// The hops that end at a site, each with the site that it starts from.
-    pub fn hops_into<'a>(
-        &'a self,
-        atlas: &'a Atlas,
-        site: SiteId,
-    ) -> impl Iterator<Item = (SiteId, &'a Hop)> {
-        let corrections = self.corrections_into(site);
-        let is_corrected = |from| corrections.binary_search_by_key(&from, |it| it.from).is_ok();
-        let surveyed = atlas.hops_into(site).iter().filter(move |(from, _)| !is_corrected(*from));
-        let measured = corrections.iter().filter_map(|it| Some((it.from, it.hop.as_ref()?)));
-        surveyed.map(|(from, hop)| (*from, hop)).chain(measured)
+    /// Whether the survey's hop has been replaced by a measured one, or by none.
+    pub fn is_corrected(&self, from: SiteId, to: SiteId) -> bool {
+        self.corrections_into(to).iter().any(|it| it.from == from)
+    }
+
+    /// The measured hops that end at a site, each with the site that it starts from.
+    pub fn hops_into(&self, site: SiteId) -> impl Iterator<Item = (SiteId, &Hop)> {
+        self.corrections_into(site).iter().filter_map(|it| Some((it.from, it.hop.as_ref()?)))
     }
 
     /// When a relay was last known to be up, though this node may not hear it.

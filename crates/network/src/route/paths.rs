@@ -198,15 +198,21 @@ impl Router<'_> {
                 least = least.min(cost);
                 neighbours.push(Neighbour { site, hop, price: price(site), onward, cost });
             }
-            let hops = self.link_state.hops_into(atlas, site);
-            hops.filter(|&(from, _)| follows_crowd || atlas.is_relay(from)).for_each(|(from, hop)| {
+            let surveyed = atlas.hops_into(site).iter().map(|(from, hop)| (*from, hop, true));
+            let measured = self.link_state.hops_into(site).map(|(from, hop)| (from, hop, false));
+            for (from, hop, is_surveyed) in surveyed.chain(measured) {
                 let cost = here.cost + uphill(from, site) + hop.cost(price(from), price(site), delay_price);
-                if cost < bounds[from.index()] && cost < least {
+                // Few hops pass the first test, so the dearer ones come after it.
+                if cost < bounds[from.index()]
+                    && cost < least
+                    && (follows_crowd || atlas.is_relay(from))
+                    && !(is_surveyed && self.link_state.is_corrected(from, site))
+                {
                     bounds[from.index()] = cost;
                     onward[from.index()] = Some(Onward { cost, delay_s: here.delay_s + hop.delay_s, ..here });
                     frontier.push(Turn::new(cost, from));
                 }
-            });
+            }
         }
         neighbours
     }
