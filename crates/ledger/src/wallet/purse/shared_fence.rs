@@ -36,25 +36,34 @@ impl Appointment {
         is_worth_it.then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
 
-    /// Everyone who lives at one spot works out the same.
     fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
-        let home = turn.charter.handset(turn.charter.member(member).handset).home;
-        // Multiples of the golden ratio put spots that are next to each other in the list far apart in time.
-        let phase = PERIOD.mul_f32(f32::from(home.0.wrapping_mul(40_503)) / 65_536.0);
-        let at =
-            Time::from_secs(((earliest - phase).as_secs() + 1).next_multiple_of(PERIOD.as_secs())) + phase;
-        Self { offer_at: at + OFFERING.mul_f32(turn.dice.random()), leaves_at: at + GATHERING }
+        let begins = beginning_after(turn, member, earliest);
+        Self { offer_at: begins + OFFERING.mul_f32(turn.dice.random()), leaves_at: begins + GATHERING }
     }
+}
+
+/// By this handset's own clock. It is worked out from the relays' time, so everyone who lives at one spot agrees on it.
+fn beginning_after(turn: &Turn, member: MemberId, earliest: Time) -> Time {
+    let home = turn.charter.handset(turn.charter.member(member).handset).home;
+    // Multiples of the golden ratio put spots that are next to each other in the list far apart in time.
+    let phase = PERIOD.mul_f32(f32::from(home.0.wrapping_mul(40_503)) / 65_536.0);
+    let date = turn.carrier.date(earliest) + phase;
+    earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(PERIOD.as_secs())).since(date)
 }
 
 impl Purse {
     /// Says whether to sign a fence now. It is asked only when there is nothing else to sign.
     pub(super) fn keeps_appointment(&mut self, turn: &mut Turn) -> bool {
-        let Some(appointment) = self.appointment.filter(|it| it.offer_at <= turn.now) else { return false };
-        let is_kept = turn.now < appointment.leaves_at && is_idle(turn);
-        if !is_kept {
-            self.appointment = Some(Appointment::after(turn, self.member, turn.now));
+        if self.appointment.is_none_or(|it| it.offer_at > turn.now) {
+            return false;
         }
+        // The handset may have learnt the time since it made the appointment.
+        let begins = beginning_after(turn, self.member, turn.now - GATHERING);
+        let is_kept = begins <= turn.now && is_idle(turn);
+        self.appointment = Some(match is_kept {
+            true => Appointment { offer_at: turn.now, leaves_at: begins + GATHERING },
+            false => Appointment::after(turn, self.member, turn.now),
+        });
         is_kept
     }
 }
