@@ -1,6 +1,6 @@
 //! A handset works out where it is by holding what it hears against the survey.
 
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
@@ -28,6 +28,8 @@ const CLUE_LIFE: Duration = Duration::from_secs(300);
 const HAUNT_ODDS: f32 = 4.0;
 /// And staying where it is.
 const STAY_ODDS: f32 = 3.0;
+/// What counts against a spot where the handset could not be reached. It outweighs both.
+const UNREACHED_ODDS: f32 = HAUNT_ODDS + STAY_ODDS + 1.0;
 /// Three beacons have been missed.
 const SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// A keeper is out of earshot, or down, once its silence would otherwise have this chance.
@@ -64,6 +66,8 @@ pub struct Locator {
     /// Frames that do not fit `place`.
     clues: VecDeque<Clue>,
     relay_heard: Time,
+    /// When each relay was last heard.
+    relays_heard: BTreeMap<SiteId, Time>,
     /// When the keeper of `place` was last heard, or could not have been.
     keeper_heard: Time,
     /// When a hail was last answered.
@@ -83,6 +87,7 @@ impl Locator {
             home,
             clues,
             relay_heard: now,
+            relays_heard: BTreeMap::new(),
             keeper_heard: now,
             found: Time::ZERO,
             misses: 0,
@@ -139,13 +144,14 @@ impl Locator {
             self.clues.push_front(Clue { who, site, snr_db, at: now });
             self.clues.truncate(CLUES_MAX);
             if is_relay || self.clues.len() >= HANDSETS_TO_BELIEVE {
-                self.think_again(atlas, site, was_lost || is_unkept);
+                self.think_again(atlas, now, site, was_lost, is_unkept);
             }
         } else if is_relay {
             self.clues.clear();
         }
         if is_relay {
             self.relay_heard = now;
+            self.relays_heard.insert(site, now);
             self.choose_sf(atlas, site, was_lost);
         }
         if self.place != before {
@@ -179,9 +185,17 @@ impl Locator {
         }
     }
 
-    fn think_again(&mut self, atlas: &Atlas, latest: SiteId, is_last_hope: bool) {
+    fn think_again(&mut self, atlas: &Atlas, now: Time, latest: SiteId, was_lost: bool, is_unkept: bool) {
         // The relays that this handset counted on have failed it, and this one has not.
-        let kept_odds = if is_last_hope { HAUNT_ODDS + STAY_ODDS + 1.0 } else { 0.5 };
+        let kept_odds = if was_lost && !is_unkept { UNREACHED_ODDS } else { 0.5 };
+        // Pieces for a spot end at its loudest relay that is up. So each that is louder there than this one, and
+        // has long been silent, must be down, or the spot is the wrong one.
+        let is_silent = |relay| self.relays_heard.get(&relay).is_none_or(|&at| now.since(at) >= SILENCE_MAX);
+        let unheard = |spot: SiteId| {
+            let links = atlas.relay_links(spot);
+            let heard_db = links.iter().find(|it| it.to == latest).map_or(f32::MIN, |it| it.snr_db);
+            links.iter().filter(|it| is_unkept && it.snr_db > heard_db && is_silent(it.to)).count() as f32
+        };
         // The word of other handsets can only take it to one of these.
         let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
         let odds = |spot: SiteId| {
@@ -194,6 +208,7 @@ impl Locator {
             let priors =
                 [(is_haunt(spot), HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
             fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
+                - UNREACHED_ODDS * unheard(spot)
         };
         let spots = atlas.links(latest).iter().map(|link| link.to).filter(|&site| {
             if atlas.relay_at(latest).is_some() { atlas.relay_at(site).is_none() } else { is_haunt(site) }
