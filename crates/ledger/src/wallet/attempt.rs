@@ -256,7 +256,7 @@ impl Purse {
         }
         // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
         if objections.contains(&Objection::Behind) && is_repeated {
-            self.show_last(turn, Address::Ward(self.ward));
+            self.show_last(turn, Address::Ward(self.ward), Urgency::Payment);
         }
     }
 
@@ -275,7 +275,7 @@ impl Purse {
         let to = if tries % 2 == 1 { Address::Ward(self.ward) } else { Address::Relay(any_seat) };
         // Witnesses that missed the number before cannot report on this one.
         if tries % 3 == 0 {
-            self.show_last(turn, to);
+            self.show_last(turn, to, Urgency::Payment);
             self.ask_if_closed(turn);
         }
         turn.send(to, Urgency::Payment, &Message::Open { opening });

@@ -1,5 +1,5 @@
-//! The first half of an unlocking round: the key holder's opening goes round all seven seats, and each
-//! promises and reports.
+//! The first half of an unlocking round: the key holder's opening goes round the seats, and each
+//! promises and reports. It goes to all seven unless the first five have voted for nothing.
 
 use alloc::vec::Vec;
 
@@ -22,6 +22,11 @@ const SHORT_CUT_CHANCE: f64 = 0.4;
 /// A copy of an inquiry is dropped as a duplicate only within a window of this length. A device sends the very
 /// same opening until it gets enough reports, which may be when a dead relay has been replaced.
 const DUPLICATE_WINDOW: Duration = Duration::from_secs(300);
+
+/// Whether every report grants the round to this opening.
+fn is_unanimous(reports: &Reports, opening: &Opening) -> bool {
+    reports.by_seat.values().all(|it| (it.lock.promised, it.opener) == (opening.round, opening.opener))
+}
 
 impl Witness {
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
@@ -100,6 +105,13 @@ impl Witness {
         trip: Trip,
         reports: Option<Reports>,
     ) {
+        // Five reports with no vote in them leave the key holder free to sign anything.
+        let is_enough = |it: &&Reports| {
+            it.by_seat.len() >= QUORUM && it.latest_votes().is_empty() && is_unanimous(it, &opening)
+        };
+        if let Some(reports) = reports.as_ref().filter(is_enough).cloned() {
+            return turn.send(asker, Urgency::Payment, &Message::Reported { reports });
+        }
         // A dead seat swallows whatever is sent to it. So doubtful seats come last, and the asker is first sent
         // the reports of the others.
         let doubtful = self.doubtful_seats(turn);

@@ -337,17 +337,19 @@ impl Purse {
             return;
         }
         self.nudged_at = Some(turn.now);
-        if seq >= self.account.next {
+        if seq == self.account.next && self.account.signed.is_some() {
+            // This device is at work on that number already, and will hear of any rival from the ward.
+        } else if seq >= self.account.next {
             self.fence_at = Some(turn.now);
             self.account.must_read_first = true;
         } else if matches!(witness, Address::Relay(_)) {
-            self.show_last(turn, witness);
+            self.show_last(turn, witness, Urgency::Errand);
         }
     }
 
-    pub(super) fn show_last(&self, turn: &mut Turn, to: Address) {
+    pub(super) fn show_last(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
         if let Some(certificate) = self.account.last.clone() {
-            turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate) });
+            turn.send(to, urgency, &Message::Show { record: Record::Certificate(certificate) });
         }
     }
 
