@@ -128,6 +128,11 @@ impl Witness {
         self.is_awake() && self.copyist.is_none() && self.nudges.is_empty()
     }
 
+    /// Has it compare its log with a peer's soon.
+    pub fn check_log(&mut self, turn: &Turn) {
+        self.catch_up.suspect_gap(turn);
+    }
+
     pub fn ward(&self) -> WardId {
         self.ward
     }

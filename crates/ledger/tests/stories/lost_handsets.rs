@@ -120,6 +120,16 @@ fn a_new_guest_races_the_members_own_handset_and_the_money_is_spent_once() {
 }
 
 #[test]
+fn reading_a_number_that_nobody_has_voted_on_troubles_only_five_witnesses() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert_eq!(exchange.said.iter().filter(|(.., it)| matches!(it, Message::Inquiry { .. })).count(), 4);
+}
+
+#[test]
 fn witnesses_split_four_to_three_are_unlocked_and_the_money_is_spent_once() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);

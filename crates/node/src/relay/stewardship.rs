@@ -6,7 +6,7 @@ use harrow_base::Time;
 use harrow_charter::{Address, Charter};
 use harrow_mesh::{Event, Port};
 use harrow_steward::Load;
-use harrow_steward::message::Message;
+use harrow_steward::message::{Message, Question};
 
 use super::Relay;
 use crate::chassis::is_due;
@@ -34,6 +34,9 @@ impl Relay {
         if let Event::Overheard { .. } = event {
             self.chassis.with_turn(now, |turn| crier.handle_overheard(turn, *from, &message));
             return true;
+        }
+        if let Message::Question { question: Question::Books { .. }, .. } = message {
+            self.chassis.with_turn(now, |turn| self.witnesses.iter_mut().for_each(|it| it.check_log(turn)));
         }
         let (spent, queued) = self.chassis.mesh.load(now);
         let load = Load {

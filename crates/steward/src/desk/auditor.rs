@@ -36,11 +36,19 @@ const AGAIN: Backoff = Backoff::secs(150, 1800);
 const TRIES_MAX: u32 = 4;
 const TRIES_MAX_ONCE_HEARD: u32 = 12;
 
+/// A sound witness may have missed a certificate. Being asked makes it compare its log with a peer's, so one that
+/// differs is asked again, this much later and so many times.
+const RECHECK_WAIT: Duration = Duration::from_secs(600);
+const RECHECKS: u32 = 2;
+
 type Stretch = (Position, Position);
 
 /// The comparison with one seat of a ward.
 struct Visit {
     seat: Seat,
+    /// How many times the desk has been round the ward before.
+    round: u32,
+    has_answered: bool,
     /// The next is last.
     stretches: Vec<Stretch>,
     /// The serial of the first question about the next stretch, and whether it listed what the desk holds.
@@ -56,7 +64,9 @@ struct Visit {
 impl Visit {
     fn new(seat: Seat, moment: Position, due: Time) -> Self {
         let stretches = [(moment, LOG_END), (0, moment)].into();
-        Self { seat, stretches, asked: None, due, tries: 0, later_questions: 0, fruitless: 0, copying: None }
+        let (round, has_answered, tries, later_questions, fruitless) = Default::default();
+        let (asked, copying) = (None, None);
+        Self { seat, round, has_answered, stretches, asked, due, tries, later_questions, fruitless, copying }
     }
 
     fn ask(&mut self, turn: &mut Turn, asker: &mut Asker, ward: WardId, question: Question) {
@@ -122,17 +132,29 @@ impl Auditor {
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
         for (ward, mut visit) in due {
-            let has_answered = self.summaries.contains_key(&(ward, visit.seat));
-            let is_over = visit.tries >= if has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
+            let is_over = visit.tries >= if visit.has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
+                || visit.round > 0 && visit.has_answered
                 || visit.later_questions >= LATER_QUESTIONS_MAX
                 || visit.fruitless >= FRUITLESS_MAX;
             match self.next_question(ward, &visit).filter(|_| !is_over) {
                 Some(question) => visit.ask(turn, asker, ward, question),
-                None if visit.seat + 1 < SEATS => visit = Visit::new(visit.seat + 1, self.moment(), turn.now),
-                None => continue,
+                None => {
+                    let Some(next) = self.next_visit(turn.now, ward, &visit) else { continue };
+                    visit = next;
+                }
             }
             self.visits.insert(ward, visit);
         }
+    }
+
+    fn next_visit(&self, now: Time, ward: WardId, last: &Visit) -> Option<Visit> {
+        let proven = self.settled(ward, self.moment());
+        let differs = |&seat: &Seat| self.summaries.get(&(ward, seat)).is_some_and(|&said| said != proven);
+        if let Some(seat) = (last.seat + 1..SEATS).find(|seat| last.round == 0 || differs(seat)) {
+            return Some(Visit { round: last.round, ..Visit::new(seat, self.moment(), now) });
+        }
+        let seat = (0..SEATS).find(differs).filter(|_| last.round < RECHECKS)?;
+        Some(Visit { round: last.round + 1, ..Visit::new(seat, self.moment(), now + RECHECK_WAIT) })
     }
 
     fn next_question(&self, ward: WardId, visit: &Visit) -> Option<Question> {
@@ -153,7 +175,9 @@ impl Auditor {
         };
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
-        self.summaries.entry((ward, visit.seat)).or_insert(settled.unwrap_or(summary));
+        if !core::mem::replace(&mut visit.has_answered, true) {
+            self.summaries.insert((ward, visit.seat), settled.unwrap_or(summary));
+        }
         let closed_until = self.closed.get(&ward).map(|closed| closed.closing.until);
         if from == 0 && closing.as_ref().map(|closing| closing.until) != closed_until {
             // Logs that were closed on different days cannot be compared.
@@ -236,10 +260,10 @@ impl Auditor {
         let mut audit = reckon(charter, self.moment?, &self.had_left, &self.closed, self.pile.values());
         audit.is_finished = self.visits.is_empty();
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
-            let proven = self.settled(ward, self.moment());
+            let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));
             for (seat, relay) in seats.into_iter().enumerate() {
                 let verdict = match self.summaries.get(&(ward, seat)) {
-                    _ if self.visits.get(&ward).is_some_and(|visit| visit.seat <= seat) => Verdict::Waiting,
+                    _ if visit.is_some_and(|it| it.round == 0 && it.seat <= seat) => Verdict::Waiting,
                     None => Verdict::Silent,
                     Some(&said) if said == proven => Verdict::Agrees,
                     Some(said) => Verdict::Disagrees { claims: said.count, proven: proven.count },
