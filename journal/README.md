@@ -57,6 +57,8 @@ No node runs it. Its network is kept in `crates/network`, and its payments in th
 |---|---|
 | [second-payments.md](second-payments.md) | Why it collapses on market day, what was tried, and which commit to go on from |
 | [second-network.md](second-network.md) | Custody, routing by price, and crowds as routers |
+| [second-restarts.md](second-restarts.md) | What a start costs, and why witnesses cache other wards' totals |
+| [second-storms.md](second-storms.md) | Admission by airtime in hand, and handsets that could not be reached |
 
 ## Members, the steward and real machines
 

@@ -36,5 +36,5 @@ p50 and p99 went from 8 and 468 s to 7 and 22 s, in one run each.
 
 ## A restarted relay
 
-All 70 relays were awake five to eight minutes after a common start, for under 100 s of airtime between them. The time goes on earning airtime, at 6 ms
+After a common start the seats that were traced woke within eight minutes, and all 35 spent under 100 s of airtime on it. The time goes on earning airtime, at 6 ms
 a second. The reserve for acks now grows from nothing after a start (`9338419`), since a second of it took nearly three minutes to earn. That was not measured alone.
