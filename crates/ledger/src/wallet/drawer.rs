@@ -25,6 +25,9 @@ pub struct Held {
     pub certified_at: Time,
     /// It was made before the handset had started, so it may have been held once already and forgotten.
     pub is_recovered: bool,
+    /// It was made since the handset last started. Its time cannot tell, since the clock may then have been another.
+    #[serde(skip)]
+    pub is_fresh: bool,
 }
 
 /// What the till knows of one ward's payments to the member.

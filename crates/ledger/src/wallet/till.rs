@@ -96,6 +96,13 @@ impl Till {
         self.drawers.iter().find_map(|drawer| drawer.held.get(&(payer, seq)))
     }
 
+    /// A time after every taking from before the start, even if this node's own clock has gone back since.
+    pub(super) fn after_old_takings(&self, turn: &Turn) -> Time {
+        let old = self.drawers.iter().flat_map(|drawer| drawer.held.values()).filter(|held| !held.is_fresh);
+        let started_at = self.started_at.max(turn.carrier.date(self.started_at));
+        old.map(|held| held.certified_at + Duration::from_micros(1)).fold(started_at, Time::max)
+    }
+
     pub fn at_least(&self) -> i128 {
         self.drawers.iter().map(Drawer::at_least).sum()
     }
@@ -173,7 +180,8 @@ impl Till {
                 let certified_at = drawer.date(stamp, turn);
                 self.links.certify(turn.writes(), order, certified_at);
                 let is_recovered = certified_at < self.started_at;
-                self.store(turn, certificate.batch.ward, Held { taking, stamp, certified_at, is_recovered });
+                let held = Held { taking, stamp, certified_at, is_recovered, is_fresh: !is_recovered };
+                self.store(turn, certificate.batch.ward, held);
             }
             self.owe_receipt(turn, place, heard, is_new, bustle);
             is_paid = true;

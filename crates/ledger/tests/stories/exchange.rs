@@ -109,6 +109,7 @@ pub struct Paused(Address, Machine);
 struct Network {
     reserve: Duration,
     market: Option<f32>,
+    clock_lag: Duration,
 }
 
 impl Carrier for Network {
@@ -122,6 +123,10 @@ impl Carrier for Network {
 
     fn is_in_crowd(&self) -> bool {
         self.market.is_some()
+    }
+
+    fn date(&self, reading: Time) -> Time {
+        reading + self.clock_lag
     }
 
     fn reserve(&self) -> Duration {
@@ -159,6 +164,8 @@ pub struct Exchange {
     pub market: Option<f32>,
     /// But for these.
     pub at_home: Vec<Address>,
+    /// How far these nodes' own clocks are behind. The radio gives them the true date.
+    pub clock_lags: BTreeMap<Address, Duration>,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -194,6 +201,7 @@ impl Exchange {
             reserve: Duration::from_secs(10),
             market: None,
             at_home: Vec::new(),
+            clock_lags: BTreeMap::new(),
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
@@ -271,10 +279,15 @@ impl Exchange {
         self.running.insert(node, machine);
     }
 
+    fn clock_lag(&self, node: Address) -> Duration {
+        self.clock_lags.get(&node).copied().unwrap_or_default()
+    }
+
     fn with_turn<T>(&mut self, node: Address, act: impl FnOnce(&mut Turn) -> T) -> T {
         let mut effects = Effects::default();
+        let clock_lag = self.clock_lag(node);
         let (now, charter, dice) = (
-            self.now,
+            self.now - clock_lag,
             self.stale.get(&node).unwrap_or(&self.charter),
             &mut Dice::seed_from_u64(self.dice.random()),
         );
@@ -285,6 +298,7 @@ impl Exchange {
             carrier: &Network {
                 reserve: self.reserve,
                 market: self.market.filter(|_| !self.at_home.contains(&node)),
+                clock_lag,
             },
             dice,
             effects: &mut effects,
@@ -374,7 +388,10 @@ impl Exchange {
             while let Some((from, to, message)) = self.in_flight.pop_front() {
                 self.deliver(from, to, &message);
             }
-            let timers = self.running.iter().filter_map(|(node, machine)| Some((machine.due()?, *node)));
+            let timers = self
+                .running
+                .iter()
+                .filter_map(|(node, machine)| Some((machine.due()? + self.clock_lag(*node), *node)));
             let Some((due, node)) = timers.min().filter(|(due, _)| *due <= until) else { break };
             self.now = self.now.max(due) + Duration::from_millis(1);
             self.with_machine(node, |machine, turn| match machine {

@@ -1,7 +1,7 @@
 //! A stall's handset that has forgotten a refund does not make it again.
 
-use harrow_base::RequestId;
 use harrow_base::disk::Disk;
+use harrow_base::{Duration, RequestId, Time};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Record, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
@@ -58,4 +58,46 @@ fn a_till_restored_from_before_a_refund_does_not_repeat_it_and_still_refunds_new
     let new = refund(&mut exchange, 1).unwrap();
     exchange.settle();
     assert_eq!((exchange.outcome(new), exchange.balance(ANN)), (Some(Completed), 0));
+}
+
+#[test]
+fn a_till_that_is_restored_with_its_clock_behind_does_not_repeat_a_refund() {
+    for has_lost_date in [false, true] {
+        let mut exchange = Exchange::new();
+        let backup = pay_and_refund(&mut exchange);
+        let lag = if has_lost_date { exchange.now.since(Time::ZERO) } else { Duration::from_secs(900) };
+        exchange.clock_lags.insert(handset(BEN), lag);
+        exchange.restart_from(handset(BEN), backup);
+        let again = refund(&mut exchange, 0).unwrap();
+        exchange.wait_s(120);
+        assert_eq!((exchange.outcome(again), exchange.balance(ANN)), (Some(Released), 0));
+
+        exchange.pay(ANN, BEN, 450);
+        exchange.wait_s(60);
+        let new = refund(&mut exchange, 1).unwrap();
+        exchange.settle();
+        assert_eq!((exchange.outcome(new), exchange.balance(ANN)), (Some(Completed), 0));
+
+        exchange.clock_lags.clear();
+        exchange.switch_on(handset(BEN));
+        assert_eq!(refund(&mut exchange, 0), Err(PayError::MayBeRefunded));
+    }
+}
+
+#[test]
+fn a_blank_till_that_had_lost_the_date_does_not_repeat_a_refund_once_its_clock_is_right() {
+    let mut exchange = Exchange::new();
+    pay_and_refund(&mut exchange);
+    exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(600);
+    let old = Certificate::from_bytes(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
+    exchange.clock_lags.insert(handset(BEN), exchange.now.since(Time::ZERO));
+    exchange.restart_from(handset(BEN), Disk::new());
+    exchange.wait_s(3600);
+
+    exchange.clock_lags.clear();
+    exchange.switch_on(handset(BEN));
+    exchange.say(handset(ANN), handset(BEN), Message::Show { record: Record::Certificate(old) });
+    exchange.wait_s(1);
+    assert_eq!(refund(&mut exchange, 0), Err(PayError::MayBeRefunded));
 }

@@ -233,3 +233,21 @@ fn an_old_backup_that_shares_a_fence_does_not_take_its_old_payment_for_a_new_one
     exchange.wait_s(300);
     assert_eq!((exchange.outcome(request), exchange.balance(DAN)), (Some(Completed), 40));
 }
+
+#[test]
+fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_fence() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. } | Message::Submit { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(1800);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Open { .. }));
+    exchange.wait_s(SUMMARIES_S);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN) || exchange.balance(ANN) == -20);
+
+    exchange.heal();
+    exchange.wait_s(SUMMARIES_S);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    assert_eq!(exchange.balance(ANN), -20);
+}

@@ -10,6 +10,7 @@ use rand::Rng;
 
 use super::{FENCE_DELAY, Purse};
 use crate::message::{Checksum, Message, Nonce, Summary};
+use crate::papers::{Deed, Reason};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::freshness::Freshness;
@@ -139,6 +140,10 @@ impl Purse {
         }
     }
 
+    fn awaits_fence(&self) -> bool {
+        self.is_unfenced && self.account.signed.is_some_and(|order| order.deed == Deed::Void(Reason::Fence))
+    }
+
     pub(super) fn hear_summary(&mut self, turn: &mut Turn, from: Address, nonce: Nonce, summary: &Summary) {
         let Some(check) = &mut self.check else { return };
         let Some((paid, _)) = check.asked.clone().filter(|asked| asked.1 == nonce) else { return };
@@ -152,6 +157,9 @@ impl Purse {
         }
         if doubts.is_account_behind && self.is_unfenced {
             (self.fence_at, self.account.must_read_first) = (Some(turn.now), true);
+        } else if summary.used > self.account.next && self.awaits_fence() {
+            // The order that the witness knows of may be this fence, or a forgotten payment at the same number.
+            self.fence_at = Some(turn.now);
         }
         doubts.takings.into_iter().for_each(|ward| self.till.prove(turn, ward));
     }

@@ -26,7 +26,9 @@ pub fn load_forgotten_before(member: MemberId, disk: &Disk) -> Result<Time, Dama
 impl Purse {
     /// Whether a payment that this device has forgotten may have been the refund of this taking.
     pub(in crate::wallet) fn may_have_refunded(&self, payer: MemberId, seq: Seq) -> bool {
-        self.till.held(payer, seq).is_none_or(|held| held.certified_at < self.forgotten_before)
+        self.till
+            .held(payer, seq)
+            .is_none_or(|held| !held.is_fresh && held.certified_at < self.forgotten_before)
     }
 
     pub(super) fn may_refund_twice(&self, purchase: &Purchase) -> bool {
@@ -35,7 +37,7 @@ impl Purse {
 
     /// The account has made a payment that was keyed in on the member's own handset, and is not on this disk.
     pub(super) fn note_forgotten_payment(&mut self, turn: &mut Turn) {
-        self.forgotten_before = self.forgotten_before.max(self.till.started_at);
+        self.forgotten_before = self.forgotten_before.max(self.till.after_old_takings(turn));
         FORGOTTEN.put(turn.writes(), &self.member, &self.forgotten_before);
         let doubtful = self.payments.line().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
