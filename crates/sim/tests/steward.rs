@@ -114,17 +114,20 @@ fn an_audit_adds_up_and_names_the_witness_that_lacks_a_payment_until_it_has_caug
     let node = || founded.relay_name(asleep).to_string();
     let pay =
         Verb::Pay { id: "p".into(), payer: "m0".into(), payee: "m1".into(), amount: 500, handset: None };
-    let scenario =
-        scenario([(10, Verb::Pause { node: node() }), (100, pay), (600, Verb::Resume { node: node() })]);
-    let simulation = play(&scenario, &[(700, Task::Audit)], 1250);
-    let steward = handset(&scenario, &simulation, STEWARD);
+    let events = [(10, Verb::Pause { node: node() }), (100, pay), (600, Verb::Resume { node: node() })];
+
+    // It stops again before it can be asked a second time.
+    let stopped = scenario(events.iter().cloned().chain([(1250, Verb::Pause { node: node() })]));
+    let simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
+    let steward = handset(&stopped, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
-    assert!(audit.findings.is_empty() && !audit.is_in_order());
+    assert!(audit.is_finished && audit.findings.is_empty() && !audit.is_in_order());
     assert_eq!((audit.balances[&STEWARD], audit.balances[&BEN]), (-500, 500));
     let dissent: Vec<_> =
         audit.witnesses.into_iter().filter(|it| it.2 != Verdict::Agrees).map(|it| (it.1, it.2)).collect();
     assert_eq!(dissent, [(asleep, Verdict::Disagrees { claims: 0, proven: 1 })]);
 
+    let scenario = scenario(events);
     let simulation = play(&scenario, &[(700, Task::Audit)], 3000);
     let steward = handset(&scenario, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
