@@ -6,6 +6,7 @@ use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Duration, Time};
 
 use super::Handset;
+use super::hand_out::NEAR_TRIES;
 use crate::clock::Clock;
 use crate::hop::Held;
 use crate::route::Route;
@@ -93,9 +94,11 @@ impl Handset {
     }
 
     /// Where a piece is said, if not on the common channel. Every second try is made there, for a reader who is trading.
+    /// But texts can be kept off the common channel for most of an hour, and then only the last try waits for it.
     pub(super) fn corner_for(&self, now: Time, held: &Held) -> Option<Corner> {
         let reader = if held.is_for_earshot && held.piece.is_word() { self.end() } else { held.piece.to };
-        let is_its_turn = held.pocket_misses.is_multiple_of(2) || held.piece.is_handed_out;
+        let is_shut_out = now < self.access.texts_from && held.pocket_misses + 1 < NEAR_TRIES;
+        let is_its_turn = held.pocket_misses.is_multiple_of(2) || held.piece.is_handed_out || is_shut_out;
         (is_its_turn && self.is_text_in_market(now, held)).then(|| self.corner_of(now, reader)).flatten()
     }
 

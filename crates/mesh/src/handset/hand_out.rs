@@ -13,7 +13,7 @@ use crate::route::{Journey, Route};
 use crate::wire::Hop;
 
 /// How often a piece is tried on a reader who should be in earshot, and on one who may be.
-const NEAR_TRIES: u8 = 4;
+pub(super) const NEAR_TRIES: u8 = 4;
 const BLIND_TRIES: u8 = 3;
 /// A relay this short of airtime is not given a text, or an errand.
 const CHOKED_LEVELS: (u8, u8) = (10, 7);
