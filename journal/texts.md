@@ -102,3 +102,36 @@ In `hamlet-rush` of that hour payments spent the relays to the end of the run, a
 We chose the last, so that the promise does not rest on spare airtime, and pay 6% more backlog in a jam for it. **Open:** six of
 those eight runs still ended with texts unacknowledged or undelivered, five of them with payments unpaid too. Measure again once
 payments no longer exhaust a hamlet's relays.
+
+## One timeout
+
+**Problem.** By the time of real starts the post had a dozen rules for putting probes off, and they still went too early. On a market day,
+to 22:00, 10,261 probes drew 10,195 reports and 6,041 second copies. Probes and reports that travelled as texts took 1,624 s of the relays' airtime,
+and pieces that their reader already had took 5,200 s of the 21,000 s that the post used.
+
+Every wait is now a share of one timeout that doubles with the load, as it was in [the second design](second-texts.md). `market-day` from a real
+start, stopped at 22:00, one run each. Texts are those sent while trading, and each row adds to the one above.
+
+| | texts p50 / p90 | undelivered | unacknowledged | payments p50 / p99 |
+|---|---|---|---|---|
+| The old rules | 2,050 / 16,953 | 3,576 | 9,315 | 61 / 400 |
+| One timeout, doubling with each 8% of load. An acknowledged text is taken back | 1,578 / 15,652 | 1,259 | 5,682 | 60 / 165 |
+| In the square, only a text's last try waits for the common channel | 1,332 / 15,381 | 989 | 5,008 | 61 / 270 |
+| Not kept: one blind try before a hand-out, which never reaches a stallholder | 1,204 / 14,626 | 968 | 4,789 | 61 / 168 |
+
+Probes fell to 3,596 and second copies to 3,822. On one channel, 23,698 texts were undelivered at 22:00, against 26,780.
+
+A relay's scarcity lags its queue by up to an hour, which is long for `hamlet-rush`. At 8%, 6 of 40 runs ended with a text undelivered or unacknowledged, and at 14%
+3 did. The old rules left 3 of 20. We chose 14%.
+
+These did not help, on the day before shared fences, when the old rules gave a p90 of 17,793 s:
+
+| change | texts' p90 | |
+|---|---|---|
+| Relays send short pieces, such as proofs, first | 16,798 | As many were undelivered at 20:00 |
+| A gap waits up to 40 minutes before it is reported | 18,390 | |
+| A busy common channel does not close the corners, with the new timeout | 16,647 | Payments' p90 was over 220 s in four runs of five, against 105 to 159 s |
+| No handshakes at all, as a bound | 9,639 | |
+
+**What binds.** Handshakes nearly double the p90, since a first text crosses the valley three times. They [cannot be skipped](second-texts.md#the-handshake-cannot-be-skipped).
+Texts between villages wait for relays that keep their airtime for a rush. And the corners are overloaded: a traveller's first try there is new to its reader one time in ten.

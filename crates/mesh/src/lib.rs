@@ -168,6 +168,12 @@ impl Mesh {
         }
     }
 
+    /// Takes back a parcel of this node's own, if it is still here and whole.
+    pub fn withdraw(&mut self, port: Port, bytes: &[u8]) {
+        let custody = &mut self.core_mut().custody;
+        custody.let_go(|held| held.own && held.piece.port == port && held.piece.bytes == bytes);
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.core_mut().events.pop_front()
     }

@@ -158,6 +158,7 @@ impl Handset {
         post.handle_scarcity(self.chassis.mesh.scarcity(now));
         let result = act(post);
         let effects = post.take_effects();
+        effects.needless.iter().for_each(|bytes| self.chassis.mesh.withdraw(Port::Post, bytes));
         self.chassis.take_on(now, Port::Post, effects.writes, effects.notices, effects.parcels);
         Some(result)
     }

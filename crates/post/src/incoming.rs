@@ -16,7 +16,7 @@ use rand::Rng;
 
 use crate::Effects;
 use crate::lineage::{Life, Lineage, Reached};
-use crate::pace::{PROBE_WAIT_MAX, Pace, REORDER_WAIT, REPEAT_GAP};
+use crate::pace::{Pace, REPEAT_GAP};
 use crate::store::{Pair, REACHED};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 
@@ -119,7 +119,7 @@ impl Incoming {
 
     /// Texts come in bursts, and one challenge serves them all. If it is lost, the sender's probe draws the next.
     pub fn may_challenge(&self, now: Time, is_for_text: bool) -> bool {
-        let gap = if is_for_text && self.nonce.is_some() { PROBE_WAIT_MAX } else { REPEAT_GAP };
+        let gap = if is_for_text && self.nonce.is_some() { self.pace.probe_wait(1) } else { REPEAT_GAP };
         self.challenged_at.is_none_or(|at| now.since(at) >= gap)
     }
 
@@ -154,7 +154,7 @@ impl Incoming {
         listening.pressed |= pressing;
         self.store_in_order(now, effects);
         let Some(listening) = self.listening.as_mut().filter(|_| unacked.count > 0) else { return };
-        let due = if listening.wanted() == 0 { now } else { now + REORDER_WAIT };
+        let due = if listening.wanted() == 0 { now } else { now + self.pace.reorder_wait() };
         listening.report_by(due.max(self.next_report));
     }
 
@@ -169,7 +169,7 @@ impl Incoming {
         self.store_in_order(now, effects);
         let Some(listening) = &mut self.listening else { return };
         if listening.wanted() != 0 && !had_gap {
-            listening.report_by((now + self.pace.reorder_wait).max(self.next_report));
+            listening.report_by((now + self.pace.reorder_wait()).max(self.next_report));
         }
     }
 
@@ -189,7 +189,7 @@ impl Incoming {
         if self.arrived.len() > before {
             self.reached.note(&listening.lineage, listening.next);
             REACHED.put(&mut effects.writes, &self.pair, &self.reached);
-            let due = if listening.is_window_filling() { now } else { now + self.pace.ack_hold };
+            let due = if listening.is_window_filling() { now } else { now + self.pace.ack_hold() };
             listening.ack_due = Some(listening.ack_due.map_or(due, |earlier| earlier.min(due)));
         }
     }

@@ -94,4 +94,6 @@ pub struct Effects {
     pub writes: Writes,
     pub notices: Vec<Notice>,
     pub parcels: Vec<Parcel>,
+    /// The bytes of parcels that are known to have arrived. A traveller may have brought them while the mesh kept a copy.
+    pub needless: Vec<Vec<u8>>,
 }

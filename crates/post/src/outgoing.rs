@@ -7,11 +7,11 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
-use harrow_base::{Duration, RequestId, Time};
+use harrow_base::{RequestId, Time};
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{OVERDUE, PROBE_PUT_OFF, PROBE_PUT_OFFS_MAX, PROBE_WAIT_MAX, Pace, RESEND, STRANDED};
+use crate::pace::{ERRAND_PROBES_MAX, PROBE_REVIEW, Pace, STRANDED_WAIT};
 use crate::store::{ACKED, OUTBOX, Pair, Written};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
@@ -24,24 +24,28 @@ pub struct Outgoing {
     pub acked: u64,
     /// The texts from `acked` on that are inside the window.
     flights: VecDeque<Flight>,
-    probe_due: Option<Time>,
-    /// It waits until then if the relays stay busy.
-    busy_probe_due: Time,
-    /// Probes since the recipient was last heard from.
-    probes: u32,
-    /// How often the next probe has been put off.
-    put_offs: u32,
+    /// It runs while any text is unacknowledged.
+    timer: Option<Timer>,
     /// The last challenge that came with something else, and was answered.
     answered: Option<u32>,
+}
+
+/// The retransmission timer. Its length follows the load, so it is kept as when it began.
+struct Timer {
+    since: Time,
+    /// Probes since the recipient was last heard from.
+    probes: u32,
+    /// As it was at the last probe.
+    pace: Pace,
+    review_at: Time,
 }
 
 #[derive(Default)]
 struct Flight {
     due: Option<Time>,
     resend_from: Time,
-    resends: u32,
-    strandings: u32,
-    /// As it last left, to know it by if it comes back stranded.
+    is_resent: bool,
+    /// As it last left, to know it by if it comes back stranded, and to take it back once it is acknowledged.
     parcel: Vec<u8>,
 }
 
@@ -62,10 +66,7 @@ impl Outgoing {
             outbox: Vec::new(),
             acked: 0,
             flights: VecDeque::new(),
-            probe_due: None,
-            busy_probe_due: Time::ZERO,
-            probes: 0,
-            put_offs: 0,
+            timer: None,
             answered: None,
         }
     }
@@ -91,9 +92,6 @@ impl Outgoing {
         OUTBOX.put(&mut effects.writes, &(self.pair, self.written()), &written);
         self.outbox.push(written);
         self.fill_window(now);
-        if self.written() == self.sent().position + 1 {
-            self.probe_soon(now);
-        }
     }
 
     /// A text that is not acknowledged stays where it is: later ones cannot arrive without it.
@@ -120,11 +118,12 @@ impl Outgoing {
         }
         let newly = &self.outbox[self.acked as usize..position as usize];
         effects.notices.extend(newly.iter().map(|written| Notice::Acked(written.request)));
-        self.flights.drain(..newly.len().min(self.flights.len()));
+        let landed = self.flights.drain(..newly.len().min(self.flights.len()));
+        effects.needless.extend(landed.map(|flight| flight.parcel));
         self.acked = position;
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
-        self.probe_due = None;
+        self.timer = None;
         self.probe_soon(now);
     }
 
@@ -136,8 +135,8 @@ impl Outgoing {
             if is_wanted && flight.due.is_none() {
                 let due = now.max(flight.resend_from);
                 flight.due = Some(due);
-                flight.resend_from = due + RESEND.after(flight.resends);
-                flight.resends = flight.resends.saturating_add(1);
+                flight.resend_from = due + self.pace.reorder_wait();
+                flight.is_resent = true;
             }
         }
         if wanted != 0 {
@@ -166,8 +165,7 @@ impl Outgoing {
 
     pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {
         if let Some(flight) = self.flights.iter_mut().find(|flight| flight.parcel == parcel) {
-            flight.due = Some(now + STRANDED.after(flight.strandings));
-            flight.strandings = flight.strandings.saturating_add(1);
+            flight.due = Some(now + STRANDED_WAIT);
         }
     }
 
@@ -179,34 +177,30 @@ impl Outgoing {
         Some(Departure {
             at: Mark { life: self.life, position },
             body: &self.outbox[position as usize].body,
-            is_first: flight.resends == 0,
+            is_first: !flight.is_resent,
             parcel: &mut flight.parcel,
         })
     }
 
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
-        self.probe_due.take_if(|due| *due <= now)?;
-        let unacked = self.unacked()?;
-        if self.pace.is_busy && now < self.busy_probe_due {
-            self.probe_due = Some(self.busy_probe_due.min(now + PROBE_WAIT_MAX / 2));
-            return None;
+        let (unacked, is_holding_up) = (self.unacked()?, self.sent().position < self.written());
+        let timer = self.timer.as_mut().filter(|timer| timer.review_at <= now)?;
+        if self.pace.has_eased_since(timer.pace) {
+            timer.probes = 0;
         }
-        let is_holding_up = self.sent().position < self.written();
-        if self.pace.is_queueing && (!is_holding_up || self.probes > 0) && self.put_offs < PROBE_PUT_OFFS_MAX
-        {
-            (self.probe_due, self.put_offs) = (Some(now + PROBE_PUT_OFF), self.put_offs + 1);
-            return None;
+        let is_due = timer.since + self.pace.probe_wait(timer.probes) <= now;
+        let pressing = is_holding_up || timer.probes >= ERRAND_PROBES_MAX;
+        if is_due {
+            (timer.since, timer.probes, timer.pace) = (now, timer.probes.saturating_add(1), self.pace);
         }
-        (self.probes, self.put_offs) = (self.probes.saturating_add(1), 0);
-        let age = now.since(self.outbox[self.acked as usize].at);
-        self.probe_after(now, self.pace.probe_wait(self.probes, age));
-        let pressing = age >= OVERDUE || is_holding_up;
+        timer.review_at = (timer.since + self.pace.probe_wait(timer.probes)).min(now + PROBE_REVIEW);
         let urgency = if pressing { Urgency::Text } else { Urgency::Errand };
-        Some((Message::Probe { life: self.life, unacked, pressing }, urgency))
+        is_due.then_some((Message::Probe { life: self.life, unacked, pressing }, urgency))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.flights.iter().filter_map(|flight| flight.due).chain(self.probe_due).min()
+        let review_at = self.timer.as_ref().map(|timer| timer.review_at);
+        self.flights.iter().filter_map(|flight| flight.due).chain(review_at).min()
     }
 
     fn unacked(&self) -> Option<Unacked> {
@@ -215,16 +209,15 @@ impl Outgoing {
 
     /// It only ever brings a probe forward, so that no replay can put one off.
     fn probe_soon(&mut self, now: Time) {
-        let wait = self.pace.first_probe_wait();
-        let is_sooner = |due: Time| now + wait < due.max(self.busy_probe_due);
-        if !self.is_settled() && self.probe_due.is_none_or(is_sooner) {
-            let due = self.probe_due;
-            self.probe_after(now, wait);
-            (self.probe_due, self.probes) = (self.probe_due.into_iter().chain(due).min(), 0);
+        let wait = self.pace.probe_wait(0);
+        let is_sooner = |timer: &Timer| now + wait < timer.since + self.pace.probe_wait(timer.probes);
+        if !self.is_settled() && self.timer.as_ref().is_none_or(is_sooner) {
+            self.timer = Some(Timer {
+                since: now,
+                probes: 0,
+                pace: self.pace,
+                review_at: now + wait.min(PROBE_REVIEW),
+            });
         }
-    }
-
-    fn probe_after(&mut self, now: Time, wait: Duration) {
-        (self.probe_due, self.busy_probe_due) = (Some(now + wait.min(PROBE_WAIT_MAX)), now + wait);
     }
 }

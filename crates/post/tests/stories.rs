@@ -2,7 +2,7 @@ mod valley;
 
 use harrow_base::radio::Purpose;
 use harrow_base::{RequestId, Time};
-use harrow_charter::{MemberId, Urgency};
+use harrow_charter::{Address, HandsetId, MemberId, Urgency};
 use harrow_post::{Folder, Text, TextError};
 use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
 
@@ -365,4 +365,15 @@ fn a_delayed_text_of_an_erased_life_is_not_stored_after_a_later_one_that_was_era
     valley.deliver(&delayed[0]);
     valley.run(HOUR);
     assert!(valley.inbox(BOB).is_empty());
+}
+
+#[test]
+fn a_text_that_is_acknowledged_is_taken_back_from_the_mesh() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Brought by hand");
+    let text = valley.run(1).remove(0);
+    valley.write(BOB, ANN, "Thanks");
+    let (reply, now) = (valley.take_air().remove(0), valley.now);
+    valley.post(ANN).handle_parcel(now, Address::Handset(HandsetId::at(reply.from)), &reply.parcel.bytes);
+    assert_eq!(valley.post(ANN).take_effects().needless, [text.parcel.bytes]);
 }

@@ -19,7 +19,7 @@ fn a_text_a_reply_with_its_ack_and_a_lone_ack() {
 }
 
 #[test]
-fn a_pressing_probe_a_challenge_a_proof_a_report_and_the_text_again() {
+fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Hello");
     valley.restart(ANN);
@@ -28,7 +28,7 @@ fn a_pressing_probe_a_challenge_a_proof_a_report_and_the_text_again() {
     assert_eq!(
         hex(&valley.run(3600)),
         [
-            "c9912c59e90f",
+            "c93932450ea0",
             "e7811143e0197cdfe1",
             "f8d6c84dba00000000b2bae73f55",
             "d8b3469ba56a",
