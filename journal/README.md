@@ -44,7 +44,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [echo.md](echo.md) | Handsets repeat a relay's frame, and nobody acks them | Yes |
 | [finding-a-handset.md](finding-a-handset.md) | A handset tells its home when it moves, and nobody searches | Yes, except while a large market trades |
 | [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | Yes. The aim for texts is not met |
-| [texts.md](texts.md) | Texts arrive once and in order through restores | Yes |
+| [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
 | [posers.md](posers.md) | A member who poses as a relay is found out by its stamps | Yes |
 | [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
@@ -57,6 +57,7 @@ No node runs it. Its network is kept in `crates/network`, and its payments in th
 |---|---|
 | [second-payments.md](second-payments.md) | Why it collapses on market day, what was tried, and which commit to go on from |
 | [second-network.md](second-network.md) | Custody, routing by price, and crowds as routers |
+| [second-texts.md](second-texts.md) | Finding a handset without updates, admission at the source, and how texts spoil replies to the market |
 | [second-restarts.md](second-restarts.md) | What a start costs, and why witnesses cache other wards' totals |
 | [second-storms.md](second-storms.md) | Admission by airtime in hand, and handsets that could not be reached |
 
