@@ -1,6 +1,6 @@
 //! The survey, worked into the form that routing needs.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -32,7 +32,11 @@ const NEIGHBOUR_CHANCE: f32 = 0.5;
 /// pieces there with no other way on. So a hop falls at least this much for each kilometre.
 const FALL_PER_KM: f32 = 75.0;
 
+/// A surveyed hop that has turned out useless costs this. It may be the only way downhill.
+const USELESS_MS: f32 = 3000.0;
+
 /// A hop from one relay to another.
+#[derive(Clone, Copy)]
 pub(crate) struct Way {
     pub from: RelayId,
     pub airtime_ms: f32,
@@ -43,7 +47,10 @@ pub(crate) struct Way {
 }
 
 /// What every node works out from the charter alone. Nodes in one process can share it.
+#[derive(Clone)]
 pub struct Atlas {
+    /// In a relay's own, which has measured links, the one that all share.
+    surveyed: Option<Arc<Atlas>>,
     charter: Arc<Charter>,
     /// Who hears each site, in the order of their numbers. A market's spots are too close for a
     /// handset to tell apart, so the first stands for them all and the others have no links.
@@ -82,6 +89,7 @@ impl Atlas {
         let first_of_village = |site| sites().find(|&first| village(first) == village(site)).unwrap_or(site);
         let links = sites().map(|site| merged_links(&charter, &groups, site)).collect();
         let mut atlas = Self {
+            surveyed: None,
             links,
             hops_into: Vec::new(),
             crowds: Crowds::new(&charter, &groups),
@@ -109,6 +117,43 @@ impl Atlas {
         atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
         atlas.parishes = sites().map(|site| atlas.find_parish(site)).collect();
         atlas
+    }
+
+    /// A copy in which some links of relays are stronger than surveyed, by so many decibels both ways. Which links there are
+    /// stays as it was, and so does all that nodes must agree on: heights, keepers and how spots listen.
+    pub(crate) fn measured(atlas: &Arc<Self>, offsets: impl Iterator<Item = (RelayId, SiteId, f32)>) -> Self {
+        let surveyed = atlas.surveyed.as_ref().unwrap_or(atlas);
+        let mut atlas = Self { surveyed: Some(surveyed.clone()), ..Self::clone(surveyed) };
+        let (mut pairs, mut relays) = (BTreeMap::<_, Vec<f32>>::new(), BTreeSet::new());
+        for (relay, site, offset_db) in offsets.filter(|it| !surveyed.markets.contains(&it.1)) {
+            let end = SiteId::from(relay);
+            pairs.entry((end.min(site), end.max(site))).or_default().push(offset_db);
+            relays.insert(relay);
+        }
+        for ((relay, site), offsets) in pairs {
+            let offset_db = offsets.iter().sum::<f32>() / offsets.len() as f32;
+            for (from, to) in [(relay, site), (site, relay)] {
+                atlas.links[from.index()]
+                    .iter_mut()
+                    .filter(|it| it.to == to)
+                    .for_each(|it| it.snr_db += offset_db);
+            }
+            atlas.crowds.shift(site, RelayId(relay.0), offset_db);
+        }
+        for to in surveyed.relays() {
+            for (place, old) in surveyed.hops_into(to).iter().enumerate() {
+                if relays.contains(&to) || relays.contains(&old.from) {
+                    let new = atlas.find_way(old.from, to);
+                    atlas.hops_into[to.index()][place] =
+                        Way { airtime_ms: new.airtime_ms.min(USELESS_MS), fall: old.fall, ..new };
+                }
+            }
+        }
+        atlas
+    }
+
+    pub(crate) fn surveyed(&self) -> &Self {
+        self.surveyed.as_deref().unwrap_or(self)
     }
 
     pub fn charter(&self) -> &Arc<Charter> {
@@ -259,22 +304,18 @@ impl Atlas {
     }
 
     fn find_hops_into(&self, relay: RelayId) -> Vec<Way> {
-        let way = |from: RelayId| {
-            let plain_ms = cost::hop_ms(self, from, relay).unwrap_or(f32::INFINITY);
-            let odds = Odds::surveyed(self);
-            let by_spot =
-                |link: &Link| odds.crowd(from.into(), link) * odds.copies(Echo::of_acks(link.to), relay);
-            let echo_chance = self.spot_links(from.into()).iter().map(by_spot).fold(0.0, f32::max);
-            let airtime_ms = plain_ms.min(cost::echoed_hop_ms(echo_chance));
-            let km = self.charter.survey.km(from.into(), relay.into()) as f32;
-            airtime_ms.is_finite().then_some(Way {
-                from,
-                airtime_ms,
-                echo_chance,
-                fall: plain_ms.max(FALL_PER_KM * km),
-            })
-        };
-        self.relays().filter(|&from| from != relay).filter_map(way).collect()
+        let ways = self.relays().filter(|&from| from != relay).map(|from| self.find_way(from, relay));
+        ways.filter(|way| way.airtime_ms.is_finite()).collect()
+    }
+
+    fn find_way(&self, from: RelayId, to: RelayId) -> Way {
+        let plain_ms = cost::hop_ms(self, from, to).unwrap_or(f32::INFINITY);
+        let odds = Odds::surveyed(self);
+        let by_spot = |link: &Link| odds.crowd(from.into(), link) * odds.copies(Echo::of_acks(link.to), to);
+        let echo_chance = self.spot_links(from.into()).iter().map(by_spot).fold(0.0, f32::max);
+        let km = self.charter.survey.km(from.into(), to.into()) as f32;
+        let airtime_ms = plain_ms.min(cost::echoed_hop_ms(echo_chance));
+        Way { from, airtime_ms, echo_chance, fall: plain_ms.max(FALL_PER_KM * km) }
     }
 
     fn find_parish(&self, site: SiteId) -> Vec<SiteId> {

@@ -14,6 +14,7 @@ pub const COMMON: u8 = 0;
 
 /// A market's handsets are far louder at the relays around it than other relays are, so the two never
 /// share a channel unless the band leaves no choice.
+#[derive(Clone)]
 pub struct Channels {
     rooms: Range<u8>,
     /// Each ward's place in order of size among those of its market, the largest first.

@@ -11,6 +11,7 @@ const HEARER_DB_MIN: f32 = -18.5;
 const AT_HOME_SHARE: f32 = 0.6;
 
 /// A relay that can hear a spot.
+#[derive(Clone)]
 pub struct Hearer {
     pub relay: RelayId,
     /// One for each spot of a market, since a handset cannot tell which it is at.
@@ -25,6 +26,7 @@ impl Hearer {
     }
 }
 
+#[derive(Clone)]
 pub struct Crowds {
     residents: Vec<u32>,
     /// For each handset, its place among the residents of its spot.
@@ -53,6 +55,12 @@ impl Crowds {
             (0..charter.relays.len()).map(RelayId::at).filter_map(hearer).collect()
         };
         Self { residents, ranks, hearers: groups.iter().map(hearers_of).collect() }
+    }
+
+    /// Makes a relay hear a spot so much better.
+    pub fn shift(&mut self, spot: SiteId, relay: RelayId, by_db: f32) {
+        let hearers = self.hearers[spot.index()].iter_mut().filter(|hearer| hearer.relay == relay);
+        hearers.flat_map(|hearer| &mut hearer.links).flatten().for_each(|link| link.snr_db += by_db);
     }
 
     pub fn residents(&self, spot: SiteId) -> u32 {

@@ -119,10 +119,11 @@ impl Handset {
         if let Speaker::Relay { id, scarcity } = speaker {
             self.core.neighbours.heard(now, id, scarcity);
             frame.body.outage.into_iter().for_each(|it| self.core.neighbours.hear_of_outage(now, it));
-            if let Some(link) = self.core.atlas.link(id, self.locator.place().spot)
-                && self.core.atlas.was_surveyed(id)
-            {
-                self.core.neighbours.measure_weather(link, heard.snr_db);
+            if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
+                let link = self.core.neighbours.measure(&self.core.atlas, id, link, heard);
+                if self.core.atlas.was_surveyed(id) {
+                    self.core.neighbours.measure_weather(&link, heard.snr_db);
+                }
             }
         }
         if is_news {

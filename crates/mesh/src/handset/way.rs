@@ -162,6 +162,9 @@ impl Handset {
     pub(super) fn retry(&mut self, now: Time, flight: Flight) {
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
+            if self.square().is_none() {
+                self.core.neighbours.measure_miss(relay, chance);
+            }
             if chance > 0.5 {
                 self.locator.missed(now);
             }

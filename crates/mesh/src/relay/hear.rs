@@ -25,6 +25,7 @@ impl Relay {
         let is_fresh = !is_tracked || self.core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY);
         let last_end = now + patience::rest_of_echo(&frame, heard.bytes.len());
         let is_trade = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
+        self.measure(heard, &frame);
         self.din.hear(now, heard, &frame, is_trade);
         if let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) {
             self.core.neighbours.heard_copy(now, echo.spot, heard.tuning.sf.time_on_air(heard.bytes.len()));
@@ -145,6 +146,9 @@ impl Relay {
 
     fn overhear(&mut self, now: Time, speaker: Speaker, hop: Hop, piece: &Piece) {
         let is_relayed = matches!(speaker, Speaker::Relay { .. });
+        if let (Speaker::Relay { id, .. }, Port::Post, End::Nearby) = (speaker, piece.port, piece.to) {
+            return self.links.hear_advertisement(&self.core.atlas, now, id, &piece.bytes);
+        }
         if is_relayed {
             self.learn_from(now, piece);
         }

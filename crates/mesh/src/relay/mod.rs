@@ -11,6 +11,7 @@ mod express;
 mod fairness;
 mod find;
 mod hear;
+mod links;
 mod market;
 mod market_day;
 mod posers;
@@ -35,6 +36,7 @@ use self::claims::Claims;
 use self::ears::Ears;
 use self::express::Express;
 use self::fairness::Fairness;
+use self::links::Links;
 use self::posers::Posers;
 use self::spent::Spent;
 use self::time::TimeAnswers;
@@ -81,6 +83,7 @@ pub struct Relay {
     ears: Ears,
     beacons: Beacons,
     time_answers: TimeAnswers,
+    links: Links,
     crowd: Crowd,
     spent: Spent,
     din: DinMeter,
@@ -106,6 +109,7 @@ impl Relay {
             ears: Ears::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             time_answers: TimeAnswers::default(),
+            links: Links::default(),
             crowd: Crowd::default(),
             spent: Spent::default(),
             din: DinMeter::default(),
@@ -147,9 +151,11 @@ impl Relay {
     pub fn forget_keys(&mut self) {
         self.fairness.proofs.forget();
         self.posers.forget_keys();
+        self.links.apply_again();
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        self.review_links(now);
         self.take_in_turn(now);
         for flight in self.core.custody.take_unacked(now) {
             self.retry(now, flight);
@@ -256,6 +262,7 @@ impl Relay {
 
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
+            self.links.miss(relay.into(), chance);
         }
         // Two relays whose frames collided must not try again in step.
         let again =

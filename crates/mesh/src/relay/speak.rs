@@ -64,7 +64,9 @@ impl Relay {
         }
         let mut draft = self.draft_for_piece(now, allowance);
         draft = draft.or_else(|| self.draft_for_ack(now, allowance, |due, _| due <= now));
-        let mut draft = draft.or_else(|| self.draft_beacon(now, allowance))?;
+        let Some(mut draft) = draft.or_else(|| self.draft_beacon(now, allowance)) else {
+            return self.draft_advertisement(now, allowance);
+        };
         // A prompt ack is no use at the end of a long frame.
         let is_prompt = self.acks.pressing().any(|owed| owed.is_prompt);
         let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
@@ -86,7 +88,7 @@ impl Relay {
         self.core.shares.scarcity(now, backlog)
     }
 
-    fn empty_draft(&self, tuning: Tuning) -> Draft {
+    pub(super) fn empty_draft(&self, tuning: Tuning) -> Draft {
         Draft::new(tuning, Speaker::Relay { id: self.id, scarcity: self.scarcity }, Body::default())
     }
 

@@ -217,7 +217,8 @@ impl Sender<'_> {
             _ => return None,
         };
         let this = self.atlas.relay_at(self.site)?;
-        cost::last_hop_ms(self.atlas, this, place, 0.0)?;
+        cost::last_hop_ms(self.atlas.surveyed(), this, place, 0.0)
+            .or_else(|| cost::last_hop_ms(self.atlas, this, place, 0.0))?;
         let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;
         let airtime = cost::last_hop_ms(self.atlas, this, place, weaker_db).unwrap_or(f32::INFINITY);
         // A handset whose keeper is back listens as usual again, and word of that may have been lost.
@@ -256,7 +257,9 @@ impl Sender<'_> {
         offer: &mut impl FnMut(Route),
     ) {
         let Some(back) = self.atlas.link(near.relay, self.site) else { return };
-        let chance_back = |sf| self.atlas.chance_over(back, sf, self.neighbours.weather_db());
+        let weaker_db =
+            self.neighbours.weather_db() - self.neighbours.offset_db(self.atlas, near.relay, back);
+        let chance_back = |sf| self.atlas.chance_over(back, sf, weaker_db);
         let (least_ack_sf, _) = cost::ack_way(chance_back);
         let is_beyond = |far: &Step| far.height < near.height && far.cost_ms < near.cost_ms;
         for (way, &(sf, chance)) in near.chances.iter().enumerate() {

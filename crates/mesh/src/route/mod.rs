@@ -6,6 +6,7 @@ mod call;
 mod choice;
 pub mod cost;
 mod din;
+mod estimate;
 mod hush;
 mod journey;
 mod leap;
@@ -18,6 +19,7 @@ mod whereabouts;
 
 pub use choice::{KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};
 pub use din::{Din, DinMeter};
+pub use estimate::{Estimate, MISPLACED_DB};
 pub use hush::{Ack, Earshot, Hush};
 pub use journey::Journey;
 pub use neighbours::{GONE_PRICE, Neighbours};

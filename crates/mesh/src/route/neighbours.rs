@@ -4,10 +4,11 @@ use alloc::collections::BTreeMap;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use harrow_base::radio::SpreadingFactor;
+use harrow_base::radio::{Heard, SpreadingFactor};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Link, RelayId, SiteId};
 
+use super::estimate::{Estimate, MISPLACED_DB};
 use super::outages::Outages;
 use crate::Atlas;
 use crate::airtime::Scarcity;
@@ -135,6 +136,8 @@ pub struct Neighbours {
     known: BTreeMap<RelayId, Neighbour>,
     /// At most one for each spot in earshot.
     echoes: BTreeMap<SiteId, Echoes>,
+    /// A handset's, of the link from each relay to where it is. A relay has its own in its atlas.
+    estimates: BTreeMap<RelayId, Estimate>,
     pub outages: Outages,
     weather_db: f32,
     last_heard: Time,
@@ -227,6 +230,24 @@ impl Neighbours {
         (heard + SURVEY_ECHOES) / (expected + SURVEY_ECHOES) * libm::powf(OVERDUE_KEEP, overdue)
     }
 
+    /// A handset has heard a relay over this link. Returns the link as it is now thought to be.
+    pub fn measure(&mut self, atlas: &Atlas, relay: RelayId, link: &Link, heard: Heard) -> Link {
+        if heard.snr_db < link.snr_db + MISPLACED_DB && !atlas.markets.contains(&link.to) {
+            self.estimates.entry(relay).or_default().hear(link.snr_db, atlas.charter().band.fading_db, heard);
+        }
+        Link { snr_db: link.snr_db + self.offset_db(atlas, relay, link), ..*link }
+    }
+
+    /// A handset has missed a relay's ack, which had this chance.
+    pub fn measure_miss(&mut self, relay: RelayId, chance: f32) {
+        self.estimates.entry(relay).or_default().miss(chance);
+    }
+
+    /// How much stronger than this a handset has found its link with a relay to be.
+    pub fn offset_db(&self, atlas: &Atlas, relay: RelayId, link: &Link) -> f32 {
+        self.estimates.get(&relay).map_or(0.0, |it| it.offset_db(link.snr_db, atlas.charter().band.fading_db))
+    }
+
     pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {
         if link.snr_db >= WEATHER_LINK_DB_MIN {
             let news_db = link.snr_db - snr_db - self.weather_db;
@@ -277,6 +298,7 @@ impl Neighbours {
 
     /// The chance that a frame gets over a link to a relay, at each spreading factor.
     pub fn chances(&self, atlas: &Atlas, now: Time, link: &Link) -> [(SpreadingFactor, f32); 4] {
+        let link = &Link { snr_db: link.snr_db + self.offset_db(atlas, RelayId(link.to.0), link), ..*link };
         let misses = self.known.get(&RelayId(link.to.0)).map_or(0.0, |neighbour| neighbour.misses(now));
         let keep = if misses > 0.0 { libm::powf(MISS_KEEP, misses) } else { 1.0 };
         let run =

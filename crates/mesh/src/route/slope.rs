@@ -19,6 +19,8 @@ use crate::wire::{End, Piece};
 /// What the witness that takes a parcel for its ward will spend on it, as far as the choice of
 /// witness goes.
 const SEAT_MS: f32 = 60.0;
+/// A last hop that has turned out to be too faint costs this many times what the survey says.
+const FADED_FACTOR: f32 = 20.0;
 
 pub struct Slope {
     height: Vec<f32>,
@@ -84,7 +86,14 @@ fn feet(atlas: &Atlas, to: End) -> Vec<(RelayId, f32, f32)> {
         End::Ward(ward) => atlas.charter().ward(ward).seats.map(|seat| (seat, 0.0, SEAT_MS)).into(),
         End::Pocket(_, place) | End::Around(place) => (atlas.relay_links(place.spot).iter())
             .map(|link| RelayId(link.to.0))
-            .filter_map(|relay| cost::last_hop_ms(atlas, relay, place, 0.0).map(|ms| (relay, ms, ms)))
+            .filter_map(|relay| {
+                let height = cost::last_hop_ms(atlas.surveyed(), relay, place, 0.0)?;
+                Some((
+                    relay,
+                    height,
+                    cost::last_hop_ms(atlas, relay, place, 0.0).unwrap_or(height * FADED_FACTOR),
+                ))
+            })
             .collect(),
         End::Nearby | End::Room(_) => Vec::new(),
     }

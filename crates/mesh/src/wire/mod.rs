@@ -1,5 +1,6 @@
 //! What goes on the air. A frame is a clear [`Header`], an encrypted [`Body`] and a four-byte tag.
 
+mod advertisement;
 mod body;
 mod echo;
 mod end;
@@ -11,6 +12,7 @@ mod piece;
 mod seal;
 mod time;
 
+pub use advertisement::Advertisement;
 pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;
 pub use end::{End, Place, Pocket};

@@ -14,6 +14,7 @@ use crate::Atlas;
 
 pub const TAG_BYTES: usize = 4;
 
+#[derive(Clone)]
 pub struct NetworkKey {
     tagging: [u8; 32],
     hiding: [u8; 32],

@@ -1,0 +1,147 @@
+//! A relay measures its links, *advertises* those that are not as surveyed, and routes by an atlas of its own that has
+//! its own and its neighbours' corrections in it. An advertisement goes one loud hop, so its cost does not grow with the
+//! network. Further off the survey stands, and a piece's way is put right as it gets there (fisheye routing).
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
+use harrow_base::{Duration, Time};
+use harrow_charter::{RelayId, SiteId, Urgency};
+use rand::Rng;
+
+use super::Relay;
+use crate::airtime::Allowance;
+use crate::hop::Draft;
+use crate::route::{Estimate, MISPLACED_DB};
+use crate::wire::{Advertisement, End, Hop, Opened, Piece, Speaker};
+use crate::{Atlas, Port};
+
+/// How often the atlas is brought up to date.
+const REVIEW_GAP: Duration = Duration::from_secs(300);
+/// About how often an idle relay advertises, at a spreading factor that reaches most whose echoes it can hear.
+/// That takes up to 3% of its budget.
+const ADVERTISING_GAP: Duration = Duration::from_secs(1800);
+const ADVERTISING_SF: SpreadingFactor = SpreadingFactor::Sf10;
+/// One that is busier than this share of its budget waits.
+const IDLE_SHARE: f32 = 0.5;
+/// What a relay no longer says is dropped after this long. That is how the end of a fade gets known.
+const ADVERTISEMENT_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// Above this a link is perfect, so routing does not care by how much.
+const PERFECT_DB: f32 = 2.0;
+/// A link is advertised if it is this far out, as far as routing cares.
+const ADVERTISED_DB: f32 = 2.0;
+
+#[derive(Default)]
+pub struct Links {
+    /// Of the links to this relay, by where they come from.
+    estimates: BTreeMap<SiteId, Estimate>,
+    /// Each relay's latest word, this one's included, and when that was.
+    advertised: BTreeMap<RelayId, (Advertisement, Time)>,
+    is_changed: bool,
+    review_at: Time,
+    advertise_at: Time,
+}
+
+impl Links {
+    /// The relay has been given a new atlas.
+    pub fn apply_again(&mut self) {
+        (self.is_changed, self.review_at) = (true, Time::ZERO);
+    }
+
+    /// An ack from this site, which had this chance, did not come.
+    pub fn miss(&mut self, site: SiteId, chance: f32) {
+        self.estimates.entry(site).or_default().miss(chance);
+    }
+
+    pub fn hear_advertisement(&mut self, atlas: &Atlas, now: Time, relay: RelayId, bytes: &[u8]) {
+        if let Ok(advertisement) = Advertisement::parse(atlas, bytes) {
+            self.note(now, relay, advertisement);
+        }
+    }
+
+    fn note(&mut self, now: Time, relay: RelayId, advertisement: Advertisement) {
+        self.is_changed |=
+            self.advertised.get(&relay).map_or(!advertisement.0.is_empty(), |old| old.0 != advertisement);
+        self.advertised.insert(relay, (advertisement, now));
+    }
+}
+
+impl Relay {
+    pub(super) fn measure(&mut self, heard: Heard, frame: &Opened) {
+        let (atlas, speaker) = (self.core.atlas.surveyed(), frame.speaker.site());
+        let from = match (frame.copies_left, frame.body.echo, frame.speaker) {
+            (Some(_), Some(echo), Speaker::Relay { .. }) => echo.spot,
+            // A handset sends copies of its own besides those of the spot that it has asked.
+            (Some(_), Some(echo), _) if echo.spot != speaker => return,
+            _ if frame.body.hail => return,
+            _ => speaker,
+        };
+        // A market is several spots, which its handsets cannot tell apart.
+        let Some(link) = atlas.link(from, self.id).filter(|_| !atlas.markets.contains(&from)) else { return };
+        if atlas.relay_at(from).is_some() || heard.snr_db < link.snr_db + MISPLACED_DB {
+            self.links.estimates.entry(from).or_default().hear(
+                link.snr_db,
+                atlas.charter().band.fading_db,
+                heard,
+            );
+        }
+    }
+
+    pub(super) fn review_links(&mut self, now: Time) {
+        if now < self.links.review_at {
+            return;
+        }
+        let (links, atlas) = (&mut self.links, self.core.atlas.surveyed());
+        let offset = |(&site, estimate): (&SiteId, &Estimate)| {
+            let offset_db =
+                estimate.offset_db(atlas.link(site, self.id)?.snr_db, atlas.charter().band.fading_db);
+            Some((site, libm::roundf(offset_db) as i8)).filter(|it| it.1 != 0)
+        };
+        let own = Advertisement(links.estimates.iter().filter_map(offset).collect());
+        links.note(now, self.id, own);
+        let count = links.advertised.len();
+        links.advertised.retain(|_, (_, at)| now.since(*at) < ADVERTISEMENT_LIFE);
+        links.review_at = now + REVIEW_GAP;
+        if core::mem::take(&mut links.is_changed) || links.advertised.len() < count {
+            let offsets = links.advertised.iter().flat_map(|(&relay, (advertisement, _))| {
+                advertisement.0.iter().map(move |&(site, offset_db)| (relay, site, f32::from(offset_db)))
+            });
+            self.core.atlas = Arc::new(Atlas::measured(&self.core.atlas, offsets));
+        }
+    }
+
+    /// It is sent at a turn on which the relay has nothing else to say. A relay whose links are as surveyed sends none.
+    pub(super) fn draft_advertisement(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+        if now < self.links.advertise_at || self.scarcity.share() > IDLE_SHARE {
+            return None;
+        }
+        let (own, _) = self.links.advertised.get(&self.id)?;
+        let error_db = |&(site, offset_db): &(SiteId, i8)| {
+            let surveyed_db =
+                self.core.atlas.surveyed().link(site, self.id).map_or(PERFECT_DB, |link| link.snr_db);
+            ((surveyed_db + f32::from(offset_db)).min(PERFECT_DB) - surveyed_db.min(PERFECT_DB)).abs()
+        };
+        let mut worst: Vec<_> = own.0.iter().copied().filter(|it| error_db(it) >= ADVERTISED_DB).collect();
+        // One or two may be chance.
+        if worst.iter().map(error_db).sum::<f32>() < 4.0 * ADVERTISED_DB {
+            self.links.advertise_at = now + REVIEW_GAP;
+            return None;
+        }
+        worst.sort_by(|one, other| error_db(other).total_cmp(&error_db(one)));
+        worst.truncate(Advertisement::LINKS_MAX);
+        worst.sort_unstable();
+        let channel = self.core.dice.random_range(self.trunks.clone());
+        let mut draft = self.empty_draft(Tuning { channel, sf: ADVERTISING_SF });
+        let bytes = Advertisement(worst).emit();
+        draft.body.pieces.push((
+            Hop::All,
+            Piece::new(Port::Post, Urgency::Errand, End::Relay(self.id), End::Nearby, bytes),
+        ));
+        let fits = draft.fits(&self.core.atlas, allowance.of(Urgency::Errand));
+        let wait = if fits { ADVERTISING_GAP / 2 + self.core.jitter(ADVERTISING_GAP) } else { REVIEW_GAP };
+        self.links.advertise_at = now + wait;
+        fits.then_some(draft)
+    }
+}
