@@ -38,6 +38,7 @@ async fn status<N: Node>(handle: &Handle<N>) -> Reply<forms::Status> {
         now_s: turn.now.as_secs_f64(),
         settled: turn.node.is_settled(),
         radio_answering: turn.is_radio_answering,
+        troubles: turn.troubles(),
         lag: turn.lag,
     });
     Ok(Json(status.await?))

@@ -13,6 +13,7 @@ use harrow_radio::{Event, Radio};
 use tokio::sync::{oneshot, watch};
 
 use crate::timekeeper::Timekeeper;
+use crate::trouble_log::TroubleLog;
 use crate::{Clock, Folder, Lag, Store, StoreError};
 
 /// When this many wait, the radio's thread and the API's wait too.
@@ -34,6 +35,12 @@ pub struct Turn<'a, N> {
     pub now: Time,
     pub is_radio_answering: bool,
     pub lag: Lag,
+}
+
+impl<N: Node> Turn<'_, N> {
+    pub fn troubles(&self) -> Vec<String> {
+        self.node.troubles(self.now).iter().map(ToString::to_string).collect()
+    }
 }
 
 type Ask<N> = Box<dyn FnOnce(Turn<N>) + Send>;
@@ -215,7 +222,9 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
         self.last_notice.send_replace(store.last_notice());
         self.carry_out(&mut node, &mut store)?;
+        let mut log = TroubleLog::default();
         while !self.timekeeper.is_ahead() {
+            log.changes(self.now, || node.troubles(self.now)).iter().for_each(|line| say(line));
             let timeout = [node.poll_timeout(), self.radio_timeout()].into_iter().flatten().min();
             let wake_at = timeout.unwrap_or(Time::NEVER);
             let (due, input) = match self.next_input(wake_at) {

@@ -25,6 +25,7 @@ pub mod statement;
 mod store;
 pub mod till;
 pub mod timekeeper;
+pub mod trouble_log;
 pub mod welcome;
 pub mod wifi;
 pub mod words;

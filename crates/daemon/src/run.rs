@@ -23,7 +23,7 @@ use crate::folder::entropy;
 use crate::pins::Pins;
 use crate::server::Server;
 use crate::settings::{HandsetSettings, Settings};
-use crate::timekeeper::{Reading, Timekeeper};
+use crate::timekeeper::{Reading, Timekeeper, from_epoch_if_lost};
 use crate::{Clock, Folder, api};
 
 /// How long a radio may take to answer, in the machine's time.
@@ -61,7 +61,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         folder.clone(),
         charter.id,
         settings.clock,
-        Timekeeper::new(Reading::now),
+        Timekeeper::new(from_epoch_if_lost(settings.clock, Reading::now)),
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
@@ -95,7 +95,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         folder.clone(),
         charter.id,
         settings.clock,
-        Timekeeper::new(Reading::now),
+        Timekeeper::new(from_epoch_if_lost(settings.clock, Reading::now)),
         move |disk, start, now| {
             let Holdings { charter, owner, steward } = Holdings::read(&source, &settings_then)
                 .unwrap_or_else(|error| {
@@ -168,8 +168,10 @@ fn read(folder: &Folder) -> Result<(Settings, Arc<Charter>)> {
     // A rehearsal starts its nodes a little before its clock.
     if settings.plan.region != Region::Simulated && Clock::unix_now().as_secs() < settings.clock.start_unix_s
     {
-        say("this machine's date is before the exchange's founding, so the node will stand still: \
-             set the date, or correct clock.start_unix_s in settings.toml");
+        say(
+            "this machine's date is before the exchange's founding, so the times that it shows will be wrong: \
+             set the date, or correct clock.start_unix_s in settings.toml",
+        );
     }
     Ok((settings, Arc::new(charter)))
 }

@@ -11,6 +11,9 @@ const STEP_THRESHOLD: Duration = Duration::from_secs(2);
 /// How long a larger offset must last. A machine that wakes from suspend is behind for so long.
 const STEPOUT: Duration = Duration::from_secs(30);
 
+/// A rehearsal's nodes are started up to this long before its clock, and wait for it.
+const EARLY_START_MAX: Duration = Duration::from_secs(3600);
+
 /// Both of the machine's clocks at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
@@ -21,6 +24,18 @@ pub struct Reading {
 impl Reading {
     pub fn now() -> Self {
         Self { monotonic: Instant::now(), unix: Clock::unix_now() }
+    }
+}
+
+/// A machine with a flat clock battery wakes long before the founding, where the exchange's clock would stand still
+/// and no timer would run. Until someone sets it, it counts from the founding instead.
+pub fn from_epoch_if_lost(clock: Clock, read: impl Fn() -> Reading) -> impl Fn() -> Reading {
+    let (epoch, booted) = (Duration::from_secs(clock.start_unix_s), read().monotonic);
+    move || match read() {
+        Reading { monotonic, unix } if unix + EARLY_START_MAX < epoch => {
+            Reading { monotonic, unix: epoch + monotonic.duration_since(booted) }
+        }
+        reading => reading,
     }
 }
 

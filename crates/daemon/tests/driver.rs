@@ -254,3 +254,14 @@ async fn a_node_follows_a_lasting_step_forward_and_restarts_to_follow_one_back()
     assert!(wound.node.handle.ask(|turn| turn.now.as_secs()).await.unwrap() < YEAR_S);
     assert_eq!(wound.node.stop().await, (Start::Restart, 1));
 }
+
+#[test]
+fn a_machine_that_wakes_before_the_founding_counts_from_there() {
+    use harrow_daemon::timekeeper::from_epoch_if_lost;
+
+    let (clock, booted) = (Clock { start_unix_s: 1_800_000_000, ..CLOCK }, std::time::Instant::now());
+    let up = std::cell::Cell::new(Duration::ZERO);
+    let read = from_epoch_if_lost(clock, || Reading { monotonic: booted + up.get(), unix: up.get() });
+    up.set(Duration::from_secs(90));
+    assert_eq!(clock.at(read().unix), Time::from_secs(90));
+}

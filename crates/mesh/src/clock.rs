@@ -43,6 +43,7 @@ struct Vote {
 }
 
 pub struct Clock {
+    pub started_at: Time,
     is_relay: bool,
     is_lost: bool,
     /// The latest first.
@@ -61,6 +62,7 @@ impl Clock {
         let is_lost = start == Start::Restart && now < LOST_BEFORE;
         let votes = VecDeque::new();
         Self {
+            started_at: now,
             is_relay,
             is_lost,
             votes,

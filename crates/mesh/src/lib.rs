@@ -13,6 +13,7 @@ mod channels;
 mod clock;
 mod crowds;
 mod handset;
+mod health;
 mod hop;
 mod relay;
 mod route;
@@ -27,6 +28,7 @@ use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+pub use health::Trouble;
 
 use crate::handset::Handset;
 use crate::hop::Core;

@@ -13,7 +13,7 @@ use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
-use harrow_mesh::{Event, Mesh, Port, Role};
+use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
@@ -244,6 +244,10 @@ impl Node for Handset {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    fn troubles(&self, now: Time) -> Vec<Trouble> {
+        self.chassis.mesh.troubles(now)
     }
 
     fn is_settled(&self) -> bool {

@@ -13,6 +13,7 @@ mod handset;
 mod relay;
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 pub use amendments::{audit, latest_charter};
 pub use client::{Notice, Request, RequestError};
@@ -26,7 +27,7 @@ pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
     LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, mark_as_restored, open_account,
 };
-pub use harrow_mesh::Atlas;
+pub use harrow_mesh::{Atlas, Trouble};
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;
 
@@ -61,4 +62,8 @@ pub trait Node {
     fn poll_timeout(&self) -> Option<Time>;
     /// Whether the node has no unfinished business of its own.
     fn is_settled(&self) -> bool;
+    /// What its keeper should know of.
+    fn troubles(&self, _now: Time) -> Vec<Trouble> {
+        Vec::new()
+    }
 }

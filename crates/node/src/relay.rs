@@ -13,7 +13,7 @@ use harrow_charter::{RelayId, WardId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
-use harrow_mesh::{Event, Port, Role};
+use harrow_mesh::{Event, Port, Role, Trouble};
 use harrow_steward::Crier;
 
 use crate::chassis::{Chassis, is_due};
@@ -138,6 +138,10 @@ impl Node for Relay {
     fn poll_timeout(&self) -> Option<Time> {
         let others = [self.chassis.mesh.poll_timeout(), self.crier.as_ref().and_then(Crier::poll_timeout)];
         self.witnesses.iter().map(Witness::poll_timeout).chain(others).flatten().min()
+    }
+
+    fn troubles(&self, now: Time) -> Vec<Trouble> {
+        self.chassis.mesh.troubles(now)
     }
 
     fn is_settled(&self) -> bool {

@@ -43,6 +43,7 @@ pub struct Account {
     pub near_limit: bool,
     pub usual_wait_s: Option<f64>,
     pub radio_answering: bool,
+    pub troubles: Vec<String>,
     pub now_s: f64,
     pub last_notice: u64,
 }
@@ -75,6 +76,7 @@ async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>
             near_limit: room * NEAR_LIMIT_PARTS <= i128::from(limit),
             usual_wait_s: usual_wait_s(&turn, &payments)?,
             radio_answering: turn.is_radio_answering,
+            troubles: turn.troubles(),
             now_s: turn.now.as_secs_f64(),
             last_notice: turn.store.last_notice(),
         })

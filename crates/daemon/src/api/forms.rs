@@ -19,11 +19,13 @@ pub struct Refusal {
     pub error: String,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub now_s: f64,
     pub settled: bool,
     pub radio_answering: bool,
+    /// What its keeper should put right, in sentences.
+    pub troubles: Vec<String>,
     pub lag: Lag,
 }
 

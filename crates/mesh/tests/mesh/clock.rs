@@ -129,4 +129,6 @@ fn a_recorded_answer_is_of_no_use_and_a_handset_that_hears_no_relay_says_that_it
         valley.run(1);
     }
     assert_eq!(valley.with(ANN, |mesh, _| mesh.has_time()), Some(false));
+    valley.run(HOUR_S);
+    assert_eq!(valley.with(ANN, |mesh, now| mesh.troubles(now)).unwrap(), [harrow_mesh::Trouble::NoTime]);
 }

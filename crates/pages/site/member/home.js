@@ -18,7 +18,7 @@ function line({ at_s, with: name, amount, state, note, id, seq }) {
   return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, stateBadge(state));
 }
 
-function standing({ balance, currency, checked, credit_limit, frozen, pending, room, near_limit, radio_answering }) {
+function standing({ balance, currency, checked, credit_limit, frozen, pending, room, near_limit, radio_answering, troubles }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
     h("section.card", { "aria-label": "Balance" },
@@ -27,6 +27,7 @@ function standing({ balance, currency, checked, credit_limit, frozen, pending, r
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
       h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", pending > 0 && ` ${money(pending)} is set aside for pending payments.`)),
     !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check."),
+    ...(radio_answering ? troubles : []).map((words) => h("p.note.waiting", {}, words)),
     !checked && h("p.note", {}, "Each time the handset starts, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
     frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
     checked && near_limit && !frozen && h("p.note.waiting", {}, warning),

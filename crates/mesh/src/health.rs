@@ -1,0 +1,85 @@
+//! What is wrong, for whoever looks after a node. No rule rests on any of it.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::fmt;
+
+use harrow_base::{Duration, Time};
+
+use crate::Mesh;
+use crate::airtime::Scarcity;
+
+/// Three beacons have been missed.
+const NO_TIME_AFTER: Duration = Duration::from_secs(1500);
+/// A clock that is out by less than this is not worth a visit.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// No other relay has borne out this node's time.
+    NoTime,
+    ClockWrong {
+        ahead_s: i64,
+    },
+    NeighbourDown {
+        name: String,
+    },
+    OutOfAirtime,
+}
+
+impl Trouble {
+    /// What stays the same while a trouble lasts.
+    pub fn subject(&self) -> String {
+        match self {
+            Self::NoTime => "time".into(),
+            Self::ClockWrong { .. } => "clock".into(),
+            Self::NeighbourDown { name } => ["relay ", name].concat(),
+            Self::OutOfAirtime => "airtime".into(),
+        }
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::NoTime => write!(out, "No relay has confirmed the time. Check the aerial, and the clock."),
+            Self::ClockWrong { ahead_s } => {
+                let way = if *ahead_s > 0 { "ahead of" } else { "behind" };
+                let (count, unit) = match ahead_s.abs() {
+                    seconds @ ..7200 => (seconds / 60, "minutes"),
+                    seconds @ ..172_800 => (seconds / 3600, "hours"),
+                    seconds => (seconds / 86_400, "days"),
+                };
+                write!(
+                    out,
+                    "This clock is {count} {unit} {way} the relays', so the times shown here are wrong. Set it."
+                )
+            }
+            Self::NeighbourDown { name } => {
+                write!(out, "Relay {name} is no longer heard. Check its power and its aerial.")
+            }
+            Self::OutOfAirtime => {
+                write!(out, "This relay's airtime is spent, and payments are waiting for it.")
+            }
+        }
+    }
+}
+
+impl Mesh {
+    pub fn troubles(&self, now: Time) -> Vec<Trouble> {
+        let (core, is_relay) = (self.core(), matches!(self.0, crate::Kind::Relay(_)));
+        let ahead_s = now.as_secs() as i64 - self.date(now).as_secs() as i64;
+        let is_spent =
+            is_relay && core.shares.scarcity(now, Duration::ZERO).level() > Scarcity::BACKLOG_LONG + 2;
+        let checks = [
+            (now.since(core.clock.started_at) > NO_TIME_AFTER && !self.has_time(), Trouble::NoTime),
+            (ahead_s.unsigned_abs() >= CLOCK_ERROR_MAX.as_secs(), Trouble::ClockWrong { ahead_s }),
+            (is_spent && core.shares.spent(now) > 0.5, Trouble::OutOfAirtime),
+        ];
+        let gone = core.neighbours.outages.gone(now).filter(|_| is_relay);
+        let down = gone.map(|relay| Trouble::NeighbourDown {
+            name: core.atlas.charter().survey.site(relay.into()).name.clone(),
+        });
+        checks.into_iter().filter_map(|(holds, trouble)| holds.then_some(trouble)).chain(down).collect()
+    }
+}
