@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
 use harrow_base::{Duration, Time};
-use harrow_charter::{RelayId, SiteId};
+use harrow_charter::{RelayId, SiteId, estimate_snr_db};
 
 use crate::Atlas;
 use crate::hop::Core;
@@ -44,6 +44,20 @@ const TELL_AGAIN: Duration = Duration::from_secs(4 * 3600);
 const PEEK_EVERY_S: u64 = 24;
 const PEEK_S: u64 = 3;
 
+/// A handset that is back within this, having left on a relay's word, never left: the survey is wrong about that link.
+const FLAP: Duration = Duration::from_secs(900);
+/// But it is not this far out, and no hills make a frame this much louder than its distance on the map suggests.
+const QUIRK_MAX_DB: f32 = 24.0;
+const QUIRKS_MAX: usize = 16;
+
+/// How a relay was heard at a spot, where the survey says otherwise.
+#[derive(Clone, Copy)]
+struct Quirk {
+    spot: SiteId,
+    relay: SiteId,
+    snr_db: f32,
+}
+
 struct Clue {
     who: Who,
     site: SiteId,
@@ -65,6 +79,10 @@ pub struct Locator {
     home: Place,
     /// Frames that do not fit `place`.
     clues: VecDeque<Clue>,
+    /// The latest first. Without them, one bad figure in the survey moves a whole spot's handsets to and fro all day.
+    quirks: VecDeque<Quirk>,
+    /// What made it leave each of its last places, and when.
+    departures: VecDeque<(Quirk, Time)>,
     relay_heard: Time,
     /// When each relay was last heard.
     relays_heard: BTreeMap<SiteId, Time>,
@@ -86,6 +104,8 @@ impl Locator {
             place: home,
             home,
             clues,
+            quirks: VecDeque::new(),
+            departures: VecDeque::new(),
             relay_heard: now,
             relays_heard: BTreeMap::new(),
             keeper_heard: now,
@@ -110,7 +130,28 @@ impl Locator {
     }
 
     pub fn is_surprising(&self, atlas: &Atlas, site: SiteId, snr_db: f32) -> bool {
-        site != self.place.spot && atlas.off_db(site, self.place.spot, snr_db) > SURPRISE_DB
+        site != self.place.spot && self.off_db(atlas, site, self.place.spot, snr_db) > SURPRISE_DB
+    }
+
+    fn off_db(&self, atlas: &Atlas, site: SiteId, spot: SiteId, snr_db: f32) -> f32 {
+        let quirks = self.quirks.iter().filter(|it| (it.spot, it.relay) == (spot, site));
+        quirks.map(|it| (snr_db - it.snr_db).abs()).fold(atlas.off_db(site, spot, snr_db), f32::min)
+    }
+
+    /// It has just left `left`, on hearing this frame.
+    fn note_move(&mut self, atlas: &Atlas, now: Time, left: SiteId, site: SiteId, snr_db: f32) {
+        self.departures.retain(|&(_, at)| now.since(at) < FLAP);
+        if let Some(place) = self.departures.iter().position(|(it, _)| it.spot == self.place.spot) {
+            self.quirks.truncate(QUIRKS_MAX - 1);
+            self.quirks.push_front(self.departures[place].0);
+            self.departures.clear();
+        } else if atlas.relay_at(site).is_some()
+            && (SURPRISE_DB..QUIRK_MAX_DB).contains(&atlas.off_db(site, left, snr_db))
+            && snr_db < estimate_snr_db(atlas.charter().survey.km(site, left), 1) + QUIRK_MAX_DB
+        {
+            self.departures.truncate(CLUES_MAX - 1);
+            self.departures.push_front((Quirk { spot: left, relay: site, snr_db }, now));
+        }
     }
 
     /// A frame from another handset fits where this one thinks it is.
@@ -153,6 +194,9 @@ impl Locator {
             self.relay_heard = now;
             self.relays_heard.insert(site, now);
             self.choose_sf(atlas, site, was_lost);
+        }
+        if self.place.spot != before.spot {
+            self.note_move(atlas, now, before.spot, site, snr_db);
         }
         if self.place != before {
             self.keeper_heard = now;
@@ -200,7 +244,7 @@ impl Locator {
         let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
         let odds = |spot: SiteId| {
             let fit = self.clues.iter().map(|clue| {
-                let off_db = atlas.off_db(clue.site, spot, clue.snr_db);
+                let off_db = self.off_db(atlas, clue.site, spot, clue.snr_db);
                 -(off_db / SPREAD_DB * off_db / SPREAD_DB / 2.0).min(14.0)
             });
             // Among spots that fit alike, one that this relay keeps is sure to be reached.

@@ -20,9 +20,10 @@ use crate::{Atlas, Port};
 
 /// How often the atlas is brought up to date.
 const REVIEW_GAP: Duration = Duration::from_secs(300);
-/// About how often an idle relay advertises, at a spreading factor that reaches most whose echoes it can hear.
-/// That takes up to 3% of its budget.
-const ADVERTISING_GAP: Duration = Duration::from_secs(1800);
+/// An idle relay advertises after about this long, and then less and less often, since links seldom change. Its spreading
+/// factor reaches most relays whose echoes it can hear. In the end that takes under 1% of its budget.
+const ADVERTISING_GAP: Duration = Duration::from_secs(1200);
+const ADVERTISING_GAP_MAX: Duration = Duration::from_secs(7200);
 const ADVERTISING_SF: SpreadingFactor = SpreadingFactor::Sf10;
 /// One that is busier than this share of its budget waits.
 const IDLE_SHARE: f32 = 0.5;
@@ -42,6 +43,7 @@ pub struct Links {
     is_changed: bool,
     review_at: Time,
     advertise_at: Time,
+    sent: u32,
 }
 
 impl Links {
@@ -140,7 +142,9 @@ impl Relay {
             Piece::new(Port::Post, Urgency::Errand, End::Relay(self.id), End::Nearby, bytes),
         ));
         let fits = draft.fits(&self.core.atlas, allowance.of(Urgency::Errand));
-        let wait = if fits { ADVERTISING_GAP / 2 + self.core.jitter(ADVERTISING_GAP) } else { REVIEW_GAP };
+        let gap = (ADVERTISING_GAP * (1 + self.links.sent / 2)).min(ADVERTISING_GAP_MAX);
+        self.links.sent += u32::from(fits);
+        let wait = if fits { gap / 2 + self.core.jitter(gap) } else { REVIEW_GAP };
         self.links.advertise_at = now + wait;
         fits.then_some(draft)
     }

@@ -3,6 +3,7 @@ mod clock;
 mod duty;
 mod echo;
 mod faults;
+mod links;
 mod market;
 mod market_day;
 mod stories;

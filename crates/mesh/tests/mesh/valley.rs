@@ -116,7 +116,12 @@ impl Valley {
     }
 
     pub fn of(atlas: Arc<Atlas>, seed: u64) -> Self {
-        let medium = Medium::new(&atlas.charter().survey, atlas.charter().band, seed);
+        Self::with_links(atlas.clone(), &atlas.charter().survey, seed)
+    }
+
+    /// The nodes are given the atlas, and the medium goes by `true_links`.
+    pub fn with_links(atlas: Arc<Atlas>, true_links: &Survey, seed: u64) -> Self {
+        let medium = Medium::new(true_links, atlas.charter().band, seed);
         let (now, dice) = (Time::from_secs(86_400), Dice::seed_from_u64(seed));
         let mut valley = Self {
             now,
