@@ -22,6 +22,8 @@ const SEAT_GAP: Duration = Duration::from_secs(1800);
 const DROPPED_MIN: usize = 24;
 /// A ward that is busy at night is left to its trade.
 const SCARCITY_MAX: f32 = 0.8;
+/// A cheat can set the date by radio, so a witness closes nothing while that is further ahead of its own clock.
+const DATE_LEAD_MAX: Duration = Duration::from_secs(12 * 3600);
 
 pub struct Closer {
     due: Time,
@@ -68,6 +70,7 @@ impl Witness {
         // One that signed under a false date could sign no other until that day came.
         if !self.is_awake()
             || !turn.carrier.has_time()
+            || turn.date().since(turn.now) > DATE_LEAD_MAX
             || until <= self.books.closed_until().unwrap_or_default()
         {
             return None;

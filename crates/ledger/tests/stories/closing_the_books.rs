@@ -1,3 +1,4 @@
+use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books};
@@ -51,6 +52,18 @@ fn a_ward_keeps_only_an_accounts_last_certificate_after_a_week_and_not_before() 
     assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Totals { .. })));
     assert_eq!(exchange.audit().balances[&BEN], 300);
     assert_can_spend(&mut exchange, BEN, LIMIT + 300);
+}
+
+#[test]
+fn a_false_date_by_radio_does_not_close_the_books_early() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    // The witnesses' own clocks go on as before, and the date by radio leaps a week.
+    let (witnesses, leap) = (exchange.witnesses(ANN), Duration::from_secs(WEEK_S));
+    exchange.clock_lags.extend(witnesses.map(|witness| (witness, leap)));
+    exchange.now += leap;
+    exchange.wait_s(2 * 86_400);
+    assert!(witnesses.iter().all(|&witness| closed(&exchange, witness).is_none()));
 }
 
 #[test]
