@@ -59,6 +59,20 @@ A relay that filled a frame chose a next hop for forty waiting pieces, even when
 hearing is mostly waiting for memory, and I expected a node that stays in one core's cache to halve that. It made no difference, and was not kept.
 Huge pages for the C library's heap gave 4%. What is left is flat: handsets hearing a crowd 25%, walks through relays' queues about 12%, routes 10%, curves 8%.
 
+### From a real start
+
+With real starts the day is 1.7 million frames, and it took 403 s on two threads of a busy machine (`6dbaca5`). So five minutes is no longer shown to be met.
+
+`b8cb985` keeps one alarm for each node in place of a heap, and fetches a frame's hearers from memory ahead of their turn. The record is the same, byte for byte.
+
+| measured on `market-day`, three runs each | before (`b40a422`) | after |
+|---|---|---|
+| To 09:10, one thread, six runs at once on a busy machine, processor time | 71, 72, 75 s | 59, 63, 64 s |
+| To 10:00, two threads held to two cores of an idle machine | 80, 95, 99 s | 82, 87, 98 s |
+
+So it saves about 13% where runs share a machine, and nothing that can be told from noise on two idle cores. That commit also brought `mimalloc` back.
+`48168c0` took it out again, for the reason in the first table, and the figures here are without it. Huge pages for the simulator alone would need a program of its own.
+
 ## Our own checker
 
 Tests must run with Rust alone, so `crates/scenario/src/promises` holds a record to the promises. On `hamlet-storm` seeds 1
