@@ -58,6 +58,7 @@ No node runs it. Its network is kept in `crates/network`, and its payments in th
 | [second-payments.md](second-payments.md) | Why it collapses on market day, what was tried, and which commit to go on from |
 | [second-network.md](second-network.md) | Custody, routing by price, and crowds as routers |
 | [second-texts.md](second-texts.md) | Finding a handset without updates, admission at the source, and how texts spoil replies to the market |
+| [second-time.md](second-time.md), [second-links.md](second-links.md) | Time by radio and measured links. Both were built for the second design, and then for the first, where they are in service |
 | [second-restarts.md](second-restarts.md) | What a start costs, and why witnesses cache other wards' totals |
 | [second-storms.md](second-storms.md) | Admission by airtime in hand, and handsets that could not be reached |
 

@@ -13,5 +13,7 @@ a frame's tag covers its time.
 
 Only the last was built (`crates/daemon/src/timekeeper.rs`). The tests in `crates/daemon/tests/driver.rs` wind both clocks by hand.
 
+Since then a frame's tag covers the time by radio, and not the machine's: see [second-time.md](second-time.md).
+
 A jump that outlasts the 30 s is believed, and what is written meanwhile keeps its false date. A witness that signs a closing of the books
 under such a date signs no other until that day comes. PIN waits and sessions read the system clock directly.
