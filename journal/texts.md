@@ -124,7 +124,19 @@ Probes fell to 3,596 and second copies to 3,822. On one channel, 23,698 texts we
 A relay's scarcity lags its queue by up to an hour, which is long for `hamlet-rush`. At 8%, 6 of 40 runs ended with a text undelivered or unacknowledged, and at 14%
 3 did. The old rules left 3 of 20. We chose 14%.
 
-These did not help, on the day before shared fences, when the old rules gave a p90 of 17,793 s:
+Whole days at `bf1c0f8`, from a real start, one run each:
+
+| | texts p50 / p90 / p99 | at the end |
+|---|---|---|
+| `market-day`, those sent while trading | 1,481 / 15,974 / 33,947 | Clean |
+| The same, on a second draw | 1,261 / 18,632 / 39,057 | Clean |
+| `market-day-outage`, those sent while trading | 2,009 / 31,291 / never | 3,404 undelivered, and 2,160 more unacknowledged |
+| `ordinary-day`, with the old rules | 3 / 89 / 492 | Clean |
+| `ordinary-day`, with one timeout | 3 / 91 / 460 | Clean |
+
+After the outage four neighbouring relays at one end of the valley were still at 92% in the run's last four hours, and about 400 texts an hour were arriving. The cause was not found.
+
+These did not help, before fences were shared, when the old rules gave a p90 of 17,793 s:
 
 | change | texts' p90 | |
 |---|---|---|
