@@ -106,6 +106,7 @@ def main():
     for name, default in dict(seed=1, speed=50, relays=20, minutes=90, payments=400, texts=300, sales=0, faults=60, port=18000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--real-start", action="store_true", help="begin as after real set-up, with no airtime and nothing checked")
+    parser.add_argument("--wrong-clocks", action="store_true", help="give each wiped or restored handset a wrong clock")
     options = parser.parse_args()
     if not options.run.exists():
         play(options)

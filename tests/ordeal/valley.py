@@ -4,6 +4,7 @@ import csv
 import http.client
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -15,6 +16,8 @@ MEMBERS, GUESTS = 40, 2
 # The stallholder's, and then the others' in turn: most can trade all day, and some must earn first.
 STALL_LIMIT, LIMITS = 1_000_000, [30_000, 30_000, 4_000, 30_000, 0]
 CUT_EVERY_S = 1500
+# How far ahead the clock of a replacement handset may be. The first has lost the date, and reads zero.
+CLOCK_ERRORS_S = [-1e9, -80_000, -1800, 1800, 80_000]
 # In the machine's time. A paused node takes a request and gives no answer.
 ANSWER_WAIT_S = 2
 
@@ -27,7 +30,7 @@ class Valley:
         # A rehearsal of no length furnishes every folder. Nothing was signed in it, so the keys are unused.
         # Its own verdict is that no handset had checked its balance, which is of no interest here.
         self.run("cluster", root / "scenario", "--out", root, "--until", 0, "--speed", self.speed, "--port", options.port, check=False)
-        self.is_real_start = options.real_start
+        self.is_real_start, self.has_wrong_clocks, self.seed = options.real_start, options.wrong_clocks, options.seed
         self.start_unix_s = int(time.time()) + 3
         for place, (guest, member) in enumerate(self.guests.items()):
             self.furnish_guest(guest, member, options.port + options.relays + len(set(self.homes.values())) + place)
@@ -106,6 +109,7 @@ class Node:
         self.disk, self.copy = folder / "node.redb", valley.root / "backups" / folder.name
         self.settings = re.sub(r"start_unix_s = \d+", f"start_unix_s = {valley.start_unix_s}", (folder / "settings.toml").read_text())
         self.is_relay = "[relay]" in self.settings
+        self.start_reading_s = float(re.search(r"start_reading_s = (.*)", self.settings)[1])
         (folder / "settings.toml").write_text(self.settings)
         if not valley.is_real_start and self.name not in valley.guests:
             self.disk.unlink(missing_ok=True)
@@ -193,7 +197,16 @@ class Node:
                 self.disk.unlink()
                 self.copy.unlink(missing_ok=True)
             self.disks_lost, self.cursor = self.disks_lost + 1, 0
+            if self.valley.has_wrong_clocks and not self.is_relay:
+                self.set_clock_wrong()
             self.did(how)
+
+    def set_clock_wrong(self):
+        """It draws with dice of its own, so that a seed's requests and faults are the same with wrong clocks as without."""
+        error_s = random.Random(f"{self.valley.seed} {self.name} {self.disks_lost}").choice(CLOCK_ERRORS_S)
+        reading_s = max(self.start_reading_s + error_s, -self.valley.now())
+        self.settings = re.sub(r"start_reading_s = .*", f"start_reading_s = {reading_s}", self.settings)
+        (self.folder / "settings.toml").write_text(self.settings)
 
     def hear_last_words(self):
         """Starts it with no radio and reads it, so that the record lacks nothing that the lost disk held."""
