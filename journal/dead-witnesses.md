@@ -33,6 +33,10 @@ need three votes on each side. That lets six witnesses settle any split but thre
 seat about once an hour, and dead seats swallow the question or the draft. In two (2545, 3988) one handset's parcels never reach
 another, for a reason that was not found. No number is stuck in any of them. Both are faults of the transport, and the same seeds will not repeat them once it changes.
 
+**The reason for those two** was a handset at a spot whose keeper was dead. It preferred a market or its home, whose keeper it could not hear either, so pieces
+for it ended at a relay out of its earshot. Now each relay that should be louder at a spot than the one it hears, and has long been silent, counts against that spot (`a9359ff`).
+At `b0dd128`, two of the seeds 1 to 1,000 and 2,001 to 4,000 fail. In 295 a payment takes 34 minutes, as it did before. In 2669 one is still pending at the end, which was not traced.
+
 Reading first also took the splits out of the ordinary swarm: 3 in 1,500 seeds, where about 150 were usual. Doctored clones now skip the reading, which gives 82.
 
 ## The model check

@@ -45,3 +45,20 @@ and texts get nothing on a pressed relay while a market seems to be on. Going on
 **Not cured.** The replay's slowest payments still wait four to five hours, and the last balances are checked close to the deadline. Half of the dry ward's airtime now
 goes on what passes through it: payers who try again, show certificates and ask for receipts.
 [market-storms.md](market-storms.md) goes on from there, and the ordeal has since passed again.
+
+## The ordeal's seed 2, again
+
+It fails at `b40a422` and at `b0dd128`, by lateness alone: five or six texts, one or two unchecked balances, and in the second run one payment. Seeds 1 and 3 (24 relays,
+120 payments) pass. In a replay of its requests and faults, payments end at about 25,500 s. Texts get next to nothing until then, and the last is
+acknowledged at about 29,300 s, where the deadline is 27,250 s. A quarter of the relays' airtime carries certificates, a fifth is recovery, and a twentieth is votes.
+
+| six draws each, as settings of one build | median end of the last text |
+|---|---|
+| As it is | 29,290 s |
+| After one showing, ask for the receipt and do not show again | 28,990 s |
+| Rests after silence may be three times as long | 28,430 s |
+| Nudges are put off four times as often | 29,180 s |
+| Those three together | 29,150 s |
+| A dry ward lets inquiries and drafts pass half as often | 28,470 s |
+
+Draws differ by more than that, so none was kept. Longer waits will not cure it. Certificates have to cross the valley once for all their payees.

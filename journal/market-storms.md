@@ -105,3 +105,17 @@ rather than vote. It makes every storm worse by half. None was kept. A rule that
 
 No rule of safety was broken in any of them. What binds is the airtime of the few relays between east and west. A payment that is certified at home crosses there as
 a whole certificate for each payee, which costs some thirty times its share of a market's batch. **Not tried:** sending such a certificate across once, for all its payees.
+
+## From a real start
+
+One run each, to the end of 36 hours. None is clean. The last row ends an inquiry at five empty reports and answers a nudge as an errand (`0d49f54`). Its gain is within what luck does.
+
+| | payments p50 | unpaid | texts undelivered |
+|---|---|---|---|
+| Outage, `33ec9ac` | 73 s (p99 910 s) | 0 | 1,628 |
+| Storm, `33ec9ac` | 2,684 s | 2,299 | 19,633 |
+| Storm, `b40a422` | 721 s | 1,730 | 16,840 |
+| A second storm, `b40a422` | 55,856 s | 9,681 | 35,019 |
+| Storm, `b40a422` with those two changes | 806 s | 1,278 | 16,283 |
+
+In the first storm, certificates took 32% of the relays' airtime and votes 4%.
