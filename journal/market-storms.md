@@ -108,7 +108,7 @@ a whole certificate for each payee, which costs some thirty times its share of a
 
 ## From a real start
 
-One run each, to the end of 36 hours. None is clean. The last row ends an inquiry at five empty reports and answers a nudge as an errand (`0d49f54`). Its gain is within what luck does.
+One run each, to the end of 36 hours. None is clean. The last two rows end an inquiry at five empty reports and answer a nudge as an errand (`0d49f54`). The difference is within what luck does.
 
 | | payments p50 | unpaid | texts undelivered |
 |---|---|---|---|
@@ -117,5 +117,6 @@ One run each, to the end of 36 hours. None is clean. The last row ends an inquir
 | Storm, `b40a422` | 721 s | 1,730 | 16,840 |
 | A second storm, `b40a422` | 55,856 s | 9,681 | 35,019 |
 | Storm, `b40a422` with those two changes | 806 s | 1,278 | 16,283 |
+| The second storm, with those two changes | 64,501 s | 10,393 | 35,274 |
 
 In the first storm, certificates took 32% of the relays' airtime and votes 4%.
