@@ -1,7 +1,7 @@
 # Measured links
 
-**The problem.** Every route rested on the steward's survey. With that 3 dB out, payments' p90 on a market day with no texts was 887 s, against 134 s.
-With map positions alone, one text in seven had not arrived by noon of an ordinary day.
+**The problem.** Every route rested on the steward's survey. With map positions alone, one text in seven had not arrived by noon of an ordinary day,
+and with a survey 6 dB out, over one in four.
 
 It was built twice: for the second design (`5a09e8a`), and then for the first, which stayed in service (`fb6dd07`, `2f5535e`). Every figure is from one run
 on the reference valley, from a real start, and one run varies by a third. Waits are in seconds.
@@ -22,24 +22,26 @@ the exact valley, and no more on a light market day. Given the true ranks and le
 Each relay keeps a copy of the atlas with the corrections in it, so every rule that reads a link got the measured one unchanged. Advertisements are frames of their own,
 so the frame's format is as it was, and a true survey costs nothing.
 
-| played to noon | before | with measured links |
+| played to noon | the commit before `fb6dd07` | `2f5535e` |
 |---|---|---|
-| market day with no texts, true survey: payments' p50 / p90 / p99 | 63 / 134 / 699, and 58 / 92 / 163 | 56 / 88 / 162 |
-| the same, survey 3 dB out | 127 / 887 / never | 66 / 126 / 610 |
-| relay seconds for those two | 9,410 and 13,452 | 9,488 and 11,605 |
-| ordinary day, true survey: texts not yet arrived | 126 | 58 |
-| ordinary day, positions alone | 4,224 | 3,068 |
-| ordinary day, survey 6 dB out | not run | 6,891 |
+| ordinary day, positions alone: texts' p90, and how many had not arrived | never; 4,034 | 217; 140 |
+| ordinary day, survey 6 dB out | never; 8,054 | 819; 677 |
+| market day with no texts, survey 3 dB out: payments' p50 / p90 / p99 | 63 / 109 / 263 | 66 / 124 / 286 |
+| its relay seconds | 8,734 | 7,812 |
 
-**The rest was the locator.** One gross error in the survey sent a whole spot's handsets away on one relay's frame, and back on the next one's, and each move is told across the valley.
+So at 3 dB, measuring saves a tenth of the airtime and does not speed payments. With a true survey, the market day with no texts took 9,410 relay seconds before and 9,488 after, on an earlier commit.
+
+**Most of the gain is the locator's.** Measured links alone left 3,068 and 6,891 of those texts. One gross error in the survey sent a whole spot's handsets away on one relay's frame, and back on the next one's, and each move is told across the valley.
 By 07:00 there had been 93,000 moves with the survey 6 dB out, 19,000 with positions alone, and 400 in the exact valley. A handset now remembers the link that made it flap.
 By 10:00 that left 8,900 and 4,800 moves, and 527 and 157 texts on their way, against 96 in the exact valley. That run took any error up to 28 dB for a quirk.
 It then mistook real quick round trips for flaps, so the limit is now 24 dB, against the map as well as the survey.
 
-| the whole market day with texts | payments' p50 / p90 / p99 | texts' p50 / p90 while trading | clean |
+| the whole market day with texts, at `2f5535e` | payments' p50 / p90 / p99 | texts' p50 / p90 while trading | clean |
 |---|---|---|---|
-| true survey and clocks | 62 / 103 / 187 | 1,760 / 16,352 | yes |
-| `--rough` | 79 / 214 / 698 | 2,665 / 20,105 | yes |
+| true survey and clocks | 63 / 109 / 262 | 1,418 / 15,490 | yes |
+| positions alone | 59 / 96 / 171 | 1,773 / 18,411 | yes |
+| `--rough`: 3 dB out, wrong clocks, and half of the handsets off overnight | 76 / 192 / 601 | 1,953 / 19,026 | yes |
+| survey 6 dB out | 81 / 234 / 764 | 3,533 / 25,329 | no: 72 texts had not arrived at the end |
 
 So `--rough` is within the aim of 25% for texts, and far from it for payments' p99. Of six `hamlet-rush --rough` draws, three of them with positions alone, four were clean, where all six exact ones were.
 
