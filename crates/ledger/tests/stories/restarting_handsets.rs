@@ -74,6 +74,7 @@ fn in_a_market_such_a_payment_hurries_the_summaries_and_costs_no_statement() {
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(request), Some(Refused));
     assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskPaid { is_urgent: true, .. })));
 }
 
 #[test]

@@ -20,7 +20,9 @@ const ASK_SPREAD: Duration = Duration::from_secs(15);
 /// For each member of the ward, times the square of the number of wards: a proof takes a statement from each, and more
 /// of them lie further away. Proof that nothing has prompted is fetched within the sum.
 const SCRUB_SPREAD: Duration = Duration::from_secs(600);
-/// A payment that the disk cannot cover asks for summaries so often, and after that for statements.
+/// For each member of the ward. While relays are busy, a payment that the disk cannot cover waits for summaries for the sum.
+const FUNDS_WAIT: Duration = Duration::from_secs(30);
+/// While they are idle it asks so often, and after that for statements.
 const URGENT_ASKS: u32 = 5;
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(60, 600);
 /// The least time that a witness is given to answer a question that no payment waits for.
@@ -37,8 +39,10 @@ pub(super) struct Check {
     ask_at: Time,
     scrub_at: Time,
     put_offs: u32,
-    /// How often they have been asked for the sake of a payment.
+    /// How often they have been asked at a payment's urgency.
     urgent_asks: u32,
+    /// Once a payment has waited for them, when it turns to statements even though the relays are busy.
+    statements_at: Option<Time>,
 }
 
 pub(super) fn is_idle(turn: &Turn) -> bool {
@@ -72,6 +76,7 @@ impl Check {
             scrub_at: within(turn, spread(turn, ward, SCRUB_SPREAD) * (wards * wards) as u32),
             put_offs: 0,
             urgent_asks: 0,
+            statements_at: None,
         }
     }
 
@@ -86,22 +91,33 @@ impl Purse {
     }
 
     /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
-    /// statements for each such payment can jam a market. So the summaries are hurried first.
+    /// statements for each such payment can jam a market. So it first asks for the summaries. They go at a payment's
+    /// urgency only while the relays are idle, since they cross the valley and would jam a market too.
     pub(super) fn seek_takings(&mut self, turn: &mut Turn) {
         let has_cause = self.fence_at.is_some() || !self.till.is_certain();
-        let Some(check) = self.check.as_mut().filter(|it| !has_cause && it.urgent_asks <= URGENT_ASKS) else {
+        let Some(check) = self.check.as_mut().filter(|_| !has_cause) else {
             return self.till.hurry_uncertain(turn);
         };
-        if check.urgent_asks == 0 || check.ask_at <= turn.now {
-            check.ask_at =
-                turn.after_about(turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(check.urgent_asks)));
-            check.urgent_asks += 1;
-            if check.urgent_asks > URGENT_ASKS {
-                self.till.hurry_uncertain(turn);
-            } else {
-                self.ask_summaries(turn, true);
-            }
+        if check.statements_at.is_some() && turn.now < check.ask_at {
+            return;
         }
+        let statements_at =
+            *check.statements_at.get_or_insert(turn.now + spread(turn, self.ward, FUNDS_WAIT));
+        let is_urgent = is_idle(turn);
+        let (wait, is_exhausted) = if is_urgent {
+            (ASK_AGAIN_URGENTLY.after(check.urgent_asks), check.urgent_asks >= URGENT_ASKS)
+        } else {
+            (turn.allow_for_queues(ASK_AGAIN_URGENTLY.longest), statements_at <= turn.now)
+        };
+        check.ask_at = turn.after_about(wait);
+        if is_exhausted {
+            return self.till.hurry_uncertain(turn);
+        } else if is_urgent {
+            check.urgent_asks += 1;
+        } else {
+            check.ask_at = check.ask_at.min(statements_at);
+        }
+        self.ask_summaries(turn, is_urgent);
     }
 
     fn ask_summaries(&mut self, turn: &mut Turn, is_urgent: bool) {
