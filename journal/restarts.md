@@ -56,3 +56,46 @@ save airtime: the totals did not move. And a cost that nobody had listed was in 
 
 **What is left.** The first text of each conversation after a start still crosses the valley three times. A scenario that trades from
 its first second now meets radios with no airtime: `hamlet-rush` is clean on six seeds, but its median payment went from about 65 s to about 900 s.
+
+## A second pass
+
+Three things were brought over from the second design or added: a first text that carries its own challenge in four bytes (a *greeting*), witnesses that cache
+other wards' totals, and [shared fences](shared-fences.md). Runs of one build differ threefold in p99, so only large differences below count.
+
+**What each part of a start costs.** With greetings and the cache, and before shared fences, one cost at a time was made free by an oracle. One run each of the reference
+`market-day`, stopped at 21:00.
+
+| made free | payments p50 / p99 | texts p50 / p90 |
+|---|---|---|
+| nothing | 62 / 300 | 2,098 / 17,793 |
+| the texts' handshake | 65 / 655 | 708 / 9,639 |
+| marks, summaries and sale links | 59 / 146 | 839 / 14,669 |
+| all of these, and the mesh's word of a start | 60 / 183 | 266 / 7,709 |
+
+So the handshake is what keeps the texts' p90 high. A fifth of the texts sent while trading open a conversation, and those between villages are mostly brought by hand, so
+three crossings take hours. Fewer bytes do not help with that. A greeting that bore its time, and was believed if that is after the reader's start, would need no round trip.
+It was not built, because the order of texts would then rest on clocks where both ends have lost their disks.
+
+**A hurried summary can jam a market.** At first a payment that the disk could not cover asked for its summaries at a payment's urgency. That took the p99 of the day on which every handset is restarted
+from 23,865 s to 988 s. But each question that the cache cannot answer crosses the valley to four wards from three seats. The table has that day with shared fences, stopped at 09:30,
+on seven seeds. In its last column an oracle kept every handset from asking at leisure after its restart, as if the market had opened first.
+
+| while the relays are busy, the question | payments' p50 | with nobody checked |
+|---|---|---|
+| goes at a payment's urgency | 80 to 127 (stopped at 09:35) | 724 to 2,934 |
+| does so, but is repeated seldom, and crosses between wards as a text | 75 to 84 | 181 to 421 |
+| **goes as an errand** | 69 to 77 | 78 to 95 |
+| is not asked | 66 to 78 | 77 to 94 |
+
+The price is that such a payment, and any behind it, can stay pending for hours. Some 75 to 110 of 7,700 were pending when these runs stopped. Most would be refused.
+With the wallet's whole start made free the p50 was 61 to 65 s and the p99 203 to 319 s, so a morning of restarts still costs the rush dearly, and not all of the cause is known.
+
+**Tried, with no gain.** Each was run three to eight times, over three valleys, and stopped soon after the rush or the close.
+
+| | outcome |
+|---|---|
+| Challenges and proofs pass the texts in relays' queues, or are never brought by hand | Texts' p50 was no better, or up to half as long again: the relays have no room for them |
+| A clerk refuses an order that would take its batch over one frame, and seats learn a certificate from a clerk's call | Calls cut in two fell from 39 to none, but the median p99 of eight runs was 458 s against 281 |
+| Sale links in lists again, now that orders are unmarked | p99 331 to 841 s, no better than sending them directly |
+| Sale links repeated later, fewer times, and not in a rush | Texts' p50 fell by up to a fifth, but more links were left for the relays to carry that night |
+| Summaries asked for sooner or later after a start, or fences shared past busier relays | No difference on the day of restarts |
