@@ -99,3 +99,14 @@ With the wallet's whole start made free the p50 was 61 to 65 s and the p99 203 t
 | Sale links in lists again, now that orders are unmarked | p99 331 to 841 s, no better than sending them directly |
 | Sale links repeated later, fewer times, and not in a rush | Texts' p50 fell by up to a fifth, but more links were left for the relays to carry that night |
 | Summaries asked for sooner or later after a start, or fences shared past busier relays | No difference on the day of restarts |
+
+**Whole days at `6254377`,** one run each. Texts are those sent while trading.
+
+| scenario | payments p50 / p99 | texts p50 / p90 | left after 36 hours |
+|---|---|---|---|
+| `market-day`, two seeds | 63 / 262; 59 / 155 | 1,418 / 15,490; 1,356 / 15,206 | nothing |
+| the second valley | 59 / 464 | 1,299 / 17,715 | 8 texts, and 113 unacknowledged |
+| the third valley, two seeds | 60 / 261; 59 / 176 | 1,303 / 18,141; 1,110 / 17,651 | nothing |
+| every handset restarted that morning, two seeds | 64 / 12,618; 67 / 10,596 | 1,750 / 25,332; 2,190 / 24,657 | nothing |
+
+That last p99 is probably the payments that wait for summaries. Hurried summaries gave about 1,000 s there, and collapsed the market when nobody had been checked.
