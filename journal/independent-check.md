@@ -2,9 +2,9 @@
 
 By a reviewer who wrote none of the system. [docs/promises.md](../docs/promises.md) lists the promises and says how to run this.
 
-**No run broke a rule of safety for money or texts, and in [the last round](#round-four-the-final-code) every run passed.** In the first two, a ward under
-moderate load and faults stayed jammed for more than six hours after the last fault, and the check failed. Its load, faults and deadline were not eased for that.
-[dry-wards.md](dry-wards.md) has what was done. Such a ward can still take five of those six hours, and a full market day in a storm [is not clean](market-storms.md).
+**No run broke a rule of safety for money or texts, but in [the last round](#round-six) the ordeal's second seed failed, as did 5 of the swarm's 14,512 seeds.** A ward under
+moderate load and faults can stay jammed for so long that texts are still on their way six hours after the last fault. The load, faults and deadline were not eased for that.
+[dry-wards.md](dry-wards.md) has what was done. A full market day in a storm [is not clean](market-storms.md).
 
 ## The ordeal
 
@@ -214,6 +214,54 @@ The ordeal now has sales and refunds (`--sales`), with four more checks and thei
 | A household's inbox is listed in order of arrival | Yes: as exact, and no order is promised between senders |
 | The till's table pairs by link | Yes: the old one demanded the wrong sale. Its row for a long outage is back. A cancelled or lapsed sale can now be paid |
 | A newcomer's first text, in the browser, stayed on one handset | **No**: it never went on the air. The text across the valley is back, and passed 15 runs of 15 |
+
+## Round six
+
+By a fifth reviewer, on 4ad6d6d to 9a334ba: shared fences, greetings, cached summaries, the time by radio, seals with no nonce and measured links.
+Each mend was first shown by a failing story. They are the reviewer's own, and have had no second reader.
+
+| finding | now |
+|---|---|
+| **A restored or blank till whose clock was behind, or had lost the date, refunded a taking twice.** It compared times from two clocks. Until the time came by radio, such a handset could not talk | Mended |
+| **An old backup showed a stale balance as checked,** when it took a forgotten payment in the summaries for its own shared fence | Mended |
+| **A false date by radio made a ward close its books early,** which the rule for lapsed requests cannot allow | Mended for a date that is set ahead. One that is set back is **open**, and in [the threat model](../docs/threats.md#not-defended) |
+| A request that was keyed in under a clock days ahead looks that much younger after a restore, and so may be paid again where it should lapse | **Open**. From reading, and not tried |
+| A sale that was opened before the till's clock went back is not shown as paid, though its payment is | **Open**. From reading, and not tried |
+
+Nothing was found in greetings, the seal or measured links, which were only read.
+
+**The ordeal**, at 9a334ba, after the last fix, side by side and once each. C is from a real start, and has the new `--wrong-clocks`.
+
+| run | answers | payments certified | checks kept | settled after the last fault |
+|---|---|---|---|---|
+| A, with 30 sales | 244,919 | 246 | 22 of 22 | 5.0 h |
+| B | 267,195 | 231 | **16 of 18: 24 texts not delivered, and one payer without a receipt** | **not in 6 h** |
+| E | 260,343 | 276 | 18 of 18 | 5.8 h |
+| C, with 60 sales | 182,789 | 127 | 22 of 22 | 3.4 h |
+
+Every forgery was noticed. Earlier in the round, **A failed too**, at 4a4bec2 on a busy machine, with 36 texts and one sale's link undelivered. The jam is not new: of 16 simulated
+runs with A's load, 4ad6d6d and b0dd128 both failed the same two (`harrow draw S --seed 2 --relays 20 --members 40 --minutes 90 --payments 400 --texts 300 --faults 60`, and seed 15).
+
+**The swarm**, at 9a334ba. No failure is a wrong answer, and none is mended.
+
+| seeds | passed | what failed |
+|---|---|---|
+| 1 to 10,000 | 9,999 | 5830: with a lying witness, a handset was still asking for statements |
+| `--deaths`, 1 to 3,000 | 2,998 | 295: a coin took 35 minutes, so its payee, who has no credit, was refused the next. 728: a handset was still retrying, and why was not traced |
+| `--growth`, 1 to 1,000 | 999 | 119: a handset that restarted two hours before the end was in the middle of a scrub. 4ad6d6d fails 2 of its first 300 |
+| `--steward`, 1 to 500 | 499 | 192: a coin took 51 minutes, as in 295, and why was not traced |
+| `--days 10`, 1 to 12 | 12 | |
+
+**Shared fences** need a ward of 100, which neither has. So they were tried in scratch builds in which every ward shares one every five minutes. Those passed the ordeal's C,
+2,300 seeds of the swarm, 700 with `--deaths`, 700 with `--steward`, and 199 of 200 with `--growth`, where one handset had not settled. With the true limits, at b0dd128,
+30 simulated valleys of 120 members and 60 faults each kept every promise. None of these runs showed the three mended faults.
+
+| change to a fault test | as strict as before? |
+|---|---|
+| The audit's story looks at the witness before the audit is finished (9be2f83) | **No**: nothing showed that a finished audit still names one. That is back, with a witness that stops before it is asked again |
+| A payment beyond the disk's funds, in a market (b0fb29e, 6254377) | The rule changed: it is now refused within ten minutes. It still may cost no statement |
+| The `frames` fuzzer does not open a node's own questions and answers about the time | Yes, for every other frame |
+| The swarm has lost dates and a relay that lies about the time | Stricter |
 
 ## Not checked in any round
 
