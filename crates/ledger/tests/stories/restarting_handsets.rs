@@ -100,6 +100,22 @@ fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_starte
 }
 
 #[test]
+fn in_a_market_it_asks_urgently_once_it_holds_up_a_payment_that_credit_covers() {
+    let mut exchange = after_trade();
+    exchange.market = Some(0.0);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { is_urgent: false, .. }));
+    exchange.switch_on(handset(ANN));
+    let beyond = exchange.pay(ANN, BEN, LIMIT + 731);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(beyond), None);
+
+    let covered = exchange.pay(ANN, BEN, 10);
+    exchange.wait_s(300);
+    assert_eq!([beyond, covered].map(|it| exchange.outcome(it)), [Refused, Completed].map(Some));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+}
+
+#[test]
 fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     exchange.restart_from(handset(ANN), first_disk(ANN));

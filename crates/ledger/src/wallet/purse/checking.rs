@@ -22,7 +22,7 @@ const ASK_SPREAD: Duration = Duration::from_secs(15);
 const SCRUB_SPREAD: Duration = Duration::from_secs(600);
 /// For each member of the ward. While relays are busy, a payment that the disk cannot cover waits for summaries for the sum.
 const FUNDS_WAIT: Duration = Duration::from_secs(30);
-/// While they are idle it asks so often, and after that for statements.
+/// At a payment's urgency it asks so often, and after that for statements.
 const URGENT_ASKS: u32 = 5;
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(60, 600);
 /// The least time that a witness is given to answer a question that no payment waits for.
@@ -92,20 +92,28 @@ impl Purse {
 
     /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
     /// statements for each such payment can jam a market. So it first asks for the summaries. They go at a payment's
-    /// urgency only while the relays are idle, since they cross the valley and would jam a market too.
+    /// urgency only while the relays are idle, since they cross the valley and would jam a market too, or if the payment
+    /// holds up another that the member's credit covers. A stallholder who lives on takings seldom has one of those.
     pub(super) fn seek_takings(&mut self, turn: &mut Turn) {
         let has_cause = self.fence_at.is_some() || !self.till.is_certain();
+        let credit_left = self.credit_left(turn);
+        let holds_up_another =
+            self.payments.line().skip(1).any(|(_, keyed)| i128::from(keyed.purchase.amount) <= credit_left);
         let Some(check) = self.check.as_mut().filter(|_| !has_cause) else {
             return self.till.hurry_uncertain(turn);
         };
-        if check.statements_at.is_some() && turn.now < check.ask_at {
+        let is_news = holds_up_another && check.urgent_asks == 0;
+        if check.statements_at.is_some() && turn.now < check.ask_at && !is_news {
             return;
         }
         let statements_at =
             *check.statements_at.get_or_insert(turn.now + spread(turn, self.ward, FUNDS_WAIT));
-        let is_urgent = is_idle(turn);
+        let is_urgent = is_idle(turn) || holds_up_another;
         let (wait, is_exhausted) = if is_urgent {
-            (ASK_AGAIN_URGENTLY.after(check.urgent_asks), check.urgent_asks >= URGENT_ASKS)
+            (
+                turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(check.urgent_asks)),
+                check.urgent_asks >= URGENT_ASKS,
+            )
         } else {
             (turn.allow_for_queues(ASK_AGAIN_URGENTLY.longest), statements_at <= turn.now)
         };
