@@ -88,8 +88,9 @@ impl Closing {
 
     /// Whether a batch is stamped more than a day from now, so that no witness votes on it. A false early
     /// stamp would have a young order closed, and a false late one would keep an account from ever closing.
-    pub fn is_misdated(stamp: Stamp, now: Time) -> bool {
-        now.since(stamp.time()) > DAY || stamp.time().since(now) > DAY
+    /// A cheat can set the `date` by radio back, so a stamp must not be early by the witness's own `clock` either.
+    pub fn is_misdated(stamp: Stamp, date: Time, clock: Time) -> bool {
+        date.max(clock).since(stamp.time()) > DAY || stamp.time().since(date) > DAY
     }
 
     /// Whether an order that was signed at `then`, or later, can be in closed books by `now`.

@@ -167,7 +167,8 @@ impl Witness {
             return;
         }
         let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
-        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.date()))
+        let Some(submission) =
+            submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.date(), turn.now))
         else {
             return self.do_without_batch(turn, guest);
         };

@@ -67,6 +67,20 @@ fn a_false_date_by_radio_does_not_close_the_books_early() {
 }
 
 #[test]
+fn a_date_by_radio_that_is_set_back_gets_no_young_order_an_old_stamp() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(WEEK_S);
+    exchange.date_set_back = Duration::from_secs(6 * 86_400);
+    let request = exchange.pay(ANN, BEN, 10);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), None);
+
+    exchange.date_set_back = Duration::ZERO;
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
 fn a_certificate_that_turns_up_after_the_closing_is_not_counted_again() {
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);

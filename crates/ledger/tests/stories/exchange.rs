@@ -110,6 +110,7 @@ struct Network {
     reserve: Duration,
     market: Option<f32>,
     clock_lag: Duration,
+    date_set_back: Duration,
 }
 
 impl Carrier for Network {
@@ -126,7 +127,7 @@ impl Carrier for Network {
     }
 
     fn date(&self, reading: Time) -> Time {
-        reading + self.clock_lag
+        reading + self.clock_lag - self.date_set_back
     }
 
     fn reserve(&self) -> Duration {
@@ -166,6 +167,8 @@ pub struct Exchange {
     pub at_home: Vec<Address>,
     /// How far these nodes' own clocks are behind. The radio gives them the true date.
     pub clock_lags: BTreeMap<Address, Duration>,
+    /// How far a cheat has set the date by radio back, for everyone.
+    pub date_set_back: Duration,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -202,6 +205,7 @@ impl Exchange {
             market: None,
             at_home: Vec::new(),
             clock_lags: BTreeMap::new(),
+            date_set_back: Duration::ZERO,
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
@@ -299,6 +303,7 @@ impl Exchange {
                 reserve: self.reserve,
                 market: self.market.filter(|_| !self.at_home.contains(&node)),
                 clock_lag,
+                date_set_back: self.date_set_back,
             },
             dice,
             effects: &mut effects,
