@@ -224,7 +224,7 @@ Each mend was first shown by a failing story. They are the reviewer's own, and h
 |---|---|
 | **A restored or blank till whose clock was behind, or had lost the date, refunded a taking twice.** It compared times from two clocks. Until the time came by radio, such a handset could not talk | Mended |
 | **An old backup showed a stale balance as checked,** when it took a forgotten payment in the summaries for its own shared fence | Mended |
-| **A false date by radio made a ward close its books early,** which the rule for lapsed requests cannot allow | Mended for a date that is set ahead. One that is set back is **open**, and in [the threat model](../docs/threats.md#not-defended) |
+| **A false date by radio made a ward close its books early,** which the rule for lapsed requests cannot allow | Mended for a date that is set ahead, and after this round for one that is set back |
 | A request that was keyed in under a clock days ahead looks that much younger after a restore, and so may be paid again where it should lapse | **Open**. From reading, and not tried |
 | A sale that was opened before the till's clock went back is not shown as paid, though its payment is | **Open**. From reading, and not tried |
 
