@@ -110,3 +110,17 @@ With the wallet's whole start made free the p50 was 61 to 65 s and the p99 203 t
 | every handset restarted that morning, two seeds | 64 / 12,618; 67 / 10,596 | 1,750 / 25,332; 2,190 / 24,657 | nothing |
 
 That last p99 is probably the payments that wait for summaries. Hurried summaries gave about 1,000 s there, and collapsed the market when nobody had been checked.
+
+**The payments behind one that waits.** That guess was right. A shopper who keys in one payment far beyond their means had every later one wait behind it for hours. So at `418c7be` the question is urgent
+at a market only if it holds up a payment that the member's credit covers, which a stallholder who lives on takings seldom has. One run each:
+
+| | before | after |
+|---|---|---|
+| every handset restarted that morning, two seeds | 64 / 12,618; 67 / 10,596 | 72 / 883; 72 / 1,001 |
+| `--rough`, two valleys | 73 / 612; 1,058 / never | 83 / 1,060; 662 / never |
+| `market-hour`, where nobody has been checked, two seeds | about 3,700 unpaid in both | about 4,000 and 3,600 |
+
+The plain market days did not change at all. The median pays about 7 s for it, and `--rough` may pay too, which one run cannot tell from luck. The test with nobody checked on a full day was not repeated.
+
+**Against `e160578`,** run in turn on an idle machine, three seeds each of the reference day's payments to 09:30: p99 was 247, 181 and 224 s there, and 456, 248 and 262 s at `9a334ba`, whose
+last run had one payment unpaid at 10:00. The p50 was 61 to 64 s against 63 to 68 s, and a run took 55 s against 78 s. The older commit starts its nodes warm and sends no sale links, so it has less to do.
