@@ -2,7 +2,7 @@
 
 By a reviewer who wrote none of the system. [docs/promises.md](../docs/promises.md) lists the promises and says how to run this.
 
-**No run broke a rule of safety for money or texts, but in [the last round](#round-six) the ordeal's second seed failed, as did 5 of the swarm's 14,512 seeds.** A ward under
+**No run broke a rule of safety for money or texts, but in [the last round](#round-six) the ordeal's second seed failed, as did 5 of the swarm's 14,512 seeds. When it was repeated, the third seed failed too.** A ward under
 moderate load and faults can stay jammed for so long that texts are still on their way six hours after the last fault. The load, faults and deadline were not eased for that.
 [dry-wards.md](dry-wards.md) has what was done. A full market day in a storm [is not clean](market-storms.md).
 
@@ -262,6 +262,24 @@ runs with A's load, 4ad6d6d and b0dd128 both failed the same two (`harrow draw S
 | A payment beyond the disk's funds, in a market (b0fb29e, 6254377) | The rule changed: it is now refused within ten minutes. It still may cost no statement |
 | The `frames` fuzzer does not open a node's own questions and answers about the time | Yes, for every other frame |
 | The swarm has lost dates and a relay that lies about the time | Stricter |
+
+**Repeated at ee88c15,** after two more changes (418c7be and 699d137), by a sixth reviewer. The runs were side by side and once each, on a machine that was overloaded for their first minutes.
+
+| run | answers | payments certified | checks kept | settled after the last fault |
+|---|---|---|---|---|
+| A, with 30 sales | 247,170 | 267 | 22 of 22 | 5.1 h |
+| B | 268,559 | 226 | **17 of 18: 12 texts not delivered** | **not in 6 h** |
+| E | 268,332 | 291 | **17 of 18: one payer without a receipt** | **not in 6 h** |
+
+Every forgery was noticed. The swarm passed 3,000 of 3,000 seeds, 998 of 1,000 with `--deaths` (295 and 728 again), and 399 of 400 with `--growth` (119 again).
+
+Those two changes and this round's mends have now had a second reader. The story that replaced `in_a_market_such_a_payment_first_waits` is as strict, given the new rule:
+the one `Submit` that it no longer forbids is the refusal itself. Two mends are incomplete, and each gap was shown by a scratch story:
+
+| finding | now |
+|---|---|
+| **An old backup still shows a stale balance as checked,** if it has signed a new payment at a forgotten payment's number, and summaries get through while its batches do not. The mend covers only a fence. It showed 0 for -20 until the batches got through, and nothing was paid twice | **Open**. With `awaits_fence` true of any signed order, it is gone and the ledger's stories pass |
+| **A blank till refunds a taking twice if the payer had it stamped ahead,** here by 20 hours, and shows it again, and the stallholder asks for the refund again. [The fault envelope](../docs/protocol.md#the-fault-envelope) admits this for sales, and not for refunds | **Open** |
 
 ## Not checked in any round
 
