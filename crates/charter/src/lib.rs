@@ -27,4 +27,4 @@ pub use directory::Directory;
 pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use path_loss::estimate_snr_db;
-pub use survey::{Link, Site, Survey};
+pub use survey::{Link, Site, Survey, heard_above};

@@ -1,6 +1,7 @@
 //! What a node has measured of one link. The survey is only the first guess.
 
 use harrow_base::radio::Heard;
+use harrow_charter::heard_above;
 
 /// An estimate rests on about this many of the latest frames, so it follows a link that fades for a season.
 const WEIGHT_MAX: f32 = 48.0;
@@ -65,18 +66,4 @@ impl Estimate {
         (self.weight, self.heard) = ((self.weight + weight) * kept, self.heard * kept);
         self.sum_db = (self.sum_db + weight * offset_db) * kept;
     }
-}
-
-/// The mean SNR of the frames that are heard, and how much one of them says of the link, from 0 to 1. Those that fade
-/// below the floor are not heard, so a faint link's frames all come just above it, however faint it is. These are the mean
-/// and the relative variance of a truncated normal distribution.
-fn heard_above(mean_db: f32, fading_db: f32, floor_db: f32) -> (f32, f32) {
-    let z = (floor_db - mean_db) / fading_db.max(0.01);
-    if z < -3.0 {
-        return (mean_db, 1.0);
-    }
-    let z = z.min(4.0);
-    let density = libm::expf(-z * z / 2.0) / libm::sqrtf(core::f32::consts::TAU);
-    let hazard = density / (libm::erfcf(z / core::f32::consts::SQRT_2) / 2.0);
-    (floor_db + fading_db * (hazard - z), 1.0 - hazard * (hazard - z))
 }

@@ -8,7 +8,7 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::radio::{Band, Heard, SpreadingFactor};
 use harrow_base::{Duration, Time};
-use harrow_charter::SiteId;
+use harrow_charter::{SiteId, heard_above};
 
 use crate::params::{LINK_MEMORY, LINK_SAMPLES_MAX, NEWS_MEMORY, SURVEY_DEVIATION_DB};
 
@@ -169,18 +169,4 @@ impl Estimator {
     pub fn measured(&self) -> impl Iterator<Item = SiteId> {
         self.links.iter().filter(|(_, link)| link.weight >= MEASURED_WEIGHT).map(|(&site, _)| site)
     }
-}
-
-/// The mean SNR of the frames that are heard, and how much one of them says of the link, from 0 to 1. Those that fade
-/// below the floor are not heard, so a faint link's frames all come just above it, however faint it is. These are the mean
-/// and the relative variance of a truncated normal distribution.
-fn heard_above(mean_db: f32, fading_db: f32, floor_db: f32) -> (f32, f32) {
-    let z = (floor_db - mean_db) / fading_db.max(0.01);
-    if z < -3.0 {
-        return (mean_db, 1.0);
-    }
-    let z = z.min(4.0);
-    let density = libm::expf(-z * z / 2.0) / libm::sqrtf(core::f32::consts::TAU);
-    let hazard = density / (libm::erfcf(z / core::f32::consts::SQRT_2) / 2.0);
-    (floor_db + fading_db * (hazard - z), 1.0 - hazard * (hazard - z))
 }
