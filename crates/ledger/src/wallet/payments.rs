@@ -57,7 +57,7 @@ impl Payments {
     }
 
     pub fn key_in(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase, must_mark: bool) {
-        let (place, keyed_at, mark) = (self.count(), turn.now, turn.dice.random());
+        let (place, keyed_at, mark) = (self.all.len(), turn.now, turn.dice.random());
         let keyed =
             Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage: Stage::InLine };
         PAYMENTS.put(turn.writes(), &request, &keyed);
@@ -89,18 +89,19 @@ impl Payments {
         self.all.get(&request)
     }
 
+    /// Whether it was keyed in since the start.
+    pub fn is_fresh(&self, keyed: &Keyed) -> bool {
+        keyed.place >= self.loaded
+    }
+
     /// Whether an order for this request can be in closed books by now. Within one start its age is known. Across
     /// a restart it counts as young only if this node's own clock and the radio's both say so.
     pub fn may_be_closed(&self, turn: &Turn, keyed: &Keyed) -> bool {
         let then = keyed.keyed_at;
-        if keyed.place >= self.loaded {
+        if self.is_fresh(keyed) {
             return Closing::may_reach(turn.date() - turn.now.since(then), turn.date());
         }
         then > turn.now || Closing::may_reach(then, turn.now.max(turn.date()))
-    }
-
-    pub fn count(&self) -> usize {
-        self.all.len()
     }
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {

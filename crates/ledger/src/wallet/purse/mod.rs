@@ -108,8 +108,6 @@ pub struct Purse {
     /// The next chance to share one with the neighbours, until a marked order is settled.
     pub(super) appointment: Option<Appointment>,
     fence_mark: u32,
-    /// The place of the first payment keyed in since the start.
-    first_fresh: usize,
     nudged_at: Option<Time>,
     /// The account made payments before this that the device has no record of.
     forgotten_before: Time,
@@ -148,7 +146,6 @@ impl Purse {
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
             account,
-            first_fresh: payments.count(),
             payments,
             attempt: None,
             handover: None,
@@ -320,7 +317,7 @@ impl Purse {
             }
             let figures = statement.figures;
             // Only a request from before the start can be at one of the open numbers, and need the walk.
-            let may_skip = self.payments.line().all(|(_, keyed)| keyed.place >= self.first_fresh);
+            let may_skip = self.payments.line().all(|(_, keyed)| self.payments.is_fresh(keyed));
             let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
             if spent > self.account.spent {
                 self.note_forgotten_payment(turn);

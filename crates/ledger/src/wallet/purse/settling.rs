@@ -55,8 +55,7 @@ impl Purse {
     }
 
     fn settle(&mut self, turn: &mut Turn, order: Order, certificate: &Certificate, bustle: &Bustle) {
-        let known =
-            self.request_for(&order).map(|(request, keyed)| (request, keyed.place >= self.first_fresh));
+        let known = self.request_for(&order).map(|(request, keyed)| (request, self.payments.is_fresh(keyed)));
         self.note_heeded(turn, &order);
         let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
             && self.account.signed == Some(order);
