@@ -111,7 +111,7 @@ enum Ending {
     /// A client has asked for it, and waits to be told.
     Restart(Asker),
     Unreachable,
-    ClockAhead,
+    ClockSet,
 }
 
 type Boot<N> = Box<dyn Fn(&Disk, Start, Time) -> Result<N, Damaged>>;
@@ -185,8 +185,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                     continue;
                 }
                 Ok(Ending::Unreachable) => return Ok(()),
-                Ok(Ending::ClockAhead) => {
-                    self.set_clock_back();
+                Ok(Ending::ClockSet) => {
+                    self.set_clock();
                     continue;
                 }
             };
@@ -223,7 +223,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         self.last_notice.send_replace(store.last_notice());
         self.carry_out(&mut node, &mut store)?;
         let mut log = TroubleLog::default();
-        while !self.timekeeper.is_ahead() {
+        while !self.timekeeper.must_step() {
             log.changes(self.now, || node.troubles(self.now)).iter().for_each(|line| say(line));
             let timeout = [node.poll_timeout(), self.radio_timeout()].into_iter().flatten().min();
             let wake_at = timeout.unwrap_or(Time::NEVER);
@@ -257,7 +257,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             let done = self.tick();
             self.lag.note(due, done);
         }
-        Ok(Ending::ClockAhead)
+        Ok(Ending::ClockSet)
     }
 
     fn pass_to_radio(&mut self, now: Time, signal: R::Signal) {
@@ -327,14 +327,13 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         }
     }
 
-    /// A state machine's time cannot go back, so the node restarts from its disk, as after a power cut.
-    fn set_clock_back(&mut self) {
-        let halted =
-            Halted("the system clock has been set back, so the node is restarting: ask again".into());
+    /// A state machine's time cannot jump, so the node restarts from its disk, as after a power cut.
+    fn set_clock(&mut self) {
+        let halted = Halted("the system clock has been set, so the node is restarting: ask again".into());
         say(&halted.0);
-        self.sit_out(&halted, HALT_WAIT);
+        self.sit_out(&halted, Duration::ZERO);
         let before = self.now;
-        self.timekeeper.step_back();
+        self.timekeeper.step();
         let now = self.tick();
         self.set_back += before.since(now);
     }

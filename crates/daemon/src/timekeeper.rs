@@ -1,6 +1,9 @@
 //! Clock discipline: the system clock says what time it is, but it can be stepped or can glitch, and a
 //! state machine's time must never go back. So the monotonic clock keeps the time, and follows the system clock
 //! as NTP does: a small offset is slewed, and a large one is stepped to only once it has lasted.
+//!
+//! No state machine lives through a step, in either direction. It would take a step forward for time in which it had
+//! earned airtime.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +11,8 @@ use crate::Clock;
 
 /// The largest offset that is believed at once. Nodes' clocks may be this far out in any case.
 const STEP_THRESHOLD: Duration = Duration::from_secs(2);
+/// Small steps forward are followed up to [`STEP_THRESHOLD`] in this long, which the duty cycle has room for.
+const GAIN_SPAN: Duration = Duration::from_secs(3600);
 /// How long a larger offset must last. A machine that wakes from suspend is behind for so long.
 const STEPOUT: Duration = Duration::from_secs(30);
 
@@ -45,16 +50,24 @@ pub struct Timekeeper {
     kept: Reading,
     /// Since when the system clock has been beyond the threshold.
     offset_since: Option<Instant>,
-    /// How far back the system clock has stayed.
-    step_back: Option<Duration>,
+    /// What the system clock read at `kept`, if it has stayed beyond the threshold.
+    step_to: Option<Duration>,
+    /// A token bucket: how much the time may yet gain on the monotonic clock.
+    gain_left: Duration,
 }
 
 impl Timekeeper {
     pub fn new(read: impl Fn() -> Reading + 'static) -> Self {
-        Self { kept: read(), read: Box::new(read), offset_since: None, step_back: None }
+        Self {
+            kept: read(),
+            read: Box::new(read),
+            offset_since: None,
+            step_to: None,
+            gain_left: STEP_THRESHOLD,
+        }
     }
 
-    /// The Unix time. Only [`Self::step_back`] makes it go back.
+    /// The Unix time. Only [`Self::step`] makes it jump or go back.
     pub fn now(&mut self) -> Duration {
         let Reading { monotonic, unix: system } = (self.read)();
         let elapsed = monotonic.duration_since(self.kept.monotonic);
@@ -62,29 +75,25 @@ impl Timekeeper {
         let is_near = system.abs_diff(expected) <= STEP_THRESHOLD;
         self.offset_since = (!is_near).then(|| self.offset_since.unwrap_or(monotonic));
         let has_lasted = self.offset_since.is_some_and(|since| monotonic.duration_since(since) >= STEPOUT);
-        self.step_back = expected.checked_sub(system).filter(|_| has_lasted);
-        let unix = if is_near {
-            // A clock that is a little ahead runs at half speed until it is right.
-            system.max(expected - elapsed / 2)
-        } else if has_lasted && system > expected {
-            self.offset_since = None;
-            system
-        } else {
-            expected
-        };
+        self.step_to = has_lasted.then_some(system);
+        let earned = STEP_THRESHOLD.mul_f64(elapsed.div_duration_f64(GAIN_SPAN));
+        let gain_max = (self.gain_left + earned).min(STEP_THRESHOLD);
+        // A clock that is a little ahead runs at half speed until it is right.
+        let unix = if is_near { system.clamp(expected - elapsed / 2, expected + gain_max) } else { expected };
+        self.gain_left = gain_max - unix.saturating_sub(expected);
         self.kept = Reading { monotonic, unix };
         unix
     }
 
-    /// Whether the system clock has stayed far behind, so that the time should be set back.
-    pub fn is_ahead(&self) -> bool {
-        self.step_back.is_some()
+    /// Whether the system clock has stayed far from the time, which should therefore be set.
+    pub fn must_step(&self) -> bool {
+        self.step_to.is_some()
     }
 
-    /// Sets the time back if it is ahead. No state machine may be running.
-    pub fn step_back(&mut self) {
-        if let Some(offset) = self.step_back.take() {
-            (self.kept.unix, self.offset_since) = (self.kept.unix - offset, None);
+    /// Sets the time if it must be. No state machine may be running.
+    pub fn step(&mut self) {
+        if let Some(system) = self.step_to.take() {
+            (self.kept.unix, self.offset_since) = (system, None);
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Table, Writes};
-use harrow_base::radio::{Answer, Command, Frame, Heard, SpreadingFactor, Tuning};
+use harrow_base::duty::Duty;
+use harrow_base::radio::{Answer, Band, Command, Frame, Heard, SpreadingFactor, Tuning};
 use harrow_base::{RequestId, Start, Time};
 use harrow_daemon::driver::{Driver, Handle};
 use harrow_daemon::settings::Settings;
@@ -23,6 +24,7 @@ struct Toy {
     start: Start,
     promises: Vec<(u32, ())>,
     outputs: Vec<Output>,
+    duty: Duty,
 }
 
 impl Toy {
@@ -93,8 +95,9 @@ impl Running {
     fn start_with(folder: &Folder, read_clocks: impl Fn() -> Reading + Send + 'static) -> Self {
         let (folder, (spy, sent), (give, take)) = (folder.clone(), channel(), channel());
         let thread = thread::spawn(move || {
-            let boot = |disk: &Disk, start, _| {
-                Ok(Toy { start, promises: PROMISES.load(disk)?, outputs: Vec::new() })
+            let boot = |disk: &Disk, start, now| {
+                let duty = Duty::new(&Band::EU868, start, now);
+                Ok(Toy { start, promises: PROMISES.load(disk)?, outputs: Vec::new(), duty })
             };
             let (driver, handle) =
                 Driver::new(folder.clone(), [0; 16], CLOCK, Timekeeper::new(read_clocks), boot, |_| {
@@ -186,35 +189,33 @@ async fn a_damaged_database_is_set_aside_and_the_node_starts_empty() {
     }
 }
 
-/// A node on clocks that the test winds. They run on a second at each reading while `is_running`.
+/// A node on clocks that the test winds.
 struct Wound {
     node: Running,
-    clocks: Arc<Mutex<(Reading, bool)>>,
+    clocks: Arc<Mutex<Reading>>,
     _scratch: tempfile::TempDir,
 }
 
 impl Wound {
     async fn start() -> Self {
         let reading = Reading { monotonic: Instant::now(), unix: Duration::from_secs(1000) };
-        let (scratch, clocks) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new((reading, false))));
+        let (scratch, clocks) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(reading)));
         let shared = clocks.clone();
-        let node = Running::start_with(&new_folder(scratch.path()), move || {
-            let (reading, is_running) = &mut *shared.lock().unwrap();
-            let step = Duration::from_secs((*is_running).into());
-            (reading.monotonic, reading.unix) = (reading.monotonic + step, reading.unix + step);
-            *reading
-        });
+        let node = Running::start_with(&new_folder(scratch.path()), move || *shared.lock().unwrap());
         node.promise(1).await;
         Self { node, clocks, _scratch: scratch }
     }
 
-    /// The node's time after so many seconds, if the system clock then reads `unix_s`.
+    /// So many seconds pass, and the system clock then reads `unix_s`.
+    fn wind(&self, seconds: u64, unix_s: u64) {
+        let mut reading = self.clocks.lock().unwrap();
+        reading.monotonic += Duration::from_secs(seconds);
+        reading.unix = Duration::from_secs(unix_s);
+    }
+
+    /// The node's time after such a winding.
     async fn after(&self, seconds: u64, unix_s: u64) -> u64 {
-        {
-            let (reading, _) = &mut *self.clocks.lock().unwrap();
-            reading.monotonic += Duration::from_secs(seconds);
-            reading.unix = Duration::from_secs(unix_s);
-        }
+        self.wind(seconds, unix_s);
         self.node.handle.ask(|turn| turn.now.as_secs()).await.unwrap()
     }
 }
@@ -241,18 +242,42 @@ async fn a_small_step_of_the_system_clock_is_followed_and_time_never_goes_back()
 }
 
 #[tokio::test]
-async fn a_node_follows_a_lasting_step_forward_and_restarts_to_follow_one_back() {
-    let wound = Wound::start().await;
-    wound.after(0, 1000 + YEAR_S).await;
-    assert_eq!(wound.after(60, 1060 + YEAR_S).await, 1060 + YEAR_S);
-
-    wound.after(0, 1060).await;
-    wound.clocks.lock().unwrap().1 = true;
-    for _ in 0..1000 {
-        let _ = wound.node.handle.ask(|_| ()).await;
+async fn a_node_restarts_to_follow_a_lasting_step_either_way() {
+    for unix_s in [1000 + YEAR_S, 100] {
+        let wound = Wound::start().await;
+        assert_eq!(wound.after(0, unix_s).await, 1000);
+        wound.wind(60, unix_s + 60);
+        while wound.node.handle.ask(|turn| turn.node.start).await != Ok(Start::Restart) {}
+        assert_eq!(wound.after(0, unix_s + 60).await, unix_s + 60);
+        assert_eq!(wound.node.stop().await, (Start::Restart, 1));
     }
-    assert!(wound.node.handle.ask(|turn| turn.now.as_secs()).await.unwrap() < YEAR_S);
-    assert_eq!(wound.node.stop().await, (Start::Restart, 1));
+}
+
+/// What a radio that sends whenever it may has sent in its busiest true hour of three. At each true second, the
+/// system clock is ahead by `ahead_s` of it.
+async fn busiest_hour(ahead_s: fn(u64) -> u64) -> Duration {
+    const FRAME: Duration = Duration::from_millis(300);
+    let (wound, mut sent_at_s) = (Wound::start().await, Vec::new());
+    for second in 1..3 * 3600 {
+        wound.wind(1, 1000 + second + ahead_s(second));
+        let has_sent = wound.node.handle.ask(|turn| {
+            let may_send = turn.node.duty.headroom(turn.now) >= FRAME;
+            may_send.then(|| turn.node.duty.spend(turn.now, FRAME)).is_some()
+        });
+        sent_at_s.extend((has_sent.await == Ok(true)).then_some(second));
+    }
+    let in_hour_from =
+        |&first: &u64| sent_at_s.iter().filter(|at| (first..first + 3600).contains(at)).count();
+    FRAME * sent_at_s.iter().map(in_hour_from).max().unwrap() as u32
+}
+
+#[tokio::test]
+async fn no_hour_holds_more_than_the_duty_budget_however_the_clock_is_set_forward() {
+    let settings: [fn(u64) -> u64; 3] = [|_| 0, |second| second / 5400 * 3600, |second| second];
+    for (number, ahead_s) in settings.into_iter().enumerate() {
+        let sent = busiest_hour(ahead_s).await;
+        assert!(sent <= Duration::from_secs(36), "setting {number}: {sent:?} in one hour");
+    }
 }
 
 #[test]
