@@ -18,7 +18,7 @@ use rand::Rng;
 use super::Witness;
 use crate::message::{Checksum, Message, Nonce, Summary};
 use crate::rules::Seq;
-use crate::turn::Turn;
+use crate::turn::{Backoff, Turn};
 
 /// As many members as can be named in one frame. Further questions that would have to wait are dropped.
 const ASKERS_MAX: usize = 64;
@@ -28,6 +28,8 @@ const REFRESH_GAP: Duration = Duration::from_secs(2);
 const URGENT_REFRESH_GAP: Duration = Duration::from_millis(150);
 /// A summary goes out without the wards that have not answered this long after they were asked.
 const ANSWER_WAIT: Duration = Duration::from_secs(1200);
+/// A question that a ward has not answered is most likely in a queue. It is repeated this seldom, unless a payment waits.
+const ASK_AGAIN: Backoff = Backoff::secs(1200, 3 * 3600);
 /// An answer covers a whole ward if that fits a frame, or has at most so many totals for each member who was named.
 const TOTALS_IN_FRAME: usize = 32;
 const READ_AHEAD: usize = 4;
@@ -35,8 +37,11 @@ const READ_AHEAD: usize = 4;
 #[derive(Default)]
 pub struct Summaries {
     askers: BTreeMap<MemberId, Asker>,
-    /// The latest question to the other wards.
-    refresh: Option<Refresh>,
+    /// When the other wards were last asked.
+    refreshed_at: Option<Time>,
+    /// One question for each ward. It stays the same until it is answered, so that a slow answer still counts and a relay's
+    /// queue holds it once.
+    unanswered: BTreeMap<WardId, Unanswered>,
     cache: BTreeMap<WardId, Cached>,
     pub due: Option<Time>,
 }
@@ -49,6 +54,14 @@ struct Asker {
     since: Time,
     /// When it is answered with whatever there is. It is set once the other wards have been asked.
     until: Time,
+    /// Whether each ward that it waits for has a question to answer.
+    is_asked_for: bool,
+}
+
+struct Unanswered {
+    question: Refresh,
+    tries: u32,
+    again_at: Time,
 }
 
 #[derive(Clone)]
@@ -66,10 +79,16 @@ struct Cached {
     paid: BTreeMap<MemberId, Checksum>,
 }
 
+impl Cached {
+    fn covers(&self, member: MemberId, since: Time) -> bool {
+        self.to.at >= since && (self.is_whole || self.to.members.contains(&member))
+    }
+}
+
 impl Summaries {
     fn cached(&self, ward: WardId, member: MemberId, since: Time) -> Option<Checksum> {
-        let covers = |it: &&Cached| it.to.at >= since && (it.is_whole || it.to.members.contains(&member));
-        Some(self.cache.get(&ward).filter(covers)?.paid.get(&member).copied().unwrap_or(Checksum::of(0)))
+        let answer = self.cache.get(&ward).filter(|it| it.covers(member, since))?;
+        Some(answer.paid.get(&member).copied().unwrap_or(Checksum::of(0)))
     }
 }
 
@@ -84,7 +103,7 @@ impl Witness {
         is_urgent: bool,
     ) {
         let since = turn.now - Duration::from_secs(60) * unchanged_min;
-        let asker = Asker { address, nonce, is_urgent, since, until: Time::NEVER };
+        let asker = Asker { address, nonce, is_urgent, since, until: Time::NEVER, is_asked_for: false };
         if self.is_awake() && !self.answer_summary(turn, member, &asker) {
             let askers = &mut self.summaries.askers;
             if askers.len() < ASKERS_MAX || askers.contains_key(&member) {
@@ -114,27 +133,35 @@ impl Witness {
 
     fn next_refresh(&self, turn: &Turn) -> Option<Time> {
         let askers = self.summaries.askers.values();
-        let is_urgent =
-            askers.filter(|asker| asker.until == Time::NEVER).map(|asker| asker.is_urgent).max()?;
+        let is_urgent = askers.filter(|asker| !asker.is_asked_for).map(|asker| asker.is_urgent).max()?;
         let each = if is_urgent { URGENT_REFRESH_GAP } else { REFRESH_GAP };
         let gap = each * turn.charter.ward(self.ward).members.len() as u32;
-        Some(self.summaries.refresh.as_ref().map_or(turn.now, |last| last.at + gap))
+        Some(self.summaries.refreshed_at.map_or(turn.now, |at| at + gap))
     }
 
     fn refresh_totals(&mut self, turn: &mut Turn) {
         let (nonce, members) =
             (Nonce(turn.dice.random()), Vec::from_iter(self.summaries.askers.keys().copied()));
+        let fresh = Refresh { nonce, at: turn.now, members };
         for ward in (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != self.ward) {
             let state = &self.summaries;
             let lacking = state.askers.iter().filter(|&(&of, it)| state.cached(ward, of, it.since).is_none());
             if let Some(is_urgent) = lacking.map(|(_, asker)| asker.is_urgent).max() {
-                let question =
-                    Message::AskPaid { ward, asker: self.ward, nonce, is_urgent, members: members.clone() };
+                let first = || Unanswered { question: fresh.clone(), tries: 0, again_at: turn.now };
+                let open = self.summaries.unanswered.entry(ward).or_insert_with(first);
+                if turn.now < open.again_at && !is_urgent {
+                    continue;
+                }
+                (open.again_at, open.tries) = (turn.now + ASK_AGAIN.after(open.tries), open.tries + 1);
+                let Refresh { nonce, members, .. } = open.question.clone();
+                let question = Message::AskPaid { ward, asker: self.ward, nonce, is_urgent, members };
                 turn.send(self.counterpart(turn, ward), Summary::urgency(is_urgent), &question);
             }
         }
-        self.summaries.askers.values_mut().for_each(|it| it.until = it.until.min(turn.now + ANSWER_WAIT));
-        self.summaries.refresh = Some(Refresh { nonce, at: turn.now, members });
+        for asker in self.summaries.askers.values_mut() {
+            (asker.until, asker.is_asked_for) = (asker.until.min(turn.now + ANSWER_WAIT), true);
+        }
+        self.summaries.refreshed_at = Some(turn.now);
     }
 
     /// A message from a relay that may sit in another ward.
@@ -154,9 +181,15 @@ impl Witness {
             Message::Paid { payer, nonce, is_whole, ref paid, .. }
                 if from == self.counterpart(turn, payer) =>
             {
-                if let Some(to) = self.summaries.refresh.clone().filter(|it| it.nonce == nonce) {
-                    let paid = paid.iter().copied().collect();
-                    self.summaries.cache.insert(payer, Cached { to, is_whole, paid });
+                let is_answered = |_: &_, it: &mut Unanswered| it.question.nonce == nonce;
+                let answered = self.summaries.unanswered.extract_if(payer..=payer, is_answered).next();
+                if let Some((_, Unanswered { question: to, .. })) = answered {
+                    let answer = Cached { to, is_whole, paid: paid.iter().copied().collect() };
+                    // The question may be older than some who wait. They need another.
+                    for (&member, asker) in &mut self.summaries.askers {
+                        asker.is_asked_for &= answer.covers(member, asker.since);
+                    }
+                    self.summaries.cache.insert(payer, answer);
                     self.serve_askers(turn);
                 }
             }
