@@ -1,3 +1,4 @@
+import { rmSync } from "node:fs";
 import { HOSTILE, MALLORY, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
 
 test("a member picks a name, mends a slip, and pays once however often they tap", async ({ valley }) => {
@@ -35,6 +36,24 @@ test("a member picks a name, mends a slip, and pays once however often they tap"
 
   expect((await valley.api("Ada", "/v1/payments")).body).toMatchObject([{ payee: "Bruno", amount: 1250, note: "cheddar" }]);
   expect((await valley.api("Bruno", "/v1/balances")).body[0].amount).toBe(1250);
+});
+
+test("a second try on a handset that has lost the first is not taken for a new payment", async ({ valley }) => {
+  const [ada, { name, folder }] = [await valley.open("Ada"), await valley.handset("Ada")];
+  await preparePayment(ada, "Bruno", "4");
+  const confirming = new URL(ada.url()).hash.slice("#/".length);
+  await ada.route("**/v1/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await press(ada, "Pay 4.00");
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/takings")).body).toHaveLength(1);
+
+  await valley.mischief({ do: "kill", node: name });
+  rmSync(`${folder}/node.redb`);
+  await valley.mischief({ do: "start", node: name });
+  await expect.poll(() => valley.api("Ada", "/v1/payments").then(({ body }) => body, () => null)).toEqual([]);
+  const again = await valley.open("Ada", confirming);
+  await press(again, "Pay 4.00");
+  await expect(problem(again)).toContainText("cannot tell whether it was made");
+  expect((await valley.api("Ada", "/v1/payments")).body).toEqual([]);
 });
 
 test("the limit warns and then refuses, and the statement is safe to open in a spreadsheet", async ({ valley }) => {

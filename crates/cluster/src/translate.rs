@@ -20,7 +20,10 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
         Request::Pay(RequestId(id), purchase) => {
             let (payer, payee) = (Some(name(purchase.payer)), name(purchase.payee));
             let (amount, sale) = (purchase.amount.hundredths(), purchase.sale().map(|sale| sale.0));
-            client.pay(&NewPayment { id, payer, payee, amount, note: purchase.note, sale }).await.map(drop)
+            client
+                .pay(&NewPayment { id, payer, payee, amount, note: purchase.note, sale, start: None })
+                .await
+                .map(drop)
         }
         Request::Release(RequestId(id)) => match client.release(id).await {
             // The handset has forgotten the payment, so nothing happens.

@@ -40,6 +40,7 @@ async fn status<N: Node>(handle: &Handle<N>) -> Reply<forms::Status> {
         radio_answering: turn.is_radio_answering,
         troubles: turn.troubles(),
         lag: turn.lag,
+        start: turn.start,
     });
     Ok(Json(status.await?))
 }

@@ -14,12 +14,12 @@ use tokio::sync::{oneshot, watch};
 
 use crate::timekeeper::Timekeeper;
 use crate::trouble_log::TroubleLog;
-use crate::{Clock, Folder, Lag, Store, StoreError};
+use crate::{Client, Clock, Folder, Lag, Store, StoreError};
 
 /// When this many wait, the radio's thread and the API's wait too.
 const INPUTS_MAX: usize = 256;
 /// How often a node that has lost its disk tries it again, in the machine's time.
-const HALT_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const HALT_WAIT: Duration = Duration::from_secs(2);
 /// The longest sleep, so that a step of the machine's clock is noticed.
 const SLEEP_MAX: Duration = Duration::from_secs(60);
 
@@ -35,6 +35,8 @@ pub struct Turn<'a, N> {
     pub now: Time,
     pub is_radio_answering: bool,
     pub lag: Lag,
+    /// Names the time for which this disk is known to have forgotten nothing.
+    pub start: u64,
 }
 
 impl<N: Node> Turn<'_, N> {
@@ -100,9 +102,12 @@ impl<N> Handle<N> {
         answered.await.map_err(stopped)
     }
 
-    /// Waits until the feed ends anywhere but at `number`.
+    /// Waits until the feed ends anywhere but at `number`, or the node halts.
     pub async fn feed_moves_from(&self, number: u64) {
-        let _ = self.last_notice.clone().wait_for(|&last| last != number).await;
+        let mut last = self.last_notice.clone();
+        if *last.borrow_and_update() == number {
+            let _ = last.changed().await;
+        }
     }
 }
 
@@ -129,6 +134,8 @@ pub struct Driver<N, R: Radio> {
     /// How far `now` has been set back in all. The radio is never restarted, so its time is ahead by this.
     set_back: Duration,
     lag: Lag,
+    /// See [`Turn::start`].
+    start: u64,
 }
 
 impl<N: Node + 'static, R: Radio> Driver<N, R> {
@@ -162,6 +169,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             now,
             set_back,
             lag,
+            start: Client::fresh_id(),
         };
         Ok((driver, Handle { send, last_notice: watcher }))
     }
@@ -194,6 +202,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             if last_said.replace(halted.clone()).as_ref() != Some(&halted) {
                 say(&halted.0);
             }
+            // Whoever is waiting for the feed learns of it too.
+            self.last_notice.send_modify(|_| ());
             self.sit_out(&halted, HALT_WAIT);
         }
     }
@@ -220,7 +230,10 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     }
 
     fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
-        self.last_notice.send_replace(store.last_notice());
+        // Each signing is in the feed, so a disk that comes back with its whole feed has forgotten none.
+        if self.last_notice.send_replace(store.last_notice()) > store.last_notice() {
+            self.start = Client::fresh_id();
+        }
         self.carry_out(&mut node, &mut store)?;
         let mut log = TroubleLog::default();
         while !self.timekeeper.must_step() {
@@ -237,8 +250,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             match input {
                 Some(Input::Signal(signal)) => self.pass_to_radio(now, signal),
                 Some(Input::Question(Question { ask, is_restart, saved })) => {
-                    let (is_radio_answering, lag) = (self.radio.is_answering(), self.lag);
-                    ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag });
+                    let (is_radio_answering, lag, start) = (self.radio.is_answering(), self.lag, self.start);
+                    ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag, start });
                     if is_restart {
                         return Ok(Ending::Restart(saved));
                     }
@@ -254,6 +267,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                 let _ = asker.send(told);
             }
             saved?;
+            store.check()?;
             let done = self.tick();
             self.lag.note(due, done);
         }

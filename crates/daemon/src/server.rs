@@ -1,14 +1,14 @@
 //! Where a node serves its API: on loopback for whoever has the folder's token, and on a handset's Wi-Fi for
 //! paired phones.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::Router;
 
 use crate::api::phones::Pairing;
-use crate::driver::say;
+use crate::driver::{HALT_WAIT, say};
 use crate::phones::Phones;
 use crate::settings::Settings;
 use crate::{Folder, api, wifi};
@@ -30,9 +30,7 @@ impl Server {
         let wifi = wifi.map(wifi::listen).transpose().with_context(|| place.to_string())?;
         // A client that finds the address must find the token too, or it would make another.
         folder.token()?;
-        if folder.address() != Some(local.local_addr()?) {
-            folder.set_address(local.local_addr()?)?;
-        }
+        publish(folder, local.local_addr()?);
         let address = wifi.as_ref().map(TcpListener::local_addr).transpose()?;
         let pairing = Pairing { folder: folder.clone(), phones: Phones::load(folder)?.into(), address };
         Ok(Self { local, wifi, pairing: Arc::new(pairing) })
@@ -57,6 +55,22 @@ impl Server {
         std::thread::spawn(move || {
             if let Err(error) = self.serve(routes, std::future::pending()) {
                 say(&format!("the API has stopped: {error:#}"));
+            }
+        });
+    }
+}
+
+/// Writes the address where commands look for it. Phones need no such file, so on a full disk the node starts
+/// without it, and its pages can say what is wrong.
+fn publish(folder: &Folder, address: SocketAddr) {
+    if folder.address() != Some(address)
+        && let Err(error) = folder.set_address(address)
+    {
+        say(&format!("{error:#}; meanwhile the API is at {address}"));
+        let folder = folder.clone();
+        std::thread::spawn(move || {
+            while folder.set_address(address).is_err() {
+                std::thread::sleep(HALT_WAIT);
             }
         });
     }

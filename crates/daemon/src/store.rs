@@ -1,5 +1,6 @@
 //! A node's database: the state machine's rows, and the feed of what it has shown.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -30,7 +31,7 @@ const CACHE_BYTES: usize = 256 << 10;
 /// How many times to read a file that keeps changing before giving up on it.
 const SNAPSHOT_TRIES: usize = 200;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the database is damaged ({0})")]
     Damaged(String),
@@ -80,6 +81,8 @@ pub struct Dated {
 pub struct Store {
     database: Database,
     last_notice: u64,
+    /// Of a write that a client's question made.
+    failure: Cell<Option<StoreError>>,
 }
 
 impl Store {
@@ -112,7 +115,7 @@ impl Store {
         upgrade(&transaction, steps)?;
         let last_notice = transaction.open_table(FEED)?.last()?.map_or(0, |(number, _)| number.value());
         transaction.commit()?;
-        Ok(Self { database, last_notice })
+        Ok(Self { database, last_notice, failure: Cell::new(None) })
     }
 
     /// Ties the database to the first exchange that it is used in. A node trusts its own rows, so after a second
@@ -157,7 +160,16 @@ impl Store {
 
     /// Saves rows that are not the state machine's.
     pub fn keep(&self, writes: &Writes) -> Result<(), StoreError> {
-        self.commit(writes, Time::ZERO, &[])
+        self.noting(self.commit(writes, Time::ZERO, &[]))
+    }
+
+    /// Whether a write has failed since the last check. The database then takes no other until it is opened again.
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn noting(&self, written: Result<(), StoreError>) -> Result<(), StoreError> {
+        written.inspect_err(|error| self.failure.set(Some(error.clone())))
     }
 
     fn commit(&self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {
@@ -180,6 +192,10 @@ impl Store {
 
     /// Takes the bodies of these texts out of the feed. Their notices stay, so that no number is skipped.
     pub fn blank_texts(&self, texts: &[InboxEntry]) -> Result<(), StoreError> {
+        self.noting(self.blank(texts))
+    }
+
+    fn blank(&self, texts: &[InboxEntry]) -> Result<(), StoreError> {
         let gist = |at: Time, text: &Text| (at, text.sender, text.recipient, text.body.clone());
         let texts: BTreeSet<_> = texts.iter().map(|entry| gist(entry.stored_at, &entry.text)).collect();
         let transaction = self.database.begin_write()?;

@@ -40,7 +40,15 @@ async fn buy(live: &Live) -> Result<(), ClientError> {
     let sale = NewSale { id, seller: None, amount, customer, note: ware.into() };
     let Sale { number: sale, .. } = handset(live, STALLHOLDER).post("/v1/sales", &sale).await?;
     tokio::time::sleep(FUMBLING.div_f64(live.speed())).await;
-    let payment = NewPayment { id, payer: None, payee: STALLHOLDER.into(), amount, note: ware.into(), sale };
+    let payment = NewPayment {
+        id,
+        payer: None,
+        payee: STALLHOLDER.into(),
+        amount,
+        note: ware.into(),
+        sale,
+        start: None,
+    };
     handset(live, buyer).pay(&payment).await.map(drop)
 }
 

@@ -1,11 +1,14 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use harrow_daemon::api::account::Account;
-use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Taking};
+use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Status, Taking};
 use harrow_daemon::statement::{Line, Statement};
 use harrow_daemon::{ClientError, Visit, money};
 use harrow_node::Waiting;
 
 use super::handset::{Handset, Request, lines, with_query};
+
+/// The status with which a handset says that it may have forgotten the payment.
+const CANNOT_TELL: u16 = 409;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,6 +27,9 @@ pub enum Command {
         /// Wait until it is completed, refused or released
         #[arg(long)]
         wait: bool,
+        /// With --id, to repeat a try that failed. Its error gives both numbers
+        #[arg(long, value_name = "NUMBER", requires = "id")]
+        start: Option<u64>,
         #[command(flatten)]
         request: Request,
     },
@@ -56,22 +62,10 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Pay { payee, amount, note, sale, wait, request: Request { id, handset } } => {
+        Command::Pay { payee, amount, note, sale, wait, start, request: Request { id, handset } } => {
             ensure!(amount > 0, "the amount is zero: enter what is to be paid");
-            let pay = async |visit: &Visit| {
-                let made = visit
-                    .post("/v1/payments", &NewPayment { id, payer: None, payee, amount, note, sale })
-                    .await;
-                if wait && made.is_ok() { outcome(visit, id).await } else { Ok(made?) }
-            };
-            let made = handset.visit(pay).await.map_err(|error| match error.downcast_ref() {
-                // It may have been taken all the same.
-                Some(ClientError::Unreachable(_)) => {
-                    anyhow!("{error}. Then try again with --id {id}, which cannot pay twice")
-                }
-                _ => error,
-            });
-            handset.print(&made?, payment)
+            let form = NewPayment { id, payer: None, payee, amount, note, sale, start };
+            handset.print(&pay(&handset, form, wait).await?, payment)
         }
         Command::Release { id, handset } => {
             handset.post(&format!("/v1/payments/{id}/release"), &(), payment).await
@@ -93,6 +87,32 @@ pub async fn run(command: Command) -> Result<()> {
             Ok(())
         }
     }
+}
+
+/// Whatever fails once the handset may have taken the payment, the error says how to repeat it safely.
+async fn pay(handset: &Handset, mut form: NewPayment, wait: bool) -> Result<Payment> {
+    let mut may_be_taken = form.start.is_some();
+    let work = async |visit: &Visit| {
+        if form.start.is_none() {
+            form.start = Some(visit.get::<Status>("/v1/status").await?.start);
+        }
+        let made = visit.post("/v1/payments", &form).await;
+        may_be_taken = match made {
+            // Its sentence says what to do, and another try would get the same.
+            Err(ClientError::Refused { status: CANNOT_TELL, .. }) => false,
+            Err(ClientError::Refused { status: 400..500, .. }) => may_be_taken,
+            _ => true,
+        };
+        if wait && made.is_ok() { outcome(visit, form.id).await } else { Ok(made?) }
+    };
+    let made = handset.visit(work).await;
+    made.map_err(|error| match (form.id, form.start) {
+        (id, Some(start)) if may_be_taken => anyhow!(
+            "{error}. The payment may be made all the same, so do not make a new one: \
+             try again with --id {id} --start {start}, which cannot pay twice"
+        ),
+        _ => error,
+    })
 }
 
 async fn outcome(visit: &Visit, id: u64) -> Result<Payment> {

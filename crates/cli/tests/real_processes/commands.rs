@@ -1,7 +1,8 @@
 //! A member at the command line, in a valley where nothing else happens.
 
+use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -29,6 +30,31 @@ impl Valley {
         command.env("HARROW_HANDSET", self.folder(handset));
         command
     }
+
+    /// Stops every node. A handset can then be run alone, and its payments stay pending.
+    fn stop(&mut self) {
+        self.cluster = None;
+        eventually("all has stopped", || self.rehearsal.processes().is_empty());
+    }
+
+    /// Runs h1 so that [`set_room`] can stand in for a full disk, under this limit in blocks to begin with.
+    fn run_alone(&self, limit: &str) -> Running {
+        let script = format!(r#"trap "" XFSZ; ulimit -S -f {limit}; exec "$0" handset "$1" 2>/dev/null"#);
+        Running::start(
+            Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_harrow")]).arg(self.folder("h1")),
+        )
+    }
+
+    /// What h1's command prints, once it succeeds.
+    fn at_last(&self, arguments: &[&str]) -> String {
+        eventually("the command succeeds", || self.on("h1", arguments).output().unwrap().status.success());
+        succeeds(&mut self.on("h1", arguments))
+    }
+}
+
+/// No file may be written beyond so many bytes.
+fn set_room(node: &Running, bytes: &str) {
+    succeeds(Command::new("prlimit").args([format!("--pid={}", node.0.id()), format!("--fsize={bytes}:")]));
 }
 
 #[test]
@@ -59,7 +85,7 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
     eventually("the witnesses have borne the balance out", || !balance().is_null());
     assert_eq!(balance(), 320);
     eventually("the audit has the payment", || {
-        let folders = std::fs::read_dir(valley.folder("")).unwrap().map(|entry| entry.unwrap().path());
+        let folders = fs::read_dir(valley.folder("")).unwrap().map(|entry| entry.unwrap().path());
         let audit = json(harrow(&["audit", "--json"]).args(folders));
         audit["sum"] == 0 && audit["balances"]["m1"] == -320
     });
@@ -83,17 +109,10 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
 fn with_a_full_disk_a_handset_promises_nothing_and_says_so_and_has_lost_nothing() {
     let mut valley = Valley::start();
     succeeds(&mut valley.on("h1", &["pay", "m2", "5", "--id", "1", "--wait"]));
-    valley.cluster = None;
-    eventually("all has stopped", || valley.rehearsal.processes().is_empty());
+    valley.stop();
     let own = |arguments: &[&str]| valley.on("h1", arguments).output().unwrap();
 
-    // No file may be written beyond its first block.
-    let cramped = [
-        "-c",
-        r#"trap "" XFSZ; ulimit -f 1; exec "$0" handset "$1" 2>/dev/null"#,
-        env!("CARGO_BIN_EXE_harrow"),
-    ];
-    let handset = Running::start(Command::new("sh").args(cramped).arg(valley.folder("h1")));
+    let handset = valley.run_alone("1");
     eventually("it says that the disk is full", || {
         let paid = own(&["pay", "m2", "7"]);
         assert!(!paid.status.success());
@@ -104,4 +123,67 @@ fn with_a_full_disk_a_handset_promises_nothing_and_says_so_and_has_lost_nothing(
     let _handset = Running::start(harrow(&["handset"]).arg(valley.folder("h1")));
     eventually("it answers", || own(&["payments"]).status.success());
     assert_eq!(own(&["payments"]).stdout, b"payment 1: 5.00 from m1 to m2: completed\n");
+}
+
+#[test]
+fn a_handset_carries_on_when_its_full_disk_has_room_again() {
+    let mut valley = Valley::start();
+    valley.stop();
+    // Not even its address can be written.
+    fs::remove_file(valley.folder("h1/address")).unwrap();
+    let mut settings = harrow_daemon::Folder::at(valley.folder("h1")).settings().unwrap();
+    settings.api_port = 0;
+    harrow_daemon::Folder::at(valley.folder("h1")).set_settings(&settings).unwrap();
+    let handset = valley.run_alone("0");
+    eventually("it has tried to write its address", || valley.folder("h1/address.new").exists());
+    set_room(&handset, "unlimited");
+    valley.at_last(&["till"]);
+
+    // A sale is saved by the API, and not by the state machine.
+    set_room(&handset, "1024");
+    let sell = ["sell", "4.50", "--id", "1"];
+    assert!(fails(&mut valley.on("h1", &sell)).contains("the disk is full"));
+    set_room(&handset, "unlimited");
+    assert!(valley.at_last(&sell).contains("4.50"));
+}
+
+#[test]
+fn a_payment_that_the_command_gives_up_on_is_not_made_twice_by_following_its_advice() {
+    let mut valley = Valley::start();
+    valley.stop();
+    let database = valley.folder("h1/node.redb");
+    let (old_disk, handset) = (fs::read(&database).unwrap(), valley.run_alone("unlimited"));
+    valley.at_last(&["payments"]);
+    let paying = valley.on("h1", &["pay", "m2", "5", "--wait"]).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("it is keyed in", || valley.at_last(&["payments"]).contains("pending"));
+
+    set_room(&handset, "1024");
+    fails(&mut valley.on("h1", &["text", "m2", "a write that fails"]));
+    let said = String::from_utf8(paying.wait_with_output().unwrap().stderr).unwrap();
+    set_room(&handset, "unlimited");
+    assert!(said.contains("the disk is full") && said.contains("do not make a new one"), "{said}");
+    let advice = said.split_once("try again with ").unwrap().1.split_once(',').unwrap().0;
+    let again: Vec<_> = ["pay", "m2", "5"].into_iter().chain(advice.split(' ')).collect();
+    assert_eq!(valley.at_last(&again), valley.at_last(&["payments"]));
+
+    drop(handset);
+    fs::write(&database, old_disk).unwrap();
+    let _handset = valley.run_alone("unlimited");
+    valley.at_last(&["payments"]);
+    assert!(fails(&mut valley.on("h1", &again)).contains("cannot tell whether it was made"));
+    assert_eq!(valley.at_last(&["payments"]), "nothing yet\n");
+}
+
+#[test]
+#[should_panic(expected = "it was taken for a new payment")]
+fn an_id_with_no_start_is_not_paid_again_on_an_old_disk() {
+    let mut valley = Valley::start();
+    let (database, pay) = (valley.folder("h1/node.redb"), ["pay", "m2", "5", "--id", "1"]);
+    let old_disk = harrow_daemon::Snapshot::take(&database).unwrap();
+    succeeds(valley.on("h1", &pay).arg("--wait"));
+    valley.stop();
+    fs::write(&database, old_disk.0).unwrap();
+    let _handset = valley.run_alone("unlimited");
+    valley.at_last(&["payments"]);
+    assert!(!valley.on("h1", &pay).output().unwrap().status.success(), "it was taken for a new payment");
 }

@@ -27,6 +27,9 @@ pub struct Status {
     /// What its keeper should put right, in sentences.
     pub troubles: Vec<String>,
     pub lag: Lag,
+    /// It changes whenever the node may have forgotten something. See [`NewPayment::start`].
+    #[serde(default)]
+    pub start: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +52,9 @@ pub struct NewPayment {
     pub note: String,
     /// The number of the sale at the payee's till that it pays.
     pub sale: Option<u16>,
+    /// The status's `start` from before the first try. With it, a repeat cannot pay twice even on another disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,10 @@ use crate::driver::Turn;
 const FEED_WAIT_MAX: Duration = Duration::from_secs(300);
 const FEED_PAGE_NOTICES: usize = 500;
 
+/// A handset cannot tell that its disk is an old one, so after a start it cannot know that it never saw an id.
+const CANNOT_TELL: &str = "the handset has restarted since this payment was first tried, and cannot tell whether it was \
+    made: wait until the balance is checked, and make a new payment only if the balance and the payee show that it was not";
+
 pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
     let household = Arc::new(household);
     // Whoever finds a paired phone needs a PIN to pair another, or to shut the owner's out.
@@ -87,7 +91,13 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let (payee, amount) = (caller.anyone("payee", &form.payee)?, amount(form.amount)?);
     let paid_for = form.sale.map_or(PaidFor::Anything, |sale| PaidFor::Sale(SaleNumber(sale)));
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
-    let payment = caller.handle.ask(move |turn| key_in_payment(turn, id, purchase)).await??;
+    let ask = move |turn: Turn<Handset>| {
+        if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
+            return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
+        }
+        key_in_payment(turn, id, purchase)
+    };
+    let payment = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
 }
 

@@ -10,6 +10,8 @@ import { avatar, me } from "./me.js";
 const NOTE_LETTERS_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
 const REPEAT_S = 10 * 60;
+/** How many payments' first tries the browser remembers. */
+const TRIES_MAX = 100;
 
 const greet = (payee) => h("div.person", {}, avatar(payee), h("h2", {}, theirs(payee)));
 
@@ -41,6 +43,14 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
   };
 }
 
+/** A handset that has restarted may have an old disk, and must not take a second try for a new payment. */
+async function startOfFirstTry(id) {
+  const { start } = await get("/v1/status");
+  const tries = new Map(JSON.parse(localStorage.tries ?? "[]"));
+  if (!tries.has(id)) localStorage.tries = JSON.stringify([...tries.set(id, start)].slice(-TRIES_MAX));
+  return tries.get(id);
+}
+
 export async function confirm(values) {
   const sale = values.sale ? Number(values.sale) : null;
   const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "", sale };
@@ -52,7 +62,7 @@ export async function confirm(values) {
     (made.state === "pending" || (made.state === "completed" && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
 
   const submit = async () => {
-    await post("/v1/payments", order);
+    await post("/v1/payments", { ...order, start: await startOfFirstTry(id) });
     go("payment", { id }, { replace: true });
   };
   const back = link("pay", { payee, amount: money(amount), note, sale, changing: 1 });
