@@ -8,6 +8,7 @@ pub mod backup;
 mod battery;
 mod client;
 mod clock;
+pub mod connections;
 mod cure;
 pub mod driver;
 pub mod expected;

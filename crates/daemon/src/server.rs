@@ -11,7 +11,7 @@ use crate::api::phones::Pairing;
 use crate::driver::{HALT_WAIT, say};
 use crate::phones::Phones;
 use crate::settings::Settings;
-use crate::{Folder, api, wifi};
+use crate::{Folder, api, connections, wifi};
 
 /// The sockets outlast a blank handset's routes, so that its pages stay at one address when it gets its keys.
 pub struct Server {
@@ -43,7 +43,7 @@ impl Server {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             for (listener, routes) in [(&self.local, local)].into_iter().chain(wifi) {
                 let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
-                tokio::spawn(axum::serve(listener, routes).into_future());
+                tokio::spawn(connections::serve(listener, routes));
             }
             until.await;
             Ok(())

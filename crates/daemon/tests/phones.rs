@@ -1,13 +1,16 @@
 //! What the browser tests cannot reach: the passing of time, and requests that no browser would make.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::routing::get;
 use harrow_daemon::api::phones::Pairing;
+use harrow_daemon::connections::{self, CONNECTIONS_MAX};
 use harrow_daemon::phones::{PHONES_MAX, PairError, Phones};
 use harrow_daemon::{Folder, hold};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 #[test]
 fn a_code_outlasts_a_restart_and_wrong_guesses_but_not_its_time() {
@@ -45,7 +48,7 @@ async fn a_phones_key_serves_only_the_handsets_own_site_and_only_until_it_is_unp
     let routes = axum::Router::new()
         .route("/v1/secret", get(async || "yes"))
         .route("/v1/feed", get(unpaired_meanwhile));
-    tokio::spawn(async { axum::serve(listener, harrow_daemon::api::for_phones(routes, pairing)).await });
+    tokio::spawn(connections::serve(listener, harrow_daemon::api::for_phones(routes, pairing)));
 
     for (path, headers, status) in [
         ("/v1/secret", format!("Host: {own}\r\n{cookie}"), "200"),
@@ -61,4 +64,53 @@ async fn a_phones_key_serves_only_the_handsets_own_site_and_only_until_it_is_unp
         stream.read_to_string(&mut answer).await.unwrap();
         assert_eq!(answer.split(' ').nth(1), Some(status), "{path} {headers}");
     }
+}
+
+async fn serve_one_page() -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(connections::serve(listener, axum::Router::new().route("/", get(async || "a page."))));
+    address
+}
+
+async fn connect_from(phone: &str, handset: SocketAddr) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(format!("{phone}:0").parse().unwrap()).unwrap();
+    socket.connect(handset).await.unwrap()
+}
+
+async fn is_served(stream: &mut TcpStream, headers: &str) -> bool {
+    let mut answer = Vec::new();
+    stream.write_all(format!("GET / HTTP/1.1\r\n{headers}\r\n").as_bytes()).await.ok();
+    while !answer.ends_with(b"a page.") {
+        if stream.read_buf(&mut answer).await.unwrap_or(0) == 0 {
+            return false;
+        }
+    }
+    true
+}
+
+#[tokio::test]
+async fn silent_connections_make_room_for_new_ones_and_a_flood_displaces_only_itself() {
+    let handset = serve_one_page().await;
+    let mut members = connect_from("127.0.0.1", handset).await;
+    assert!(is_served(&mut members, "").await);
+    let mut silent = Vec::new();
+    for _ in 0..CONNECTIONS_MAX + 50 {
+        let mut stream = connect_from("127.0.0.2", handset).await;
+        assert!(is_served(&mut stream, "").await);
+        silent.push(stream);
+    }
+    for stream in &mut silent[..=50] {
+        let end = tokio::time::timeout(Duration::from_secs(60), stream.read_u8()).await;
+        assert!(end.expect("the oldest silent connections are closed").is_err());
+    }
+    assert!(is_served(&mut members, "").await);
+}
+
+#[tokio::test]
+async fn a_request_cannot_take_memory_by_a_long_head() {
+    let mut stream = connect_from("127.0.0.1", serve_one_page().await).await;
+    assert!(is_served(&mut stream, &format!("Cookie: {}\r\n", "a".repeat(8 << 10))).await);
+    assert!(!is_served(&mut stream, &format!("Cookie: {}\r\n", "a".repeat(100 << 10))).await);
 }
