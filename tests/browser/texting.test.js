@@ -1,3 +1,4 @@
+import { readFileSync, writeFileSync } from "node:fs";
 import { HOSTILE, MALLORY, expect, follow, heading, inspect, press, problem, tab, test } from "./valley.js";
 
 test("a text is delivered only once it is stored, and the reply comes by keyboard alone", async ({ valley }) => {
@@ -78,4 +79,53 @@ test("a conversation is archived, brought back and deleted, and the next text st
 
   await say("Found it?");
   expect((await valley.api("Hugo", "/v1/inbox")).body).toMatchObject([{ number: 1, body: "Found it?" }]);
+});
+
+/** As when its clock had been ahead and is put right, or has a flat battery and counts from the founding again. */
+async function restartWithClockBack(valley, member, seconds) {
+  const { name, folder } = await valley.handset(member);
+  await valley.mischief({ do: "kill", node: name });
+  const path = `${folder}/settings.toml`;
+  writeFileSync(path, readFileSync(path, "utf8").replace(/(?<=start_reading_s = )[\d.]+/, (reading) => Math.max(0, reading - seconds).toFixed(1)));
+  await valley.mischief({ do: "start", node: name });
+}
+
+const inbox = async (valley, member) => (await valley.api(member, "/v1/inbox")).body.map((text) => text.body);
+
+test("a conversation keeps its order, and a paid request shows as paid, after the clock has gone back", async ({ valley }) => {
+  await valley.cli("Bruno", ["text", "Ada", "Come on Monday"]);
+  await valley.api("Bruno", "/v1/sales", { id: 1, amount: 380, customer: "Ada" });
+  await expect.poll(() => inbox(valley, "Ada")).toHaveLength(2);
+  await restartWithClockBack(valley, "Ada", Infinity);
+  await valley.cli("Ada", ["text", "Bruno", "Which Monday?"]);
+  await valley.cli("Bruno", ["text", "Ada", "Tuesday after all"]);
+  await expect.poll(() => inbox(valley, "Ada")).toHaveLength(3);
+  const request = (await inbox(valley, "Ada"))[1];
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 380, sale: Number(request.match(/sale (\d+)/)[1]) });
+
+  const log = (await valley.open("Ada", "chat?name=Bruno")).getByRole("log");
+  await expect(log.getByRole("paragraph")).toHaveCount(4);
+  expect(await log.getByRole("paragraph").allTextContents()).toEqual(["Come on Monday", request, "Which Monday?", "Tuesday after all"]);
+  expect(await log.getByRole("link", { name: "Pay 3.80" }).count()).toBe(0);
+});
+
+test("a new text is in view in a long conversation, though the clock was set back", async ({ valley }) => {
+  // Notes to herself, which need no airtime. Each is shown twice: as written and as received.
+  for (let id = 0; id < 100; id++) await valley.api("Ada", "/v1/texts", { id, recipient: "Ada", body: `Old ${id}` });
+  await restartWithClockBack(valley, "Ada", 8 * 3600);
+  await valley.api("Ada", "/v1/texts", { id: 100, recipient: "Ada", body: "The ewes are out" });
+  await expect.poll(() => inbox(valley, "Ada")).toHaveLength(101);
+
+  const bubbles = (await valley.open("Ada", "chat?name=Ada")).getByRole("log").getByRole("paragraph");
+  await expect(bubbles).toHaveCount(200);
+  expect((await bubbles.allTextContents()).includes("The ewes are out"), "the new text is on the page").toBe(true);
+});
+
+test("a text that is sent again after it was deleted is answered as it stands", async ({ valley }) => {
+  const text = { id: 1, recipient: "Ada", body: "Buy salt" };
+  await valley.api("Ada", "/v1/texts", text);
+  await expect.poll(async () => (await valley.api("Ada", "/v1/texts/move", { to: "deleted", sent: [1] })).body.moved).toBe(1);
+  expect(await valley.api("Ada", "/v1/texts", text)).toMatchObject({ status: 200, body: { ...text, delivered: true } });
+  expect((await valley.api("Ada", "/v1/texts", { ...text, body: "Buy sugar" })).status).toBe(422);
+  expect(await inbox(valley, "Ada")).toEqual(["Buy salt"]);
 });

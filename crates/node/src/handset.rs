@@ -14,7 +14,7 @@ use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
-use harrow_post::{InboxEntry, OutboxEntry, Post, TextError};
+use harrow_post::{InboxEntry, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
@@ -140,6 +140,11 @@ impl Handset {
 
     pub fn outbox(&self) -> Vec<OutboxEntry> {
         self.post.as_ref().map(Post::outbox).unwrap_or_default()
+    }
+
+    /// See [`Post::written`].
+    pub fn written(&self, request: RequestId, text: &Text) -> Option<OutboxEntry> {
+        self.post.as_ref()?.written(request, text)
     }
 
     /// See [`Post::move_texts`].

@@ -18,14 +18,14 @@ use alloc::vec::Vec;
 pub use amendments::{audit, latest_charter};
 pub use client::{Notice, Request, RequestError};
 pub use handset::{Handset, Owner};
-use harrow_base::disk::{Disk, Writes};
+use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::radio::{self, Answer, Heard};
 use harrow_base::{Start, Time};
 use harrow_charter::signature::Verifier;
 pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
-    LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, mark_as_restored, open_account,
+    LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, open_account,
 };
 pub use harrow_mesh::{Atlas, Trouble};
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
@@ -66,4 +66,10 @@ pub trait Node {
     fn troubles(&self, _now: Time) -> Vec<Trouble> {
         Vec::new()
     }
+}
+
+/// Marks the rows of a backup that is being restored, for the accounts and for the texts.
+pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
+    harrow_ledger::wallet::mark_as_restored(disk)?;
+    harrow_post::mark_as_restored(disk)
 }

@@ -36,6 +36,8 @@ pub enum Heard {
         challenge: Option<u32>,
     },
     Challenge(u32),
+    /// Texts of ours were overtaken, and the conversation must begin a new life.
+    Overtaken,
     /// A challenge, with a text that must wait unless its life is the one that we listen to.
     Greeting {
         nonce: u32,
@@ -94,6 +96,18 @@ impl Conversation {
         }
     }
 
+    /// Keeps only what is on the disk, as a restart would.
+    pub fn begin_life(&mut self, now: Time, pair: Pair, life: Life) {
+        let pace = self.outgoing.pace;
+        let old = core::mem::replace(&mut self.outgoing, Outgoing::new(pair, life, pace));
+        let new = &mut self.outgoing;
+        (new.outbox, new.acked) = (old.outbox, old.acked);
+        (new.restored, new.overtaken) = (old.restored, old.overtaken);
+        new.fill_window(now);
+        let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, pace));
+        self.incoming.reached = old.reached;
+    }
+
     pub fn handle_scarcity(&mut self, scarcity: f32) {
         let pace = Pace::new(self.apart, scarcity);
         (self.outgoing.pace, self.incoming.pace) = (pace, pace);
@@ -140,6 +154,11 @@ impl Conversation {
             }
             Message::Report { ack, wanted } => {
                 self.outgoing.handle_report(now, ack.position, wanted, effects)
+            }
+            Message::Overtaken(ack) => {
+                if self.outgoing.handle_overtaken(now, ack.position, effects) {
+                    return Ok(Heard::Overtaken);
+                }
             }
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
             Message::Greeting { at } => {

@@ -12,7 +12,8 @@ use crate::{Effects, Folder, InboxEntry, Notice, Text};
 
 pub struct Inbox {
     texts: BTreeMap<u64, Stored>,
-    arrived: u64,
+    /// The number of the next.
+    pub arrived: u64,
 }
 
 impl Inbox {
@@ -41,6 +42,11 @@ impl Inbox {
             stored.folder = folder;
             INBOX.put(writes, &number, stored);
         }
+    }
+
+    /// How many had arrived by a reading of the clock, which is a guess if the clock has been set since.
+    pub fn arrived_by(&self, at: Time) -> u64 {
+        self.texts.iter().find(|(_, stored)| stored.at > at).map_or(self.arrived, |(&number, _)| number)
     }
 
     pub fn pairs(&self) -> impl Iterator<Item = Pair> {

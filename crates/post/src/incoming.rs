@@ -3,7 +3,8 @@
 //! 1. It listens to one life of the sender at a time, and turns to another only when that one answers a
 //!    nonce drawn since the last turn. So it never goes back to an older life, whatever is replayed.
 //! 2. It takes that life's texts strictly in order, passing over only those that the sender has had an ack
-//!    for and those that [`Reached`] shows were stored before.
+//!    for and those that [`Reached`] shows were stored before. It takes none that is known to be older
+//!    than one it has stored, and tells the sender so.
 //! 3. It acknowledges only what lies behind it, and names the life, so an ack cannot fit another text.
 
 use alloc::collections::BTreeMap;
@@ -181,6 +182,10 @@ impl Incoming {
             if listening.lineage.run_at(listening.next).is_none() {
                 break;
             }
+            if self.reached.has_overtaken(&listening.lineage, listening.next) {
+                listening.report_by(now.max(self.next_report));
+                break;
+            }
             let Some(body) = listening.early.remove(&listening.next) else { break };
             self.arrived.push(body);
             listening.next += 1;
@@ -209,7 +214,10 @@ impl Incoming {
             self.next_report = now + REPEAT_GAP;
             let wanted = listening.wanted();
             let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
-            (Message::Report { ack: listening.mark(), wanted }, is_prompt)
+            match self.reached.has_overtaken(&listening.lineage, listening.next) {
+                true => (Message::Overtaken(listening.mark()), true),
+                false => (Message::Report { ack: listening.mark(), wanted }, is_prompt),
+            }
         } else if listening.ack_due.is_some_and(|due| due <= now) {
             (Message::Ack(listening.mark()), false)
         } else {

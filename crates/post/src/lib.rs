@@ -29,6 +29,7 @@ use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
 
 pub use post::Post;
+pub use store::mark_as_restored;
 
 /// The longest body of a text.
 pub const BODY_BYTES_MAX: usize = 1000;
@@ -83,9 +84,13 @@ pub struct OutboxEntry {
     pub folder: Folder,
     pub text: Text,
     pub written_at: Time,
+    /// It was written after the texts that arrived with numbers below this, and before the others.
+    pub written_after: u64,
     /// It has been handed to the mesh, and has not come back stranded or been reported missing.
     pub on_its_way: bool,
     pub delivered: bool,
+    /// It came back with an old disk, after the recipient had stored a later text. It will not be sent.
+    pub overtaken: bool,
 }
 
 /// What a call leaves for the node to do. The writes reach the disk before anything else happens.

@@ -20,6 +20,12 @@ impl Life {
     pub fn draw(dice: &mut Dice) -> Self {
         Self(dice.random_range(1..=u32::MAX))
     }
+
+    /// What a lineage gives as the author of this life's overtaken texts. The recipient passes over those without
+    /// storing them, so it must remember them apart from those that it did store.
+    pub fn overtaken(self) -> Self {
+        Self(!self.0)
+    }
 }
 
 /// The texts that one life wrote in a conversation: those from the previous run's end to this one's.
@@ -33,9 +39,6 @@ pub struct Run {
 /// proof. Those behind it matter only to a recipient that has lost its disk.
 pub const RUNS_EACH_WAY_MAX: usize = 16;
 
-/// How many of a sender's lives a recipient remembers.
-const LIVES_REMEMBERED_MAX: usize = 256;
-
 /// Which life wrote which of the texts in a sender's outbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Lineage {
@@ -44,13 +47,16 @@ pub struct Lineage {
     pub earlier: Vec<Run>,
     /// Whether `life` wrote everything after the last run. If not, the list was cut short.
     pub complete: bool,
+    /// The texts before this position came back with a backup. It is 0 once they are all acknowledged.
+    pub restored: u64,
 }
 
 impl Lineage {
-    pub const FOUNDING: Self = Self { life: Life::FOUNDING, earlier: Vec::new(), complete: true };
+    pub const FOUNDING: Self =
+        Self { life: Life::FOUNDING, earlier: Vec::new(), complete: true, restored: 0 };
 
     /// The lineage of an outbox whose texts had these `authors`, and whose first `acked` are acknowledged.
-    pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64) -> Self {
+    pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64, restored: u64) -> Self {
         let mut earlier: Vec<Run> = Vec::new();
         for (author, end) in authors.take_while(|&author| author != life).zip(1..) {
             match earlier.last_mut() {
@@ -62,7 +68,7 @@ impl Lineage {
         let complete = earlier.len() - behind <= RUNS_EACH_WAY_MAX;
         earlier.truncate(behind + RUNS_EACH_WAY_MAX);
         earlier.drain(..behind.saturating_sub(RUNS_EACH_WAY_MAX));
-        Self { life, earlier, complete }
+        Self { life, earlier, complete, restored: if acked < restored { restored } else { 0 } }
     }
 
     /// The run that holds this position, unless the list was cut short before it.
@@ -76,7 +82,8 @@ impl Lineage {
     }
 }
 
-/// For each life of a sender, the position below which all that it wrote has been stored at some time.
+/// For each life of a sender, the position below which all that it wrote has been stored at some time. The life
+/// that wrote the latest text comes last. None is ever forgotten, since a backup of any age may come back.
 /// It is saved together with the inbox, so the two are put back together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reached(Vec<Run>);
@@ -85,16 +92,26 @@ impl Reached {
     /// Notes that every text of `lineage` below `next` has been stored.
     pub fn note(&mut self, lineage: &Lineage, next: u64) {
         for run in lineage.runs() {
-            let end = run.end.min(next);
-            match self.0.iter_mut().find(|known| known.life == run.life) {
-                Some(known) => known.end = known.end.max(end),
-                None => self.0.push(Run { life: run.life, end }),
-            }
+            let place = self.0.iter().rposition(|known| known.life == run.life);
+            let known_end = place.map_or(0, |place| self.0.remove(place).end);
+            self.0.push(Run { life: run.life, end: run.end.min(next).max(known_end) });
             if next <= run.end {
                 break;
             }
         }
-        self.0.drain(..self.0.len().saturating_sub(LIVES_REMEMBERED_MAX));
+    }
+
+    /// Whether the new text at `position` is known to be older than one that has been stored. That one may follow it in
+    /// this lineage, or in one that gave this text up. Or it is the latest stored, and from another history of the
+    /// sender's disk, while this text's life is over and was heard from before, or came back with a backup.
+    pub fn has_overtaken(&self, lineage: &Lineage, position: u64) -> bool {
+        let mut runs = lineage.runs().skip_while(|run| run.end <= position);
+        let (Some(latest), Some(author)) = (self.0.last(), runs.next()) else { return false };
+        let is_known = |life: Life| self.0.iter().any(|known| known.life == life);
+        let is_old = author.life != lineage.life && (is_known(author.life) || position < lineage.restored);
+        is_known(author.life.overtaken())
+            || runs.any(|later| is_known(later.life))
+            || is_old && lineage.runs().all(|run| run.life != latest.life)
     }
 
     /// The first position of `lineage`, from `next` on, whose text is not known to have been stored.

@@ -3,7 +3,6 @@
 //! slow is never doubled.
 
 use alloc::collections::{BTreeSet, VecDeque};
-use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
@@ -12,16 +11,20 @@ use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
 use crate::pace::{ERRAND_PROBES_MAX, PROBE_REVIEW, Pace, STRANDED_WAIT};
-use crate::store::{ACKED, OUTBOX, Pair, Written};
+use crate::store::{ACKED, OUTBOX, OVERTAKEN, Pair, Written, fingerprint};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
 pub struct Outgoing {
     pair: Pair,
-    life: Life,
+    pub life: Life,
     pub pace: Pace,
     pub outbox: Vec<Written>,
+    /// The texts before this position have been acknowledged, or were overtaken.
     pub acked: u64,
+    /// The texts before this position came back with a backup.
+    pub restored: u64,
+    pub overtaken: BTreeSet<u64>,
     /// The texts from `acked` on that are inside the window.
     flights: VecDeque<Flight>,
     /// It runs while any text is unacknowledged.
@@ -65,6 +68,8 @@ impl Outgoing {
             pace,
             outbox: Vec::new(),
             acked: 0,
+            restored: 0,
+            overtaken: BTreeSet::new(),
             flights: VecDeque::new(),
             timer: None,
             answered: None,
@@ -100,7 +105,7 @@ impl Outgoing {
             if requests.contains(&written.request) && written.folder != Folder::Deleted {
                 written.folder = folder;
                 if folder == Folder::Deleted {
-                    written.body = String::new();
+                    written.body = fingerprint(&written.body);
                 }
                 OUTBOX.put(writes, &(self.pair, position), written);
             }
@@ -144,6 +149,24 @@ impl Outgoing {
         }
     }
 
+    /// Gives up the texts that one earlier life wrote from `position` on. They stay in the outbox, for the member to see.
+    /// Returns whether it did. The lineage has then changed, so this life of the conversation must end.
+    pub fn handle_overtaken(&mut self, now: Time, position: u64, effects: &mut Effects) -> bool {
+        self.handle_ack(now, position, effects);
+        let author_at = |position: u64| self.outbox.get(position as usize).map(|written| written.life);
+        let author = author_at(position);
+        if position != self.acked || author.is_none_or(|author| author == self.life) {
+            return false;
+        }
+        while author_at(self.acked) == author {
+            self.overtaken.insert(self.acked);
+            OVERTAKEN.put(&mut effects.writes, &(self.pair, self.acked), &());
+            self.acked += 1;
+        }
+        ACKED.put(&mut effects.writes, &self.pair, &self.acked);
+        true
+    }
+
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
@@ -159,7 +182,10 @@ impl Outgoing {
     }
 
     fn proof(&self, nonce: u32, unacked: Unacked) -> Message {
-        let lineage = Lineage::of(self.life, self.outbox.iter().map(|written| written.life), self.acked);
+        let authors = self.outbox.iter().zip(0..).map(|(written, position)| {
+            if self.overtaken.contains(&position) { written.life.overtaken() } else { written.life }
+        });
+        let lineage = Lineage::of(self.life, authors, self.acked, self.restored);
         Message::Proof { nonce, lineage, unacked, challenge: None }
     }
 

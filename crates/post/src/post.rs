@@ -11,7 +11,9 @@ use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
 use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::Life;
-use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, Written};
+use crate::store::{
+    ACKED, INBOX, OUTBOX, OVERTAKEN, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, fingerprint,
+};
 use crate::strangers::Strangers;
 use crate::wire::{Message, Unreadable};
 use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
@@ -24,7 +26,8 @@ pub struct Post {
     dice: Dice,
     conversations: BTreeMap<Pair, Conversation>,
     inbox: Inbox,
-    requests: BTreeSet<RequestId>,
+    /// Every text written here, with how many had arrived by then.
+    requests: BTreeMap<RequestId, u64>,
     strangers: Strangers,
     scarcity: f32,
     timeout: Option<Time>,
@@ -48,7 +51,7 @@ impl Post {
             dice,
             conversations: BTreeMap::new(),
             inbox: Inbox::load(disk)?,
-            requests: BTreeSet::new(),
+            requests: BTreeMap::new(),
             strangers: Strangers::default(),
             scarcity: 0.0,
             timeout: None,
@@ -66,9 +69,15 @@ impl Post {
         // A backup may hold the texts of a member who has left, and whose key is no longer here.
         let (charter, held) = (self.charter.clone(), Vec::from_iter(self.household.keys().copied()));
         let is_kept = |pair: &Pair| held.contains(&pair.own) || !charter.has_left(pair.own);
+        let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
         let outbox = OUTBOX.load::<BTreeMap<_, _>>(disk)?.into_iter();
         for ((pair, position), written) in outbox.filter(|((pair, _), _)| is_kept(pair)) {
-            self.requests.insert(written.request);
+            // A text from before that count was kept is placed by the clock, but never before an earlier one.
+            let after = written_after.get(&written.request).copied().unwrap_or_else(|| {
+                let earlier = self.conversations.get(&pair).and_then(|it| it.outgoing.outbox.last());
+                self.inbox.arrived_by(written.at).max(earlier.map_or(0, |it| self.requests[&it.request]))
+            });
+            self.requests.insert(written.request, after);
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
             outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);
@@ -77,6 +86,16 @@ impl Post {
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
                 acked;
+        }
+        for (pair, restored) in RESTORED.load::<Vec<_>>(disk)? {
+            if let Some(conversation) = self.conversations.get_mut(&pair) {
+                conversation.outgoing.restored = restored;
+            }
+        }
+        for ((pair, position), ()) in OVERTAKEN.load::<Vec<_>>(disk)? {
+            if let Some(conversation) = self.conversations.get_mut(&pair) {
+                conversation.outgoing.overtaken.insert(position);
+            }
         }
         for pair in BTreeSet::from_iter(self.inbox.pairs().filter(is_kept)) {
             self.real_conversation(pair).ok_or(INBOX.damaged())?;
@@ -110,12 +129,14 @@ impl Post {
         }
         let pair = Pair { own: text.sender, peer: text.recipient };
         self.real_conversation(pair).ok_or(TextError::UnknownRecipient)?;
-        if self.requests.insert(request)
-            && let Some(conversation) = self.conversations.get_mut(&pair)
+        if !self.requests.contains_key(&request)
+            && let Some(Conversation { outgoing, .. }) = self.conversations.get_mut(&pair)
         {
+            self.requests.insert(request, self.inbox.arrived);
+            WRITTEN_AFTER.put(&mut self.effects.writes, &request, &self.inbox.arrived);
             let written =
-                Written { request, life: self.life, at: now, folder: Folder::Current, body: text.body };
-            conversation.outgoing.write(now, written, &mut self.effects);
+                Written { request, life: outgoing.life, at: now, folder: Folder::Current, body: text.body };
+            outgoing.write(now, written, &mut self.effects);
             self.handle_timeout(now);
         }
         Ok(())
@@ -161,6 +182,7 @@ impl Post {
                 }
                 conversation.incoming.handle_released();
             }
+            Ok(Heard::Overtaken) => conversation.begin_life(now, pair, Life::draw(&mut self.dice)),
             Ok(Heard::Greeting { is_proven: false, .. }) | Err(Unreadable::Unproven) => {
                 self.strangers.hold(pair, bytes);
                 let is_text = heard.is_ok() || Message::is_text(past_names(bytes, names));
@@ -217,26 +239,41 @@ impl Post {
 
     /// Oldest first.
     pub fn outbox(&self) -> Vec<OutboxEntry> {
-        let conversations = self.conversations.iter().map(|(pair, Conversation { outgoing, .. })| {
-            let kept =
-                outgoing.outbox.iter().zip(0..).filter(|(written, _)| written.folder != Folder::Deleted);
-            kept.map(|(written, position)| {
-                let text = Text { sender: pair.own, recipient: pair.peer, body: written.body.clone() };
-                let (on_its_way, delivered) = (outgoing.is_on_its_way(position), position < outgoing.acked);
-                (
-                    written.at,
-                    OutboxEntry {
-                        request: written.request,
-                        folder: written.folder,
-                        text,
-                        written_at: written.at,
-                        on_its_way,
-                        delivered,
-                    },
-                )
-            })
+        let conversations = self.conversations.iter().map(|(&pair, Conversation { outgoing, .. })| {
+            let entries = (0..outgoing.outbox.len()).map(move |position| self.entry(pair, position));
+            entries.filter(|entry| entry.folder != Folder::Deleted).map(|entry| (entry.written_at, entry))
         });
-        interleave(conversations)
+        let mut entries = interleave(conversations);
+        entries.sort_by_key(|entry| entry.written_after);
+        entries
+    }
+
+    /// How this text stands, if it is what was written under `request`. It may have been deleted since.
+    pub fn written(&self, request: RequestId, text: &Text) -> Option<OutboxEntry> {
+        let pair = Pair { own: text.sender, peer: text.recipient };
+        let outbox = &self.conversations.get(&pair)?.outgoing.outbox;
+        let entry = self.entry(pair, outbox.iter().rposition(|written| written.request == request)?);
+        let is_same = match entry.folder {
+            Folder::Deleted => entry.text.body == fingerprint(&text.body),
+            _ => entry.text == *text,
+        };
+        is_same.then(|| OutboxEntry { text: text.clone(), ..entry })
+    }
+
+    fn entry(&self, pair: Pair, position: usize) -> OutboxEntry {
+        let outgoing = &self.conversations[&pair].outgoing;
+        let written = &outgoing.outbox[position];
+        let overtaken = outgoing.overtaken.contains(&(position as u64));
+        OutboxEntry {
+            request: written.request,
+            folder: written.folder,
+            text: Text { sender: pair.own, recipient: pair.peer, body: written.body.clone() },
+            written_at: written.at,
+            written_after: self.requests[&written.request],
+            on_its_way: outgoing.is_on_its_way(position as u64),
+            delivered: (position as u64) < outgoing.acked && !overtaken,
+            overtaken,
+        }
     }
 
     /// Whether every text has been acknowledged.

@@ -1,9 +1,12 @@
 //! What the post keeps on disk. Which life a peer is in is left out on purpose: a disk may be stale, so
 //! every start asks again.
 
+use alloc::collections::BTreeMap;
+use alloc::format;
 use alloc::string::String;
+use alloc::vec::Vec;
 
-use harrow_base::disk::Table;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
@@ -18,7 +21,8 @@ pub struct Pair {
     pub peer: MemberId,
 }
 
-/// A deleted text keeps its row without the body: proofs name its life, and its request must not be taken again.
+/// A deleted text keeps its row, since proofs name its life and its request must not be taken again. Its body gives way
+/// to a [`fingerprint`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Written {
     pub request: RequestId,
@@ -45,3 +49,25 @@ pub const INBOX: Table<u64, Stored> = Table::new(0x32);
 pub const REACHED: Table<Pair, Reached> = Table::new(0x33);
 /// How many texts had arrived when one was last deleted, so that its number is not used again.
 pub const ARRIVED: Table<(), u64> = Table::new(0x34);
+/// For each text written, how many had arrived by then. Texts from before this table have no row.
+pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
+/// How many texts of a conversation came back with the latest backup that was restored.
+pub const RESTORED: Table<Pair, u64> = Table::new(0x36);
+/// The positions of the texts that will not be sent, since the recipient has stored a later one.
+pub const OVERTAKEN: Table<(Pair, u64), ()> = Table::new(0x37);
+
+/// Enough of a hash to tell a repeat of a deleted text from another text under its id.
+pub fn fingerprint(body: &str) -> String {
+    format!("{:.6}", blake3::hash(body.as_bytes()).to_hex())
+}
+
+/// Marks a backup that is being restored. Another handset may have written since, and overtaken its undelivered texts.
+pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
+    let (mut writes, mut counts) = (Writes::default(), BTreeMap::<Pair, u64>::new());
+    for ((pair, _), _) in OUTBOX.load::<Vec<_>>(disk)? {
+        *counts.entry(pair).or_default() += 1;
+    }
+    counts.iter().for_each(|(pair, count)| RESTORED.put(&mut writes, pair, count));
+    writes.apply_to(disk);
+    Ok(())
+}

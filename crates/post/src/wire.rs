@@ -15,6 +15,8 @@ const POSITION_BITS: u32 = (2 * WINDOW).ilog2();
 /// An ack that tells the sender anything new lies within its window.
 const ACK_BITS: u32 = WINDOW.ilog2();
 const NUMBER_ORDER: u32 = 2;
+/// In place of a report's wanted texts, which have a bit for each place in the window.
+const OVERTAKEN: u64 = 1 << WINDOW;
 
 /// A position in the outbox as one life of the sender has it. It stands for one text, or for all before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -46,6 +48,8 @@ pub enum Message {
     Greeting { at: Mark },
     /// The answer to a challenge, and a probe as well unless it counts no texts. It may challenge in turn.
     Proof { nonce: u32, lineage: Lineage, unacked: Unacked, challenge: Option<u32> },
+    /// An ack, and "the next is older than one that I have stored, so I will not take it."
+    Overtaken(Mark),
 }
 
 /// What the reader of a message already knows.
@@ -98,6 +102,11 @@ impl Message {
                 out.number(ack.position, NUMBER_ORDER);
                 out.number((*wanted).into(), 0);
             }
+            Self::Overtaken(ack) => {
+                out.fixed(0b1101, 4);
+                out.number(ack.position, NUMBER_ORDER);
+                out.number(OVERTAKEN, 0);
+            }
             Self::Challenge { nonce } => {
                 out.fixed(0b11100, 5);
                 out.fixed((*nonce).into(), 32);
@@ -139,10 +148,13 @@ impl Message {
                 unacked: Unacked::parse(input)?,
                 pressing: input.flag()?,
             },
-            0b01 => Self::Report {
-                ack: Mark { position: parse_position(input)?, ..context.sent },
-                wanted: input.small(0)?,
-            },
+            0b01 => {
+                let ack = Mark { position: parse_position(input)?, ..context.sent };
+                match input.number(0)? {
+                    OVERTAKEN => Self::Overtaken(ack),
+                    wanted => Self::Report { ack, wanted: wanted.try_into().map_err(|_| Malformed)? },
+                }
+            }
             0b10 => match (input.flag()?, input.fixed(32)? as u32) {
                 (false, nonce) => Self::Challenge { nonce },
                 (true, life) => {
@@ -212,6 +224,7 @@ fn emit_lineage(lineage: &Lineage, out: &mut Writer) {
         out.number(run.end - start, NUMBER_ORDER);
         start = run.end;
     }
+    out.number(lineage.restored, 0);
 }
 
 fn parse_lineage(input: &mut Reader) -> Result<Lineage, Malformed> {
@@ -225,5 +238,5 @@ fn parse_lineage(input: &mut Reader) -> Result<Lineage, Malformed> {
         end += parse_position(input)?;
         earlier.push(Run { life, end });
     }
-    Ok(Lineage { life, earlier, complete })
+    Ok(Lineage { life, earlier, complete, restored: input.number(0)? })
 }

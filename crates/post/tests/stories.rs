@@ -377,3 +377,122 @@ fn a_text_that_is_acknowledged_is_taken_back_from_the_mesh() {
     valley.post(ANN).handle_parcel(now, Address::Handset(HandsetId::at(reply.from)), &reply.parcel.bytes);
     assert_eq!(valley.post(ANN).take_effects().needless, [text.parcel.bytes]);
 }
+
+#[test]
+fn a_backup_from_a_year_of_starts_ago_does_not_deliver_its_text_again() {
+    let mut valley = Valley::new(0);
+    valley.restart(ANN);
+    valley.write(ANN, BOB, "Pay the vet");
+    valley.back_up(ANN);
+    for day in 0..365 {
+        valley.run(HOUR);
+        valley.restart(ANN);
+        valley.write(ANN, BOB, &format!("Good morning {day}"));
+    }
+    valley.run(HOUR);
+    valley.restore(ANN);
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB).iter().filter(|it| *it == "Pay the vet").count(), 1);
+    assert!(valley.post(ANN).outbox()[0].delivered);
+}
+
+/// Ann's second text is in her backup, and never left. She loses the handset, and writes from a blank one.
+fn overtaken_by_a_blank_handset(restarts_before_it: bool) -> Valley {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    valley.run(HOUR);
+    if restarts_before_it {
+        valley.restart(ANN);
+    }
+    valley.write(ANN, BOB, "Meet me at noon");
+    valley.take_air();
+    valley.back_up(ANN);
+    valley.go_blank(ANN);
+    valley.write(ANN, BOB, "Not at noon after all");
+    valley.run(HOUR);
+    valley
+}
+
+fn assert_it_is_held_back(valley: &mut Valley) {
+    valley.write(ANN, BOB, &format!("Written at {:?}", valley.now));
+    valley.run(HOUR);
+    assert!(!valley.inbox(BOB).contains(&"Meet me at noon".into()));
+    valley.restart(ANN);
+    let states = valley.post(ANN).outbox().into_iter().map(|entry| (entry.delivered, entry.overtaken));
+    assert_eq!(Vec::from_iter(states), [(true, false), (false, true), (true, false)]);
+    valley.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_text_that_a_blank_handset_has_overtaken_is_held_back_however_often_its_backup_is_restored() {
+    for restarts_before_it in [false, true] {
+        let mut valley = overtaken_by_a_blank_handset(restarts_before_it);
+        for _ in 0..3 {
+            valley.restore_knowingly(ANN);
+            valley.restart(ANN);
+            assert_it_is_held_back(&mut valley);
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_that_comes_back_unannounced_holds_it_back_too_if_the_recipient_knows_its_life() {
+    let mut valley = overtaken_by_a_blank_handset(false);
+    valley.restore(ANN);
+    assert_it_is_held_back(&mut valley);
+}
+
+/// Both disks are just as they would be if the blank handset had come first, and then the text must be delivered.
+#[test]
+#[should_panic(expected = "texts arrive in the sender's order")]
+fn an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard() {
+    let mut valley = overtaken_by_a_blank_handset(true);
+    valley.restore(ANN);
+    assert_it_is_held_back(&mut valley);
+}
+
+#[test]
+fn a_very_old_backup_does_not_put_its_text_behind_newer_ones_on_a_blank_handset() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Pay the vet");
+    valley.back_up(ANN);
+    valley.run(HOUR);
+    for day in 0..20 {
+        if day == 19 {
+            valley.lose(BOB);
+        }
+        valley.restart(ANN);
+        valley.write(ANN, BOB, &format!("Good morning {day}"));
+        valley.run(HOUR);
+    }
+    valley.restore_knowingly(ANN);
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["Good morning 19"]);
+    assert!(valley.is_settled());
+}
+
+#[test]
+fn a_backup_that_nothing_has_overtaken_delivers_its_texts() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    valley.run(HOUR);
+    valley.restart(ANN);
+    valley.write(ANN, BOB, "Meet me at noon");
+    valley.take_air();
+    valley.back_up(ANN);
+    valley.restore_knowingly(ANN);
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["Hello", "Meet me at noon"]);
+}
+
+#[test]
+fn a_deleted_text_is_known_again_by_its_request_and_another_text_is_not() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Hello");
+    valley.run(HOUR);
+    valley.move_texts(ANN, Folder::Deleted, &[], &[RequestId(0)]);
+    valley.restart(ANN);
+    let text = |body: &str| Text { sender: ANN, recipient: BOB, body: body.into() };
+    assert!(valley.post(ANN).written(RequestId(0), &text("Hello")).is_some_and(|entry| entry.delivered));
+    assert_eq!(valley.post(ANN).written(RequestId(0), &text("Goodbye")), None);
+}

@@ -30,7 +30,7 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
         [
             "c93932450ea0",
             "e7811143e0197cdfe1",
-            "f8d6c84dba00000000b2bae73f55",
+            "f8d6c84dba00000000b91215227e3a",
             "d8b3469ba56a",
             "02e1b4d3a70d",
             "8f9f9efe8b"

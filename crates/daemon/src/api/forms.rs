@@ -109,9 +109,13 @@ pub struct Outgoing {
     #[serde(flatten)]
     pub text: Text,
     pub written_s: f64,
+    /// It was written after the texts of the inbox whose numbers are below this, and before the others.
+    pub written_after: u64,
     /// It has been handed to the radio, and has not come back.
     pub on_its_way: bool,
     pub delivered: bool,
+    /// It came back with an old disk, after the recipient had stored a later text. It will not be sent.
+    pub overtaken: bool,
 }
 
 impl Outgoing {
@@ -121,6 +125,8 @@ impl Outgoing {
             id: entry.request.0,
             text,
             written_s,
+            written_after: entry.written_after,
+            overtaken: entry.overtaken,
             on_its_way: entry.on_its_way,
             delivered: entry.delivered,
         }

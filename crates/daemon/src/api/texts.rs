@@ -95,8 +95,7 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
 pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {
     let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
     made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
-    let entry = turn.node.outbox().into_iter().find(|entry| entry.request == id);
-    entry.filter(|entry| entry.text == text).ok_or_else(|| taken(id))
+    turn.node.written(id, &text).ok_or_else(|| taken(id))
 }
 
 async fn move_texts(caller: Caller, form: Result<Json<Move>, JsonRejection>) -> Reply<Moved> {
@@ -113,6 +112,6 @@ fn move_seen(turn: Turn<Handset>, form: &Move, sees: impl Fn(MemberId) -> bool) 
     }
     let numbers = received.iter().map(|entry| entry.number).collect();
     turn.node.move_texts(turn.now, form.to, &numbers, &sent.iter().map(|entry| entry.request).collect());
-    let undelivered = sent.iter().filter(|entry| !entry.delivered).count();
+    let undelivered = sent.iter().filter(|entry| !entry.delivered && !entry.overtaken).count();
     Ok(Moved { moved: received.len() + sent.len() - undelivered, undelivered })
 }

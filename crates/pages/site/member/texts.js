@@ -7,7 +7,7 @@ import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, personRow, stateBadge, time } from "./me.js";
 
-const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))?(?: \(sale (\d{1,5})\))?$/s;
+const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,5})\)$/s;
 const TEXTS_SHOWN = 200;
 const SEND = "M4 12l16-8-6 16-3-7z";
 
@@ -22,17 +22,21 @@ export function showUnread() {
   document.querySelector("nav [data-view=texts]").dataset.count = me.inbox.filter(isUnread).length || "";
 }
 
-function progress({ delivered, on_its_way }) {
+function progress({ delivered, overtaken, on_its_way }) {
+  if (overtaken) return "Not sent: a later text got there first. Write it again if it still matters.";
   if (delivered) return "Delivered";
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
 }
 
-/** Every current text in or out, or every archived one, oldest first. */
+/** Every current text in or out, or every archived one, oldest first. The order comes from the handset's count, since its clock may have been set. */
 async function allTexts(archived) {
   const inbox = archived ? await get("/v1/inbox", { archived }) : me.inbox;
-  const got = inbox.map((text) => ({ number: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unread: !archived && isUnread(text) }));
-  const sent = (await get("/v1/texts", { archived })).map((text) => ({ id: text.id, name: text.recipient, body: text.body, at_s: text.written_s, progress: progress(text) }));
-  return [...got, ...sent].sort((one, other) => one.at_s - other.at_s);
+  const got = inbox.map((text) => ({ number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unread: !archived && isUnread(text) }));
+  const sent = (await get("/v1/texts", { archived })).map((text) => ({
+    id: text.id, place: text.written_after - 0.5, name: text.recipient, body: text.body, at_s: text.written_s,
+    progress: progress(text), isOver: text.delivered || text.overtaken,
+  }));
+  return [...got, ...sent].sort((one, other) => one.place - other.place);
 }
 
 export function texts({ archived }) {
@@ -48,8 +52,12 @@ export function texts({ archived }) {
       h("a.button.plain", { href: link("texts", { archived: true }) }, "Archived texts")],
     async refresh() {
       const last = new Map();
-      for (const text of await allTexts(archived)) last.set(text.name, { ...text, unread: (last.get(text.name)?.unread ?? 0) + !!text.unread });
-      showEach(rows, [...last.values()].sort((one, other) => other.at_s - one.at_s).slice(0, TEXTS_SHOWN), row);
+      for (const text of await allTexts(archived)) {
+        const unread = (last.get(text.name)?.unread ?? 0) + !!text.unread;
+        last.delete(text.name);
+        last.set(text.name, { ...text, unread });
+      }
+      showEach(rows, [...last.values()].reverse().slice(0, TEXTS_SHOWN), row);
     },
   };
 }
@@ -61,14 +69,14 @@ export const write = () => ({
   ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
 });
 
-/** Gives each request the first later payment for its sale and of its amount. The newest request has first call. */
+/** Gives each request a payment that names its sale and is of its amount. The oldest request has first call. */
 function markRequests(conversation, payments) {
   const unclaimed = payments.filter(({ state }) => state === "pending" || state === "completed");
-  for (const text of [...conversation].reverse()) {
+  for (const text of conversation) {
     const [, price, note, sale] = (!text.progress && text.body.match(REQUEST)) || [];
     if (!price) continue;
     const amount = readMoney(price);
-    const answers = (made) => made.payee === text.name && made.amount === amount && String(made.sale ?? "") === (sale ?? "") && made.keyed_s >= text.at_s;
+    const answers = (made) => made.payee === text.name && made.amount === amount && made.sale === Number(sale);
     const place = unclaimed.findIndex(answers);
     text.request = { amount, note, sale, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
   }
@@ -135,7 +143,7 @@ export function chat({ name = "", archived }) {
 export async function tidy({ name = "", archived }) {
   const all = (await allTexts(archived)).filter((text) => text.name === name);
   const received = all.filter((text) => !text.progress).map((text) => text.number);
-  const sent = all.filter((text) => text.progress === "Delivered").map((text) => text.id);
+  const sent = all.filter((text) => text.isOver).map((text) => text.id);
   const count = received.length + sent.length;
   const move = (to) => async () => {
     await post("/v1/texts/move", { to, received, sent });

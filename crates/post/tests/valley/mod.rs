@@ -21,7 +21,7 @@ pub const BOB: MemberId = MemberId(1);
 pub const CAT: MemberId = MemberId(2);
 pub const DAN: MemberId = MemberId(3);
 pub const MEMBERS: [MemberId; 4] = [ANN, BOB, CAT, DAN];
-const HOUSEHOLDS: [&[MemberId]; 3] = [&[ANN], &[BOB], &[CAT, DAN]];
+pub const HOUSEHOLDS: [&[MemberId]; 3] = [&[ANN], &[BOB], &[CAT, DAN]];
 
 static SECRETS: LazyLock<[Secret; 4]> = LazyLock::new(|| [1, 2, 3, 4].map(|n| Secret::from_seed(&[n; 32])));
 static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
@@ -212,16 +212,29 @@ impl Valley {
         }
     }
 
+    /// The member restores the backup on purpose, so the handset knows it for one.
+    pub fn restore_knowingly(&mut self, member: MemberId) {
+        if let Some(mut backup) = self.handsets[handset_of(member)].backup.clone() {
+            harrow_post::mark_as_restored(&mut backup.disk).unwrap();
+            self.replace_disk(handset_of(member), backup);
+        }
+    }
+
+    /// A blank handset takes the place of this one. The backup is kept.
+    pub fn go_blank(&mut self, member: MemberId) {
+        self.replace_disk(handset_of(member), Saved::default());
+    }
+
     /// A blank handset takes the place of this one, whose backup goes with it.
     pub fn lose(&mut self, member: MemberId) {
         self.handsets[handset_of(member)].backup = None;
-        self.replace_disk(handset_of(member), Saved::default());
+        self.go_blank(member);
     }
 
     fn replace_disk(&mut self, index: usize, saved: Saved) {
         let old = std::mem::replace(&mut self.handsets[index].saved, saved);
-        for &request in &old.outbox[self.handsets[index].saved.outbox.len()..] {
-            self.requests[request].was_erased = true;
+        for request in old.outbox {
+            self.requests[request].was_erased |= !self.handsets[index].saved.outbox.contains(&request);
         }
         self.restart_handset(index);
     }
@@ -303,7 +316,7 @@ impl Valley {
     }
 }
 
-fn start(index: usize, disk: &Disk, start: Start, dice: &mut Dice, now: Time) -> Post {
+pub fn start(index: usize, disk: &Disk, start: Start, dice: &mut Dice, now: Time) -> Post {
     let keys = HOUSEHOLDS[index].iter().map(|&member| (member, SECRETS[member.index()].clone()));
     Post::new(CHARTER.clone(), &keys.collect::<Vec<_>>(), disk, start, Dice::from_rng(dice), now).unwrap()
 }

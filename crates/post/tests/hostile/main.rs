@@ -3,6 +3,8 @@
 //!
 //! `HARROW_SEEDS=17..18 cargo test -p harrow-post --test hostile` replays one seed, or runs more.
 
+mod forks;
+#[path = "../valley/mod.rs"]
 mod valley;
 
 use std::panic::catch_unwind;
@@ -118,7 +120,11 @@ fn play(seed: u64) {
 
 #[test]
 fn texts_arrive_once_and_in_order_whatever_happens() {
-    let seeds = std::env::var("HARROW_SEEDS").unwrap_or("0..3000".into());
+    play_seeds("0..3000", play);
+}
+
+fn play_seeds(usual: &str, play: fn(u64)) {
+    let seeds = std::env::var("HARROW_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("HARROW_SEEDS looks like 0..3000");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let replay = format!("HARROW_SEEDS={seed}..{} cargo test -p harrow-post --test hostile", seed + 1);

@@ -1,0 +1,245 @@
+//! Promise 4 where disks fork: any backup may be restored, any number of times, and two devices may hold one key.
+//! A text's *elders* are those before it in the outbox that it was written into, and they must not arrive after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harrow_base::disk::Disk;
+use harrow_base::{Dice, Duration, RequestId, Start, Time};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel};
+use harrow_post::{Folder, Notice, Post, Text};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::valley::{HOUSEHOLDS, start};
+
+const PIECES: [&str; 8] = ["", "\0", " see you", "e\u{301}", "山", "🧀", "\u{10ffff}", "\r\n"];
+
+#[derive(Clone, Default)]
+struct Saved {
+    disk: Disk,
+    outbox: Vec<usize>,
+    inbox: Vec<usize>,
+}
+
+struct Device {
+    household: usize,
+    post: Post,
+    saved: Saved,
+    ahead: Duration,
+}
+
+struct Written {
+    text: Text,
+    elders: BTreeSet<usize>,
+    was_stored: bool,
+    was_overtaken: bool,
+}
+
+struct World {
+    now: Time,
+    dice: Dice,
+    devices: Vec<Device>,
+    backups: Vec<(usize, Saved)>,
+    written: Vec<Written>,
+    by_body: BTreeMap<String, usize>,
+    air: Vec<(usize, Parcel)>,
+    cuts_next_write: bool,
+}
+
+impl World {
+    fn boot(&mut self, household: usize, saved: Saved) -> Device {
+        let ahead = Duration::from_secs(self.dice.random_range(0..864_000));
+        let post = start(household, &saved.disk, Start::Restart, &mut self.dice, self.now + ahead);
+        Device { household, post, saved, ahead }
+    }
+
+    fn reboot(&mut self, device: usize, saved: Saved) {
+        self.devices[device] = self.boot(self.devices[device].household, saved);
+    }
+
+    fn act(&mut self, index: usize, action: impl FnOnce(&mut Post, Time)) -> bool {
+        let device = &mut self.devices[index];
+        action(&mut device.post, self.now + device.ahead);
+        let effects = device.post.take_effects();
+        if !effects.writes.is_empty() && std::mem::take(&mut self.cuts_next_write) {
+            let saved = device.saved.clone();
+            self.reboot(index, saved);
+            return false;
+        }
+        let shown = if effects.writes.is_empty() { Vec::new() } else { device.post.outbox() };
+        for entry in shown.into_iter().filter(|entry| entry.overtaken) {
+            let id = entry.request.0 as usize;
+            let is_rival = |(other, it): (usize, &Written)| {
+                let is_same_pair =
+                    (it.text.sender, it.text.recipient) == (entry.text.sender, entry.text.recipient);
+                is_same_pair && it.was_stored && other != id
+            };
+            assert!(self.written.iter().enumerate().any(is_rival), "{id} is overtaken by nothing");
+            self.written[id].was_overtaken = true;
+        }
+        effects.writes.apply_to(&mut device.saved.disk);
+        self.air.extend(effects.parcels.into_iter().map(|parcel| (device.household, parcel)));
+        for notice in effects.notices {
+            match notice {
+                Notice::Acked(RequestId(id)) => {
+                    assert!(self.written[id as usize].was_stored, "{id} is acknowledged and was never stored")
+                }
+                Notice::Stored(text) => {
+                    let id = self.by_body[&text.body];
+                    assert_eq!(text, self.written[id].text);
+                    assert!(!device.saved.inbox.contains(&id), "{id} is stored twice");
+                    let younger =
+                        device.saved.inbox.iter().find(|&&it| self.written[it].elders.contains(&id));
+                    assert_eq!(younger, None, "{id} is stored after a later text");
+                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken;
+                    let passed = self.written[id].elders.iter().find(|&&it| is_owed(&self.written[it]));
+                    assert_eq!(passed, None, "{id} has passed an earlier text");
+                    device.saved.inbox.push(id);
+                    self.written[id].was_stored = true;
+                }
+            }
+        }
+        true
+    }
+
+    fn write(&mut self, device: usize, recipient: MemberId) {
+        let (id, sender) =
+            (self.written.len(), *HOUSEHOLDS[self.devices[device].household].choose(&mut self.dice).unwrap());
+        let body = format!("{id}.{}", PIECES.choose(&mut self.dice).unwrap());
+        let is_elder = |it: &usize| {
+            (self.written[*it].text.sender, self.written[*it].text.recipient) == (sender, recipient)
+        };
+        let elders = self.devices[device].saved.outbox.iter().copied().filter(is_elder).collect();
+        let text = Text { sender, recipient, body: body.clone() };
+        self.by_body.insert(body, id);
+        self.written.push(Written { text: text.clone(), elders, was_stored: false, was_overtaken: false });
+        if self.act(device, |post, now| post.write(now, RequestId(id as u64), text).unwrap()) {
+            self.devices[device].saved.outbox.push(id);
+        }
+    }
+
+    /// Each device of the household hears it with this chance.
+    fn deliver(&mut self, (from, parcel): &(usize, Parcel), chance: f64) {
+        for device in 0..self.devices.len() {
+            let is_ours = parcel.to == Address::Handset(HandsetId::at(self.devices[device].household));
+            if is_ours && self.dice.random_bool(chance) {
+                let from = Address::Handset(HandsetId::at(*from));
+                self.act(device, |post, now| post.handle_parcel(now, from, &parcel.bytes));
+            }
+        }
+    }
+
+    /// With `carries`, every parcel arrives at once. Returns those that did.
+    fn run(&mut self, seconds: u64, carries: bool) -> Vec<(usize, Parcel)> {
+        let (end, mut carried) = (self.now + Duration::from_secs(seconds), Vec::new());
+        loop {
+            while carries && !self.air.is_empty() {
+                for sent in std::mem::take(&mut self.air) {
+                    self.deliver(&sent, 1.0);
+                    carried.push(sent);
+                }
+                assert!(carried.len() < 200_000, "parcels draw parcels without end");
+            }
+            let timers = self.devices.iter().enumerate();
+            let next = timers.filter_map(|(at, it)| Some((it.post.poll_timeout()? - it.ahead, at))).min();
+            let Some((due, device)) = next.filter(|(due, _)| *due <= end) else {
+                self.now = end;
+                return carried;
+            };
+            self.now = self.now.max(due);
+            self.act(device, Post::handle_timeout);
+        }
+    }
+}
+
+fn play(seed: u64) {
+    let mut dice = Dice::seed_from_u64(!seed);
+    let mut world = World {
+        now: Time::from_secs(86_400),
+        dice: Dice::seed_from_u64(seed),
+        devices: Vec::new(),
+        backups: Vec::new(),
+        written: Vec::new(),
+        by_body: BTreeMap::new(),
+        air: Vec::new(),
+        cuts_next_write: false,
+    };
+    let households = *[2, 2, 3].choose(&mut dice).unwrap();
+    for household in 0..households {
+        let device = world.boot(household, Saved::default());
+        world.devices.push(device);
+    }
+    let most = [30, 2, 20, 10, 200, 30, 5, 40, 30, 3, 10, 8, 4, 2, 2, 3, 3, 2];
+    let weigh = |(step, most): (usize, u32)| {
+        (
+            step,
+            if ![0, 2, 4].contains(&step) && dice.random_bool(0.25) {
+                0
+            } else {
+                dice.random_range(1..=most)
+            },
+        )
+    };
+    let mix: Vec<_> = most.into_iter().enumerate().map(weigh).collect();
+    let mut past = Vec::new();
+    for _ in 0..*[200, 600, 1500].choose(&mut dice).unwrap() {
+        let device = dice.random_range(0..world.devices.len());
+        let household = world.devices[device].household;
+        let recipient = *HOUSEHOLDS[dice.random_range(0..households)].choose(&mut dice).unwrap();
+        let backups: Vec<_> = world.backups.iter().filter(|it| it.0 == household).map(|it| &it.1).collect();
+        let mut backup = backups.choose(&mut dice).map(|it| (*it).clone()).unwrap_or_default();
+        if dice.random() {
+            harrow_post::mark_as_restored(&mut backup.disk).unwrap();
+        }
+        match mix.choose_weighted(&mut dice, |it| it.1).unwrap().0 {
+            0 => world.write(device, recipient),
+            1 => (0..20).for_each(|_| world.write(device, recipient)),
+            2 => drop(world.run(1 << dice.random_range(0..13), false)),
+            3 => past.extend(world.run(1 << dice.random_range(0..9), true)),
+            step @ 4..=6 if !world.air.is_empty() => {
+                let sent = world.air.remove(dice.random_range(0..world.air.len()));
+                match step {
+                    4 => world.deliver(&sent, 0.85),
+                    6 => drop(world.act(device, |post, now| post.handle_stranded(now, &sent.1))),
+                    _ => {}
+                }
+                past.push(sent);
+            }
+            7 => past.choose(&mut dice).into_iter().for_each(|sent| world.deliver(sent, 0.85)),
+            8 => world.reboot(device, world.devices[device].saved.clone()),
+            9 => world.cuts_next_write = true,
+            10 => world.backups.push((household, world.devices[device].saved.clone())),
+            11 => world.reboot(device, backup),
+            12 => world.reboot(device, Saved::default()),
+            13 if world.devices.len() < households + 2 => {
+                let twin = world.boot(household, backup);
+                world.devices.push(twin);
+            }
+            14 if device >= households => drop(world.devices.remove(device)),
+            15 => {
+                let received = (0..200).filter(|_| dice.random()).collect();
+                let sent = (0..world.written.len() as u64).filter(|_| dice.random()).map(RequestId).collect();
+                world.act(device, |post, _| post.move_texts(Folder::Deleted, &received, &sent));
+            }
+            16 => world.devices[device].post.handle_scarcity(dice.random()),
+            17 => world.devices[device].ahead += Duration::from_secs(1 << dice.random_range(0..24)),
+            _ => {}
+        }
+    }
+    world.cuts_next_write = false;
+    world.devices.truncate(if dice.random() { households } else { usize::MAX });
+    world.devices.iter_mut().for_each(|device| device.post.handle_scarcity(0.0));
+    let hours = (1..=48).find(|_| {
+        world.run(3600, true);
+        world.devices.iter().all(|device| device.post.is_settled())
+    });
+    assert!(hours.is_some(), "every text is acknowledged in the end ({} devices)", world.devices.len());
+    past.iter().for_each(|sent| world.deliver(sent, 1.0));
+    world.run(86_400, true);
+    assert!(world.run(864_000, true).is_empty(), "a settled valley falls silent");
+}
+
+#[test]
+fn texts_arrive_once_and_in_order_however_the_disks_fork() {
+    crate::play_seeds("0..500", play);
+}

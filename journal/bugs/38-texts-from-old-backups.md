@@ -1,0 +1,32 @@
+# 38. A text came twice after a very old backup, or out of order after a blank handset and then a backup
+
+**State:** partly fixed. What is left, for a disk that is put back by hand, is impossible without trusting a clock.
+
+## How it showed
+A backup from over 256 starts ago delivered its unacknowledged text a second time. And when a member wrote from a blank handset and then restored a backup,
+"meet me at noon" arrived after "not at noon after all".
+
+## Cause
+A recipient forgot all but 256 of a sender's lives. It also took any text that it had not stored, whatever it had stored since.
+
+## Fix
+A recipient forgets no life. That is about 6 bytes for each life from which it has stored a text, which is less than the text.
+
+Once the later text has been stored, the earlier one cannot both arrive and arrive in order. The brief promises order, and promises delivery against partitions, not against
+the loss of a disk. So the recipient turns the text down, and the sender keeps it and shows it as [overtaken](../../docs/texts.md#overtaken-texts), for the member to write again.
+
+The first version named the given-up run by one fixed life. The test of forking disks broke it: a second copy of the backup delivered the text after all. Naming it by the complement of its author's life mended that.
+
+## Tests
+In `crates/post/tests/stories.rs`: `a_backup_from_a_year_of_starts_ago…`, `a_text_that_a_blank_handset_has_overtaken…`, `an_old_disk_that_comes_back_unannounced…`,
+`a_very_old_backup_does_not_put_its_text_behind…` and the control `a_backup_that_nothing_has_overtaken…`. `hostile/forks.rs` restores any backup at any time, with two devices for one key, and passed 4,000 seeds.
+The pinned bytes of a proof in `wire.rs` were changed, since it has a new field.
+
+## Cost
+A proof is one bit longer, and handsets from before this version cannot read it. An overtaken text is not delivered, and the member must write it again.
+
+## What is left
+Take two histories. In one, life A writes a text that never leaves, a blank handset's life B delivers another, and A's disk is put back. In the other, B comes first and is lost, and then
+A writes its text and restarts. If the recipient never heard from A, and A's disk is not told that it is old, both disks are the same in both histories but for the clocks' readings.
+The text must be held back in the first and delivered in the second. It is delivered. So restore with `harrow recover` or the page, which mark a backup, and do not copy a database or switch a lost handset on again.
+The test that is expected to fail is `an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard`.
