@@ -94,7 +94,8 @@ impl Purse {
     /// before it go ahead too.
     pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let (now, limits) = (turn.now, limits(turn));
-        let is_release_wanted = || self.payments.line().any(|(_, keyed)| keyed.wants_release);
+        let is_curbed = self.curbed_at == Some(self.account.next);
+        let is_release_wanted = || is_curbed || self.payments.line().any(|(_, keyed)| keyed.wants_release);
         let visit = bustle.visit.filter(|_| !is_release_wanted());
         let (Some((_, keyed)), Some(visit)) = (self.payments.first_in_line(), visit) else {
             self.hold = None;

@@ -40,9 +40,6 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// From an objection to the next try, which leaves time for the cure to arrive first.
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
-/// Each round that is given up adds this to the wait before the next. So a rival device or a lying witness would need
-/// years to make a handset use up its key's rounds.
-const ROUND_WAIT: Duration = Duration::from_secs(5);
 /// Stands in for the wait while the order is still being handed to a clerk.
 const HANDOVER_WAIT: Duration = Duration::from_secs(3000);
 /// A try that is this many after the first does not rely on other clerks, now and then.
@@ -309,10 +306,7 @@ impl Purse {
         let Some(proposer) = &mut attempt.proposer else { return };
         match proposer.step(&wish, Stamp::at(turn.date()), &self.secret, turn.charter) {
             Step::Wait => {}
-            Step::Reopen(given_up) => {
-                attempt.due =
-                    turn.after_about(OBJECTION_WAIT.after(attempt.tries).max(ROUND_WAIT * given_up));
-            }
+            Step::Reopen => attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries)),
             Step::Fetch(votes) => {
                 for (round, seats) in votes {
                     let Some(seat) = seats.iter().choose(turn.dice) else { continue };
@@ -326,6 +320,9 @@ impl Purse {
             }
             Step::Submit(submission) => {
                 (attempt.began, attempt.answered_at) = (Some(turn.now), turn.now);
+                if submission.batch.orders[0] != wish {
+                    self.note_finishing(turn);
+                }
                 self.handover = Some(Handover::Ballot(submission));
             }
         }

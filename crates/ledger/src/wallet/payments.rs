@@ -112,6 +112,10 @@ impl Payments {
         self.line().next()
     }
 
+    pub fn last_in_line(&self) -> Option<&Keyed> {
+        self.line.back().map(|request| &self.all[request])
+    }
+
     pub fn oldest_first(&self) -> Vec<(RequestId, &Keyed)> {
         let mut all: Vec<_> = self.all.iter().map(|(request, keyed)| (*request, keyed)).collect();
         all.sort_by_key(|(_, keyed)| keyed.place);

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Amount, MemberId};
 
+use super::attempt::Attempt;
 use super::purse::Purse;
 use crate::papers::{Deed, Order};
 use crate::turn::Turn;
@@ -46,16 +47,15 @@ impl Purse {
         }
     }
 
-    /// A payment that was signed before a curb was heard of is let go, if the witnesses still allow that.
-    pub(super) fn release_if_curbed(&mut self, turn: &mut Turn) {
+    /// A payment that was signed before a curb was heard of is refused, if the witnesses still allow that.
+    pub(super) fn refuse_if_curbed(&mut self, turn: &mut Turn) {
         let is_curbed =
             |payee| turn.charter.bars(self.member, payee) || !turn.charter.limits(self.member).is_empty();
         let payment = self.account.signed.and_then(|order| order.payment()).filter(|it| is_curbed(it.0));
-        let (Some((payee, amount)), Some((request, _))) = (payment, self.payments.first_in_line()) else {
-            return;
-        };
+        let Some((payee, amount)) = payment.filter(|_| self.wish() == self.account.signed) else { return };
         if self.is_surely_refused(turn, payee, amount.into()) {
-            self.release(turn, request);
+            self.curbed_at = Some(self.account.next);
+            self.attempt = Some(Attempt::unlocking(turn.now));
         } else if i128::from(amount) - self.credit_left(turn) > self.till.at_least() {
             self.till.hurry_uncertain(turn);
         }

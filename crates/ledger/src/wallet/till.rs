@@ -219,9 +219,7 @@ impl Till {
         let home =
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
         match self.certified_order(turn, payer, seq) {
-            Some(order) if order.is_from_guest() && matches!(from, Address::Guest { .. }) => {
-                self.receipts.send(turn.now, order, from)
-            }
+            Some(order) if matches!(from, Address::Guest { .. }) => self.receipts.send(turn.now, order, from),
             Some(order) => self.receipts.answer(turn.now, order, home),
             None => {
                 // A guest's certificate may be on no other device.
@@ -279,7 +277,7 @@ impl Till {
         let order = heard.certificate.batch.orders[place];
         let home = Address::Handset(turn.charter.member(order.payer).handset);
         match heard.from {
-            Address::Guest { .. } if order.is_from_guest() => self.receipts.send(turn.now, order, heard.from),
+            Address::Guest { .. } => self.receipts.send(turn.now, order, heard.from),
             from if from.handset() == home.handset() => self.receipts.send(turn.now, order, from),
             // Nobody can tell where a guest is until it shows the certificate itself. And one payer that lacks
             // its receipt must not set all the payees of its batch sending theirs again.

@@ -1,6 +1,9 @@
+use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
+use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
+use harrow_ledger::papers::Deed;
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 
 use crate::exchange::*;
@@ -182,4 +185,135 @@ fn a_guest_does_not_vouch_for_a_balance_whose_takings_it_never_sees() {
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && !exchange.is_balance_checked(GUEST, ANN));
+}
+
+/// So many witnesses vote for Ann's payment to Ben, and then her handset's battery is flat.
+fn half_done(exchange: &mut Exchange, voters: usize) {
+    let deaf = exchange.witnesses(ANN)[voters..].to_vec();
+    exchange.lose(move |_, to, _| deaf.contains(&to));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(30);
+    let has_voted = |disk: &&Disk| !open_votes(disk).unwrap().is_empty();
+    assert_eq!(exchange.disks.values().filter(has_voted).count(), voters);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(600);
+    exchange.heal();
+    exchange.wait_s(600);
+    assert_eq!(exchange.audit().payments, 0);
+}
+
+fn first_deed(exchange: &Exchange) -> Deed {
+    let all = certificates(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap();
+    all.iter().flat_map(|it| it.certified()).find(|(_, order)| order.seq == 0).unwrap().1.deed
+}
+
+#[test]
+fn a_payment_that_a_blank_handset_released_is_not_paid_when_the_old_disk_comes_back() {
+    let mut exchange = Exchange::new();
+    half_done(&mut exchange, 2);
+    let old_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    assert!(matches!(first_deed(&exchange), Deed::Void(_)), "five witnesses have voided it");
+    // Her balance is checked, and shows that Ben was not paid. So she pays him.
+    assert_eq!(exchange.balance(ANN), 0);
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+
+    exchange.restart_from(handset(ANN), old_disk);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "the payment that was voided has been made after all");
+}
+
+#[test]
+fn a_payment_that_a_spare_device_finishes_reaches_its_payee() {
+    let mut exchange = Exchange::new();
+    half_done(&mut exchange, 4);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 1);
+    exchange.wait_s(7 * 86_400);
+    assert_eq!((exchange.audit().balances[&BEN], exchange.balance(CAT)), (800, 1));
+    assert_eq!(exchange.balance(BEN), 800, "Ann has paid, and Ben was never shown the certificate");
+}
+
+/// Ann's handset cannot reach her ward, and has two payments pending when it is lost. She pays Ben from a blank one.
+/// Says what Ben and Cat have been paid once the lost one is back, which is either still on or started again.
+fn paid_after_a_takeover(mut exchange: Exchange, pays_at_once: bool, is_still_on: bool) -> [i128; 2] {
+    exchange.lose(|from, _, _| from == handset(ANN));
+    let requests = [BEN, CAT].map(|payee| exchange.pay(ANN, payee, 800));
+    exchange.wait_s(600);
+    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.heal();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(if pays_at_once { 0 } else { 3600 });
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+
+    exchange.restart_from(handset(ANN), its_disk);
+    if is_still_on {
+        exchange.resume(lost);
+    }
+    exchange.settle();
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Released); 2], "they were paid after all");
+    [BEN, CAT].map(|payee| exchange.balance(payee))
+}
+
+#[test]
+fn what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over() {
+    for case in 0..8 {
+        let [is_marked, pays_at_once, is_still_on] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        if is_marked {
+            exchange.switch_on(handset(ANN));
+        }
+        assert_eq!(paid_after_a_takeover(exchange, pays_at_once, is_still_on), [800, 0]);
+    }
+}
+
+/// It then sees just what an old backup would on which the payments were new.
+#[test]
+#[should_panic(expected = "they were paid after all")]
+fn a_lost_handset_with_marked_payments_knows_of_a_takeover_though_the_date_has_been_set_back() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(7200);
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.pay(ANN, DAN, 1);
+    let its_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.date_set_back = Duration::from_secs(3600);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.restart_from(handset(ANN), its_disk);
+    exchange.settle();
+    assert_eq!(exchange.balance(DAN), 0, "they were paid after all");
+}
+
+#[test]
+fn a_new_payment_on_an_old_backup_outlives_a_restart_though_it_meets_a_forgotten_marked_order() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payment_that_is_keyed_in_after_another_handset_was_used_goes_ahead() {
+    let mut exchange = Exchange::new();
+    let first = exchange.pause(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.resume(first);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

@@ -8,7 +8,7 @@ use harrow_charter::{Address, Charter, HandsetId};
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
-use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
+use harrow_ledger::wallet::Outcome::{Completed, Refused};
 
 use crate::exchange::*;
 
@@ -104,8 +104,8 @@ fn a_frozen_account_is_still_paid_and_pays_again_once_thawed() {
 }
 
 #[test]
-fn a_payment_that_a_curb_catches_half_done_is_finished_or_released_and_never_stuck() {
-    for (voters, outcome) in [(2, Released), (3, Completed), (4, Completed)] {
+fn a_payment_that_a_curb_catches_half_done_is_finished_or_refused_and_never_stuck() {
+    for (voters, outcome) in [(0, Refused), (2, Refused), (3, Completed), (4, Completed)] {
         for curb in [freeze(true), limit(0)] {
             let mut exchange = exchange();
             let request = half_done(&mut exchange, voters, 800);
@@ -263,8 +263,8 @@ fn witnesses_vote_for_no_new_payment_to_a_member_who_is_leaving() {
 }
 
 #[test]
-fn a_payment_that_its_payees_leaving_catches_half_done_is_finished_or_released() {
-    for (voters, outcome) in [(2, Released), (4, Completed)] {
+fn a_payment_that_its_payees_leaving_catches_half_done_is_finished_or_refused() {
+    for (voters, outcome) in [(2, Refused), (4, Completed)] {
         let mut exchange = exchange();
         let request = half_done(&mut exchange, voters, 800);
         amend(&mut exchange, ben_leaves(), &[]);

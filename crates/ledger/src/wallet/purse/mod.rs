@@ -15,6 +15,7 @@
 mod checking;
 mod refunds;
 pub(super) mod restoring;
+mod rivals;
 mod settling;
 mod shared_fence;
 mod signing;
@@ -88,6 +89,8 @@ pub struct Purse {
     pub(super) secret: Secret,
     pub(super) is_guest: bool,
     pub(super) heeded: Option<(u32, Amount)>,
+    /// The number at which a curb has overtaken the payment that was signed.
+    pub(super) curbed_at: Option<Seq>,
     pub(super) account: Account,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
@@ -108,6 +111,7 @@ pub struct Purse {
     /// The next chance to share one with the neighbours, until a marked order is settled.
     pub(super) appointment: Option<Appointment>,
     fence_mark: u32,
+    dated: rivals::Dated,
     nudged_at: Option<Time>,
     /// The account made payments before this that the device has no record of.
     forgotten_before: Time,
@@ -145,6 +149,7 @@ impl Purse {
             ward,
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
+            curbed_at: None,
             account,
             payments,
             attempt: None,
@@ -161,6 +166,7 @@ impl Purse {
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
             fence_mark: turn.dice.random(),
+            dated: rivals::load_dated(member, disk)?,
             nudged_at: None,
             forgotten_before: refunds::load_forgotten_before(member, disk)?,
             telling: telling::Telling::default(),
@@ -214,6 +220,7 @@ impl Purse {
 
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        self.date_requests(turn);
         self.review_hold(turn, bustle);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
@@ -223,7 +230,7 @@ impl Purse {
             self.sign_next(turn);
         }
         self.tend_check(turn);
-        self.release_if_curbed(turn);
+        self.refuse_if_curbed(turn);
         if self.hold.is_none() {
             self.tend_attempt(turn, bustle);
         }

@@ -62,6 +62,9 @@ impl Purse {
         let is_fresh = known
             .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
         let last_was_foreign = known.is_none() && !is_own_fence;
+        if last_was_foreign {
+            self.meet_foreign_order(turn, &order, certificate.batch.stamp);
+        }
         if last_was_foreign && !self.is_guest {
             self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
         } else if is_fresh && order.mark.is_some() {
@@ -69,8 +72,8 @@ impl Purse {
         }
 
         let request = known.map(|(request, _)| request);
-        // Whoever signed it may be gone, so the member's own handset sees every payment to its payee.
-        if order.payment().is_some() && (request.is_some() || !self.is_guest) {
+        // Whoever signed it may be gone, so any device with the key sees every payment to its payee.
+        if order.payment().is_some() {
             let known =
                 request.and_then(|request| Some((request, self.payments.get(request)?.purchase.memo())));
             self.deliveries.add(turn, &self.secret, order, certificate.clone(), known, bustle);

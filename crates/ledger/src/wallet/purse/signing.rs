@@ -116,13 +116,13 @@ impl Purse {
     /// What the member would like the open number to be settled by.
     pub(in crate::wallet) fn wish(&self) -> Option<Order> {
         let signed = self.account.signed?;
-        let released = self
-            .payments
-            .first_in_line()
-            .filter(|(_, keyed)| keyed.wants_release && signed.payment().is_some());
-        Some(released.map_or(signed, |(_, keyed)| {
+        let is_curbed = self.curbed_at == Some(signed.seq);
+        let stopped = (self.payments.first_in_line())
+            .filter(|(_, keyed)| (keyed.wants_release || is_curbed) && signed.payment().is_some());
+        Some(stopped.map_or(signed, |(_, keyed)| {
             let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
-            Order { deed: Deed::Void(Reason::Released), mark, ..signed }
+            let reason = if keyed.wants_release { Reason::Released } else { Reason::Refused };
+            Order { deed: Deed::Void(reason), mark, ..signed }
         }))
     }
 }
