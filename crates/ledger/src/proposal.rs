@@ -35,9 +35,15 @@ pub enum Grant {
     Lost(Round),
 }
 
-pub fn grant<V: Clone + Eq>(round: Round, opener: Opener, reports: &[Report<V>]) -> Grant {
+/// `signed` is what the device has signed in this round already. A vote for that does not take the round from it.
+pub fn grant<V: Clone + Eq>(
+    round: Round,
+    opener: Opener,
+    signed: Option<&V>,
+    reports: &[Report<V>],
+) -> Grant {
     let first_free = |Report { lock, opener: holder }: &Report<V>| {
-        let is_taken = *holder != opener || lock.vote_in(lock.promised).is_some();
+        let is_taken = lock.vote_in(lock.promised).map_or(*holder != opener, |voted| Some(voted) != signed);
         lock.promised.saturating_add(is_taken.into())
     };
     let mut free: Vec<_> = reports.iter().filter(|it| it.lock.promised >= round).map(first_free).collect();

@@ -40,6 +40,9 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// From an objection to the next try, which leaves time for the cure to arrive first.
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
+/// Each round that is given up adds this to the wait before the next. So a rival device or a lying witness would need
+/// years to make a handset use up its key's rounds.
+const ROUND_WAIT: Duration = Duration::from_secs(5);
 /// Stands in for the wait while the order is still being handed to a clerk.
 const HANDOVER_WAIT: Duration = Duration::from_secs(3000);
 /// A try that is this many after the first does not rely on other clerks, now and then.
@@ -306,7 +309,10 @@ impl Purse {
         let Some(proposer) = &mut attempt.proposer else { return };
         match proposer.step(&wish, Stamp::at(turn.date()), &self.secret, turn.charter) {
             Step::Wait => {}
-            Step::Reopen => attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.tries)),
+            Step::Reopen(given_up) => {
+                attempt.due =
+                    turn.after_about(OBJECTION_WAIT.after(attempt.tries).max(ROUND_WAIT * given_up));
+            }
             Step::Fetch(votes) => {
                 for (round, seats) in votes {
                     let Some(seat) = seats.iter().choose(turn.dice) else { continue };

@@ -15,8 +15,8 @@ use crate::rules::{Round, Seq};
 /// What to do next.
 pub enum Step {
     Wait,
-    /// Send a new opening, since the round has gone to another device.
-    Reopen,
+    /// Send a new opening, since the round is of no more use. So many have been given up by now.
+    Reopen(u32),
     /// For each round, ask one of these seats for the paper behind its vote.
     Fetch(Vec<(Round, Seats)>),
     Submit(Submission),
@@ -26,8 +26,13 @@ pub struct Proposer {
     payer: MemberId,
     seq: Seq,
     opener: Opener,
-    /// The round that was opened, while the device has yet to sign anything in it.
+    /// The round that was opened. Rounds are limited, so silence is never a reason to go on to the next.
     opened: Option<Round>,
+    /// What the device has signed in that round.
+    signed: Option<Order>,
+    rounds_given_up: u32,
+    /// Whether the latest opening that was sent has yet to lead to a ballot.
+    is_asking: bool,
     reports: Option<Reports>,
     /// The papers behind votes in those reports.
     papers: BTreeMap<(Round, Order), Submission>,
@@ -37,20 +42,31 @@ pub struct Proposer {
 
 impl Proposer {
     pub fn new(payer: MemberId, seq: Seq, opener: Opener) -> Self {
-        Self { payer, seq, opener, opened: None, reports: None, papers: BTreeMap::new(), has_fetched: false }
+        Self {
+            payer,
+            seq,
+            opener,
+            opened: None,
+            signed: None,
+            rounds_given_up: 0,
+            is_asking: false,
+            reports: None,
+            papers: BTreeMap::new(),
+            has_fetched: false,
+        }
     }
 
-    /// Opens the round after `last`, or asks again about one in which nothing has been signed.
+    /// Opens the round after `last`, or asks again about the one that is open, which voids no ballot on its way.
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
-        self.has_fetched = false;
+        (self.is_asking, self.has_fetched) = (true, false);
         let round = *self.opened.get_or_insert(last.saturating_add(1));
         Opening::sign(self.payer, self.seq, round, self.opener, secret, charter)
     }
 
     /// Says whether the reports were wanted, and are genuine.
     pub fn hear_reports(&mut self, reports: &Reports, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let is_wanted = self.opened.is_some() && (reports.payer, reports.seq) == (self.payer, self.seq);
+        let is_wanted = self.is_asking && (reports.payer, reports.seq) == (self.payer, self.seq);
         if !is_wanted || !reports.are_genuine(charter, verifier) {
             return false;
         }
@@ -101,18 +117,19 @@ impl Proposer {
     /// Called after anything was heard. `wish` is what the member would like the number to be settled by.
     pub fn step(&mut self, wish: &Order, stamp: Stamp, secret: &Secret, charter: &Charter) -> Step {
         let (Some(round), Some(reports)) = (self.opened, &self.reports) else { return Step::Wait };
-        match proposal::grant(round, self.opener, &Vec::from_iter(reports.by_seat.values().cloned())) {
+        let answers = Vec::from_iter(reports.by_seat.values().cloned());
+        match proposal::grant(round, self.opener, self.signed.as_ref(), &answers) {
             Grant::Held => {}
             Grant::Awaited => return Step::Wait,
-            Grant::Lost(later) => {
-                (self.opened, self.reports) = (Some(later), None);
-                return Step::Reopen;
-            }
+            Grant::Lost(later) => return self.give_up_for(later),
         }
         if let Some((Ballot { value: order, admits_split, .. }, inquiries)) =
             self.choose(round, wish, reports)
         {
-            self.opened = None;
+            if self.signed.is_some_and(|signed| signed != order) {
+                return self.give_up_for(round.saturating_add(1));
+            }
+            (self.signed, self.is_asking, self.reports) = (Some(order), false, None);
             Step::Submit(Submission {
                 batch: Batch { ward: charter.member(self.payer).ward, stamp, round, orders: [order].into() },
                 signature: secret.sign(&order.claim(round, admits_split, charter).message),
@@ -123,6 +140,12 @@ impl Proposer {
         } else {
             Step::Fetch(self.missing_papers().into_iter().map(|((round, _), seats)| (round, seats)).collect())
         }
+    }
+
+    fn give_up_for(&mut self, later: Round) -> Step {
+        (self.opened, self.signed, self.reports, self.is_asking) = (Some(later), None, None, false);
+        self.rounds_given_up += 1;
+        Step::Reopen(self.rounds_given_up)
     }
 
     fn choose(&self, round: Round, wish: &Order, reports: &Reports) -> Option<(Ballot<Order>, Vec<Reports>)> {

@@ -162,7 +162,7 @@ fn two_liars_cannot_give_one_round_to_two_devices() {
         let honest = (0..QUORUM).map(|seat| report(1, u32::from(seat >= to_first))).collect_vec();
         let may_hold = |device| {
             let reports = honest.iter().cloned().chain([report(1, device), report(1, device)]);
-            reports.powerset().any(|heard| grant(1, device, &heard) == Grant::Held)
+            reports.powerset().any(|heard| grant(1, device, None, &heard) == Grant::Held)
         };
         assert!(!(may_hold(0) && may_hold(1)), "{honest:?}");
     }
@@ -180,7 +180,7 @@ fn a_new_device_soon_holds_a_round_and_two_liars_cannot_make_it_skip_far() {
                 .iter_mut()
                 .filter(|it| it.lock.promised < round)
                 .for_each(|it| *it = report(round, DEVICE));
-            match grant(round, DEVICE, &[&survivors[..], lies].concat()) {
+            match grant(round, DEVICE, None, &[&survivors[..], lies].concat()) {
                 Grant::Held => break,
                 Grant::Lost(later) if (round + 1..=5).contains(&later) => round = later,
                 other => panic!("{other:?} in round {round} with {survivors:?}"),
