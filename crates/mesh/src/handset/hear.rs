@@ -102,7 +102,7 @@ impl Handset {
         if self.locator.place() != before {
             // The relays that did not answer were not down but out of earshot.
             self.core.neighbours = Neighbours::default();
-            let Custody { waiting, flights } = &mut self.core.custody;
+            let Custody { waiting, flights, .. } = &mut self.core.custody;
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }

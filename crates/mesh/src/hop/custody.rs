@@ -22,6 +22,10 @@ const ACK_WAIT: Duration = Duration::from_secs(10_800);
 const ACK_BYTES_MAX: usize = 5;
 /// Too short for a signature: one witness's question to another, or the answer.
 const BRIEF_BYTES_MAX: usize = 48;
+/// A piece that has been due for this long is only waiting its turn. One with no way is put off at each try.
+const UNTRIED: Duration = Duration::from_secs(600);
+/// At a text's urgency, neither port can save up a turn of more than a frame.
+const LEAD_BYTES_MAX: isize = 200;
 /// A text is sent this often again the same way before another is tried.
 const STICKY_SENDINGS: u8 = 2;
 
@@ -94,8 +98,8 @@ impl Held {
 
     /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
     /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
-    /// which a witness catches up, since the rest may be in vain until it has. The ledger's pieces pass the post's:
-    /// they are asked for again, so hours in a queue would multiply them.
+    /// which a witness catches up, since the rest may be in vain until it has. The ledger's pieces pass the post's,
+    /// except in [the post's turn](Custody::is_posts_turn): they are asked for again, so hours in a queue would multiply them.
     fn rank(&self) -> (Urgency, bool, bool, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
             || self.is_for_earshot && self.piece.is_handed_out
@@ -148,6 +152,10 @@ impl Held {
         self.put_off(now);
     }
 
+    pub fn is_text_of(&self, port: Port) -> bool {
+        self.urgency == Urgency::Text && self.piece.port == port
+    }
+
     pub fn is_fresh_payment(&self) -> bool {
         self.urgency == Urgency::Payment && self.piece.from.pocket().is_some()
     }
@@ -180,6 +188,8 @@ pub struct Custody {
     pub waiting: Vec<Held>,
     /// Bounded by the frames that fit in the longest wait for an ack.
     pub flights: Vec<Flight>,
+    /// How many more bytes the ledger has lately sent at a text's urgency than the post.
+    ledger_lead: isize,
 }
 
 impl Custody {
@@ -189,6 +199,22 @@ impl Custody {
         let place = self.waiting.partition_point(|other| other.rank() <= held.rank());
         self.waiting.insert(place, held);
         if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }
+    }
+
+    /// Takes the waiting piece at `index` to send it.
+    pub fn take(&mut self, index: usize) -> Held {
+        let held = self.waiting.remove(index);
+        if held.urgency == Urgency::Text {
+            let bytes = held.piece.bytes.len() as isize;
+            let lead = self.ledger_lead + if held.piece.port == Port::Ledger { bytes } else { -bytes };
+            self.ledger_lead = lead.clamp(-LEAD_BYTES_MAX, LEAD_BYTES_MAX);
+        }
+        held
+    }
+
+    /// While both have pieces due at a text's urgency, the ledger and the post get half of the bytes each.
+    pub fn is_posts_turn(&self, now: Time) -> bool {
+        self.ledger_lead > 0 && self.waiting.iter().any(|held| held.due <= now && held.is_text_of(Port::Post))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Held> {
@@ -272,8 +298,19 @@ impl Custody {
         }
     }
 
+    /// What is on its way to a handset as a text, and only waits its turn, is kept. Dropped, it would cost a question
+    /// and an answer, and then queue again.
     pub fn take_stale(&mut self, now: Time) -> Vec<Held> {
-        self.waiting.extract_if(.., |held| held.stale <= now).collect()
+        let waits_its_turn = |held: &Held| {
+            held.urgency == Urgency::Text && held.piece.to.pocket().is_some() && held.due + UNTRIED < now
+        };
+        let is_stale = |held: &mut Held| {
+            if held.stale <= now && waits_its_turn(held) {
+                held.stale = now + patience::life_of(&held.piece);
+            }
+            held.stale <= now
+        };
+        self.waiting.extract_if(.., is_stale).collect()
     }
 
     pub fn awaits_prompt_ack(&self) -> bool {

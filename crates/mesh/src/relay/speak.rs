@@ -8,6 +8,7 @@ use rand::Rng;
 use super::Relay;
 use super::acks::Owed;
 use super::claims::Claim;
+use crate::Port;
 use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
@@ -62,7 +63,12 @@ impl Relay {
             // Two relays may each be waiting for the other's.
             return self.draft_for_ack(now, allowance, |due, is_prompt| is_prompt && due <= now);
         }
-        let mut draft = self.draft_for_piece(now, allowance);
+        let is_posts_turn = self.core.custody.is_posts_turn(now);
+        let mut draft = self.draft_for_piece(now, allowance, is_posts_turn);
+        // The post's pieces may all have been put off for want of a way.
+        if draft.is_none() && is_posts_turn && !self.core.custody.is_posts_turn(now) {
+            draft = self.draft_for_piece(now, allowance, false);
+        }
         draft = draft.or_else(|| self.draft_for_ack(now, allowance, |due, _| due <= now));
         let Some(mut draft) = draft.or_else(|| self.draft_beacon(now, allowance)) else {
             return self.draft_advertisement(now, allowance);
@@ -72,7 +78,7 @@ impl Relay {
         let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
         self.posers.make_room(&self.core.atlas, now, &mut draft, allowance.headroom);
         self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
-        self.fill(now, &mut draft, allowance, longest);
+        self.fill(now, &mut draft, allowance, longest, is_posts_turn);
         self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
         Some(draft)
     }
@@ -105,14 +111,14 @@ impl Relay {
     }
 
     /// A frame for the most urgent piece that is due and can be paid for.
-    fn draft_for_piece(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
+    fn draft_for_piece(&mut self, now: Time, allowance: Allowance, is_posts_turn: bool) -> Option<Draft> {
         let full_frame = SpreadingFactor::Sf7.time_on_air(self.core.atlas.charter().band.max_frame_bytes);
         let mut index = 0;
         while let Some(held) = self.core.custody.waiting.get(index) {
             let (urgency, bytes) = (held.urgency, held.piece.bytes.len() + FRAME_OVERHEAD_BYTES);
             let allowed = allowance.for_piece(held);
             index += 1;
-            if held.due > now {
+            if held.due > now || is_posts_turn && held.is_text_of(Port::Ledger) {
                 continue;
             }
             let Some(route) = self.route(now, index - 1) else { continue };
@@ -194,7 +200,14 @@ impl Relay {
     }
 
     /// Adds whatever else is ready and can go the same way.
-    fn fill(&mut self, now: Time, draft: &mut Draft, allowance: Allowance, longest: Duration) {
+    fn fill(
+        &mut self,
+        now: Time,
+        draft: &mut Draft,
+        allowance: Allowance,
+        longest: Duration,
+        is_posts_turn: bool,
+    ) {
         let (mut index, mut tried, mut bytes) = (0, 0, draft.bytes(&self.core.atlas));
         let is_express = draft.body.echo.is_some()
             && draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
@@ -204,7 +217,8 @@ impl Relay {
             let allowed = allowance.for_piece(held).min(longest);
             // Every byte on a payment's echo is sent again slowly, and more than once.
             let is_welcome = !is_express || held.urgency == Urgency::Payment || held.piece.is_word();
-            let is_worth_trying = held.ready <= now && !allowed.is_zero() && is_welcome;
+            let gives_way = is_posts_turn && held.is_text_of(Port::Ledger);
+            let is_worth_trying = held.ready <= now && !allowed.is_zero() && is_welcome && !gives_way;
             tried += usize::from(is_worth_trying);
             // To choose a hop is the dearest thing that a relay does, and most of a long queue cannot fit.
             let least = bytes + LABEL_BYTES_MIN + held.piece.bytes.len();
