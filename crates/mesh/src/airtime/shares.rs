@@ -13,6 +13,9 @@ use crate::hop::Held;
 const RESERVE_SHARES: (f32, f32) = (0.17, 0.55);
 /// On a narrow band, payments that were taken home from a market keep trade brisk all night.
 const NARROW_RESERVE_SHARE: f32 = 0.25;
+/// What is kept back is lost from every hour. So behind a long backlog a relay keeps at most this share, and only as far
+/// as it is itself sending for payments.
+const BACKLOGGED_RESERVE_SHARE: f32 = 0.4;
 /// Trade is brisk once this many payment frames have been heard lately.
 const BRISK_FRAMES: f32 = 25.0;
 const TRADE_MEMORY: Duration = Duration::from_secs(900);
@@ -58,6 +61,8 @@ const LATELY_SHARE: f32 = 0.2;
 
 pub struct Shares {
     duty: Duty,
+    /// The airtime that the payments and texts which are due will take, as of the last turn.
+    pub backlog: Duration,
     rush_share: f32,
     brisk_reserve_share: f32,
     text_credit: (Time, Duration),
@@ -102,6 +107,7 @@ impl Shares {
     pub fn new(band: &Band, start: Start, now: Time) -> Self {
         Self {
             duty: Duty::new(band, start, now),
+            backlog: Duration::ZERO,
             rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { RUSH_SHARE },
             brisk_reserve_share: if band.is_narrow() { NARROW_RESERVE_SHARE } else { RESERVE_SHARES.1 },
             text_credit: (now, TEXT_CREDIT_MAX),
@@ -173,6 +179,10 @@ impl Shares {
         }
     }
 
+    pub fn has_long_backlog(&self) -> bool {
+        self.backlog > self.duty.burst().mul_f32(BACKLOG_SHARES[2])
+    }
+
     pub fn hear_trade(&mut self, now: Time) {
         self.trade = (now, self.trade(now) + 1.0);
     }
@@ -218,7 +228,12 @@ impl Shares {
                 + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
         let (least, most) = (RESERVE_SHARES.0, self.brisk_reserve_share);
-        least + (most - least) * (self.trade(now) / BRISK_FRAMES).min(1.0)
+        let (most, share) = if self.has_long_backlog() {
+            (most.min(BACKLOGGED_RESERVE_SHARE), self.paying(now) / PAYING_PACE_FULL)
+        } else {
+            (most, self.trade(now) / BRISK_FRAMES)
+        };
+        least + (most - least) * share.min(1.0)
     }
 
     /// The share of the budget that the last window has used.

@@ -52,9 +52,10 @@ impl Relay {
         if now < self.quiet_until {
             return None;
         }
+        self.core.shares.backlog = self.backlog(now);
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
-        self.scarcity = self.scarcity_at(now);
+        self.scarcity = self.core.shares.scarcity(now, self.core.shares.backlog);
 
         if let Some(draft) = self.draft_for_claim(now, allowance) {
             return Some(draft);
@@ -84,14 +85,17 @@ impl Relay {
     }
 
     pub(super) fn scarcity_at(&self, now: Time) -> Scarcity {
+        self.core.shares.scarcity(now, self.backlog(now))
+    }
+
+    fn backlog(&self, now: Time) -> Duration {
         let due = self
             .core
             .custody
             .waiting
             .iter()
             .filter(|held| held.due <= now && held.urgency != Urgency::Errand);
-        let backlog = SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum());
-        self.core.shares.scarcity(now, backlog)
+        SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum())
     }
 
     pub(super) fn empty_draft(&self, tuning: Tuning) -> Draft {
