@@ -9,17 +9,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use harrow_base::Start;
+use harrow_base::disk::Writes;
 use harrow_charter::Charter;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Amendment;
+use harrow_node::open_seats;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::settings::Settings;
+use crate::store::Store;
 
 const SETTINGS: &str = "settings.toml";
+const NEW_RELAY: &str = "new-relay";
 const KEYS: &str = "keys.toml";
 const DATABASE: &str = "node.redb";
 const STEWARD_KEY: &str = "steward.key";
@@ -199,6 +203,25 @@ impl Folder {
 
     pub fn set_steward_key(&self, seed: &[u8; 32]) -> Result<()> {
         write_durably(&self.0.join(STEWARD_KEY), hex::encode(seed).as_bytes())
+    }
+
+    /// Says that this relay has never run, so that its want of a database does not mean that it was wiped.
+    pub fn mark_as_new_relay(&self) -> Result<()> {
+        write_durably(&self.0.join(NEW_RELAY), b"")
+    }
+
+    /// Moves that mark into the first database, with which it is then lost.
+    pub(crate) fn take_new_relay_mark(&self) -> Result<()> {
+        let mark = self.0.join(NEW_RELAY);
+        if !mark.exists() {
+            return Ok(());
+        }
+        if !self.database().exists() {
+            let mut rows = Writes::default();
+            open_seats(&mut rows);
+            Store::open(&self.database())?.keep(&rows)?;
+        }
+        fs::remove_file(&mark).and_then(|()| sync_parent(&mark)).writing(&mark)
     }
 
     /// Answers [`Start::Founding`] once in the life of the keys. An empty database proves nothing, since

@@ -3,7 +3,7 @@
 //! Rows are in postcard, which has no field names, so almost any change to a saved type is a new format.
 //! Add a step here that rewrites the old rows. `tests/upgrade.rs` fails until you have.
 
-use harrow_base::disk::{Damaged, Disk};
+use harrow_base::disk::{Damaged, Disk, Writes};
 
 /// Rewrites the rows of one format as the next. It needs its own copy of each old type that it reads.
 pub type Step = fn(&mut Disk) -> Result<(), Damaged>;
@@ -12,7 +12,19 @@ pub type Step = fn(&mut Disk) -> Result<(), Damaged>;
 pub const STEPS: &[Step] = &[
     // Format 2 has the same rows. It is the first whose database says what format it is.
     |_| Ok(()),
+    mark_relay_as_set_up,
 ];
+
+/// From here on, a relay whose disk lacks this mark is taken to have been wiped.
+fn mark_relay_as_set_up(rows: &mut Disk) -> Result<(), Damaged> {
+    // A relay has only its witnesses' tables and the amendments, and may have no row at all.
+    if rows.keys().all(|key| matches!(key.first(), Some(0x10..=0x1f | 0x70))) {
+        let mut mark = Writes::default();
+        harrow_node::open_seats(&mut mark);
+        mark.apply_to(rows);
+    }
+    Ok(())
+}
 
 /// What this version writes.
 pub const FORMAT: u32 = 1 + STEPS.len() as u32;

@@ -55,6 +55,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         anyhow!("{place}: cannot listen on {} ({error}): {cure}", own.listen)
     })?;
 
+    folder.take_new_relay_mark()?;
     let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
     let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
     let (driver, handle) = Driver::new(

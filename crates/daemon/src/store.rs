@@ -242,7 +242,10 @@ fn upgrade(transaction: &WriteTransaction, steps: &[Step]) -> Result<(), StoreEr
         return Err(StoreError::Format(FormatError::Newer(found)));
     }
     let mut rows = transaction.open_table(ROWS)?;
-    if found < latest {
+    if stamp.get(())?.is_none() && rows.first()?.is_none() {
+        // A new database has no past to upgrade.
+        stamp.insert((), latest)?;
+    } else if found < latest {
         let old = rows.iter()?.map(|row| row.map(|(key, value)| (key.value().into(), value.value().into())));
         let new =
             format::upgrade(old.collect::<Result<_, _>>()?, found, steps).map_err(StoreError::Format)?;

@@ -8,7 +8,8 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use harrow_daemon::format::FORMAT;
+use harrow_base::disk::{Disk, Writes};
+use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{Client, Clock, Folder, Snapshot, run_handset, run_relay};
 use redb::TableDefinition;
 use serde_json::Value;
@@ -84,6 +85,20 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
         let store = Snapshot::take(&relay.0.database()).unwrap().open().unwrap();
         assert!(!store.table(LOG_TABLE).unwrap().is_empty());
     }
+}
+
+/// Even one in whose ward nothing was ever paid.
+#[test]
+fn a_relay_from_before_the_set_up_mark_is_not_taken_for_a_wiped_one() {
+    let (mut mark, mut marked) = (Writes::default(), Disk::new());
+    harrow_node::open_seats(&mut mark);
+    mark.apply_to(&mut marked);
+    let is_marked = |rows: Disk| marked.keys().all(|key| rows.contains_key(key));
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let rows_in = |path: &Path| Snapshot::take(path).unwrap().open().unwrap().disk().unwrap();
+    assert!(is_marked(rows_in(&folder(&valley, "relay").database())));
+    assert!(is_marked(upgrade(Disk::new(), 2, STEPS).unwrap()));
+    assert!(!is_marked(rows_in(&valley.path().join("wiped.redb"))));
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Founded {
         // A folder may be copied to its node more than once, so none claims that its keys are unused.
         for (name, seed) in &made.relays {
             furnish(&draft.relay(name), RELAY_SETTINGS)?;
+            draft.relay(name).mark_as_new_relay()?;
             seed.iter().try_for_each(|&seed| {
                 draft.relay(name).recover(&[(name.clone(), seed)].into_iter().collect())
             })?;

@@ -26,4 +26,5 @@ pub use turn::{Backoff, Carrier, Effects, Turn};
 pub use witness::Witness;
 pub use witness::allowance::Allowances;
 pub use witness::books::position;
+pub use witness::catch_up::{Sources, open_seats};
 pub use witness::position::NetPosition;

@@ -25,6 +25,12 @@ pub enum Trouble {
         name: String,
     },
     OutOfAirtime,
+    /// A witness has yet to catch up. It has compared logs with `heard` of its six peers, of which `forgetful` have
+    /// lost their records.
+    NotVoting {
+        heard: usize,
+        forgetful: usize,
+    },
 }
 
 impl Trouble {
@@ -35,6 +41,7 @@ impl Trouble {
             Self::ClockWrong { .. } => "clock".into(),
             Self::NeighbourDown { name } => ["relay ", name].concat(),
             Self::OutOfAirtime => "airtime".into(),
+            Self::NotVoting { .. } => "voting".into(),
         }
     }
 }
@@ -58,6 +65,16 @@ impl fmt::Display for Trouble {
             Self::NeighbourDown { name } => {
                 write!(out, "Relay {name} is no longer heard. Check its power and its aerial.")
             }
+            Self::NotVoting { heard: 6, forgetful } => write!(
+                out,
+                "This relay cannot vote: {forgetful} of the six other witnesses have lost their records, and too few \
+                 remember what was paid. See \"A ward that has lost its records\" in the guide to setting up a relay."
+            ),
+            Self::NotVoting { heard, forgetful } => write!(
+                out,
+                "This relay does not vote yet: it has caught up with {heard} of the six other witnesses, of which \
+                 {forgetful} have lost their records. Bring back any that are off or out of reach, and wipe none."
+            ),
             Self::OutOfAirtime => {
                 write!(out, "This relay's airtime is spent, and payments are waiting for it.")
             }

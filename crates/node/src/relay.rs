@@ -141,7 +141,11 @@ impl Node for Relay {
     }
 
     fn troubles(&self, now: Time) -> Vec<Trouble> {
-        self.chassis.mesh.troubles(now)
+        let mut troubles = self.chassis.mesh.troubles(now);
+        let waking = self.witnesses.iter().find_map(|witness| witness.overdue_waking(now));
+        troubles
+            .extend(waking.map(|it| Trouble::NotVoting { heard: it.heard, forgetful: it.heard - it.sound }));
+        troubles
     }
 
     fn is_settled(&self) -> bool {

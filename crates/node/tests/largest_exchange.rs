@@ -122,7 +122,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Reports { payer, seq, by_seat: [(6, Report { lock, opener: 1 })].into(), signature: Signature::NONE };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
     let holding = Holding { salt: tag, from: LOG_END, until: Some(LOG_END), sketch: vec![batch] };
-    let lacks = Lacks { records: vec![batch], rest: Some(LOG_END), open: vec![batch] };
+    let lacks = Lacks { records: vec![batch], rest: Some(LOG_END), open: vec![batch], ..Lacks::default() };
     let call = RollCall {
         ward,
         clerk: 1,
@@ -188,7 +188,13 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Compare {
             ward,
             closed: Some(until),
-            question: Question { is_waking: true, of: trip.visited, holding, locks: vec![batch] },
+            question: Question {
+                is_waking: true,
+                has_forgotten: true,
+                of: trip.visited,
+                holding,
+                locks: vec![batch],
+            },
         },
         Message::Compared { ward, lacks: Some(lacks), tag },
         Message::Awake { ward },

@@ -10,7 +10,7 @@ use harrow_charter::keys::{Secret, Words};
 use harrow_charter::{
     Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
 };
-use harrow_node::{Owner, open_account};
+use harrow_node::{Owner, open_account, open_seats};
 
 use crate::draft::{Draft, HANDSETS, LINKS, LinkRow, MEMBERS, SETTINGS, SITES, SURVEY, Settings, SiteKind};
 use crate::error::{Placed, ScenarioError, demand};
@@ -159,7 +159,9 @@ impl Scenario {
     /// What set-up writes on a node's disk, before its first start.
     pub fn set_up(&self, node: NodeId) -> Writes {
         let mut writes = Writes::default();
-        if let Part::Handset(handset) = self.node(node).part {
+        if self.charter.wards.iter().flat_map(|ward| ward.seats).any(|seat| NodeId::from(seat) == node) {
+            open_seats(&mut writes);
+        } else if let Part::Handset(handset) = self.node(node).part {
             self.charter
                 .handset(handset)
                 .members

@@ -2,6 +2,7 @@
 
 use harrow_base::radio::{Command, Purpose};
 use harrow_base::{Duration, Time};
+use harrow_node::Node;
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::Fates;
@@ -31,6 +32,53 @@ fn one_payment(mut events: Vec<Line>) -> Draft {
 fn paid_at(scenario: &Scenario, run: &Run) -> Time {
     assert_eq!(promises::check(scenario, &run.record), []);
     Fates::of(scenario, &run.record).payments[0].arrived.unwrap()
+}
+
+/// Two seats are off while the stallholder pays. The ward then loses power, some of the five that signed are wiped, and
+/// the others come back an hour late. Meanwhile an old backup of the handset pays at the same number.
+#[test]
+fn wiped_relays_wait_for_those_that_remember_a_payment() {
+    for wiped in [2, 3, 4] {
+        let at = |t: f64, verb: fn(String) -> Verb, nodes: &[String]| {
+            Vec::from_iter(nodes.iter().map(|node| Line { t, verb: verb(node.clone()) }))
+        };
+        let seats = Vec::from_iter((1..=7).map(|seat| format!("m0.w{seat}")));
+        let handset = [QUIET.draw(1).members[0].handset.clone()];
+        let again =
+            Verb::Pay { id: "q".into(), payer: "m0".into(), payee: "m2".into(), amount: 500, handset: None };
+        let events = [
+            at(50.0, |node| Verb::Off { node }, &seats[5..]),
+            at(50.0, |node| Verb::Backup { node }, &handset),
+            at(3000.0, |node| Verb::Off { node }, &[&seats[..5], &handset].concat()),
+            at(3001.0, |node| Verb::Wipe { node }, &seats[..wiped]),
+            at(3001.0, |node| Verb::Restore { node }, &handset),
+            at(3100.0, |node| Verb::On { node }, &[&seats[..wiped], &seats[5..], &handset].concat()),
+            vec![Line { t: 3400.0, verb: again }],
+            at(6700.0, |node| Verb::On { node }, &seats[wiped..5]),
+        ];
+        let mut draft = one_payment(events.concat());
+        draft.settings.end_s = 9.0 * 3600.0;
+        let (scenario, run) = play(&draft);
+        assert!(paid_at(&scenario, &run) < Time::from_secs(3000));
+        assert_eq!((run.troubles, run.unsettled), (vec![], vec![]), "{wiped} wiped");
+    }
+}
+
+#[test]
+fn a_relay_that_cannot_wake_says_why() {
+    let seats = || (1..=5).map(|seat| format!("m0.w{seat}"));
+    let verbs = seats().flat_map(|it| [Verb::Wipe { node: it.clone() }, Verb::On { node: it }]);
+    let off = seats().map(|node| Line { t: 3000.0, verb: Verb::Off { node } });
+    let mut draft = one_payment(off.chain(verbs.map(|verb| Line { t: 3100.0, verb })).collect());
+    draft.settings.end_s = 4.0 * 3600.0;
+    let scenario = Scenario::found(&draft).unwrap();
+    let mut simulation = Simulation::new(&scenario, Mischief::default(), ());
+    while simulation.advance() {}
+    let relays = scenario.node_ids().filter_map(|node| simulation.relay(node));
+    let troubles =
+        relays.flat_map(|relay| relay.troubles(scenario.clock_at_start + scenario.end.since(Time::ZERO)));
+    let said = troubles.filter(|it| it.to_string().contains("4 of the six other witnesses have lost"));
+    assert_eq!(said.count(), 5);
 }
 
 #[test]

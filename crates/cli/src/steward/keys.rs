@@ -114,6 +114,7 @@ pub fn run(args: Args) -> Result<()> {
                 folder.is_blank()?,
                 "{place} has a key already: use a new folder, or remove its keys.toml if that key was never used"
             );
+            folder.mark_as_new_relay()?;
             folder.recover(&[(name, seed)].into_iter().collect())?;
             (Card::of(&Secret::from_seed(&seed)).to_slip(), None)
         }

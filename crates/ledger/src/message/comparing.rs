@@ -13,9 +13,23 @@ pub type Position = u64;
 /// The last of them.
 pub const LOG_END: Position = (1 << 48) - 1;
 
+/// What a witness's word on its ward's past is worth, from least to most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Memory {
+    /// Its disk was emptied or is known to be old, and it has not caught up since.
+    Lost,
+    /// It is waking, so its disk may be an old one.
+    Unchecked,
+    /// It is awake.
+    #[default]
+    Checked,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Question {
     pub is_waking: bool,
+    /// The asker's memory is [`Memory::Lost`], which it may have found out since it last answered.
+    pub has_forgotten: bool,
     /// Who is to answer.
     pub of: Seats,
     pub holding: Holding,
@@ -42,12 +56,15 @@ pub struct Lacks {
     pub rest: Option<Position>,
     /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
+    /// That of the one who answers.
+    pub memory: Memory,
 }
 
 impl Wire for Question {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         let Holding { salt, from, until, sketch } = &self.holding;
         to.flag(self.is_waking);
+        to.flag(self.has_forgotten);
         self.of.emit(to, charter);
         salt.emit(to, charter);
         emit_position(to, Some(*from).filter(|&from| from > 0));
@@ -57,13 +74,14 @@ impl Wire for Question {
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (is_waking, of, salt) = (from.flag()?, Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (is_waking, has_forgotten) = (from.flag()?, from.flag()?);
+        let (of, salt) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
         let holding = Holding { salt, from: start, until, sketch: Wire::parse(from, charter)? };
         let locks = Wire::parse(from, charter)?;
         until
             .is_none_or(|until| start <= until)
-            .then_some(Self { is_waking, of, holding, locks })
+            .then_some(Self { is_waking, has_forgotten, of, holding, locks })
             .ok_or(Malformed)
     }
 }
@@ -73,11 +91,14 @@ impl Wire for Lacks {
         self.records.emit(to, charter);
         emit_position(to, self.rest);
         self.open.emit(to, charter);
+        to.fixed(self.memory as u64, 2);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
-        Ok(Self { records, rest, open: Wire::parse(from, charter)? })
+        let (open, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
+        let memory = *[Memory::Lost, Memory::Unchecked, Memory::Checked].get(memory).ok_or(Malformed)?;
+        Ok(Self { records, rest, open, memory })
     }
 }
 

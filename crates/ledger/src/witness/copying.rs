@@ -120,7 +120,8 @@ impl Witness {
             self.books.close(closed, turn.charter, &mut turn.effects.writes);
             self.locks.release(&self.books, turn.writes());
             self.watch_all(turn);
-            self.catch_up.note_closing(turn.now);
+            // Names mean nothing across a closing, and peers that would not compare without it now will.
+            self.catch_up.begin_again(turn.now);
         }
     }
 }

@@ -3,7 +3,7 @@
 mod absences;
 pub(crate) mod allowance;
 pub(crate) mod books;
-mod catch_up;
+pub(crate) mod catch_up;
 mod closing;
 mod copying;
 mod guests;
@@ -44,7 +44,7 @@ use self::summaries::Summaries;
 use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
-use crate::message::{LOG_END, Message, Position, Step, is_device};
+use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
 use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
 
 use crate::turn::{Turn, earliest};
@@ -89,10 +89,16 @@ impl Witness {
     ) -> Result<Self, Damaged> {
         let mut books = Books::load(ward, disk, turn.charter)?;
         let locks = Locks::load(ward, disk, &mut books)?;
+        let seats = turn.charter.ward(ward).seats;
+        let is_successor = turn.charter.was_replaced(seats[seat]) && books.stretch(0, None).next().is_none();
+        let memory = match start {
+            Start::Founding => Memory::Checked,
+            Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
+        };
         let mut witness = Self {
             ward,
             seat,
-            seats: turn.charter.ward(ward).seats,
+            seats,
             secret,
             books,
             locks,
@@ -104,7 +110,7 @@ impl Witness {
             means: Means::default(),
             trips: Trips::new(turn.charter, ward),
             absences: Absences::default(),
-            catch_up: CatchUp::new(turn, start),
+            catch_up: CatchUp::new(turn, ward, memory),
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
             nudges: Nudges::default(),
@@ -232,7 +238,7 @@ impl Witness {
             Message::WantTotals { until, page, .. } => self.give_page(turn, peer, until, page),
             Message::Totals { until, page, bytes, .. } => self.hear_page(turn, peer, until, page, &bytes),
             Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
-            Message::Awake { .. } => self.catch_up.note_waking(turn, peer, false),
+            Message::Awake { .. } => self.catch_up.hear_awake(turn, peer),
             Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
             Message::Fetch { is_waking, salt, records, papers, .. } => {
                 self.answer_fetch(turn, peer, is_waking, salt, &records, &papers)
@@ -355,6 +361,7 @@ impl Witness {
         }
         let batch = match &record {
             Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
+                self.check_memory(turn, certificate);
                 Some(certificate.batch.clone())
             }
             _ => None,

@@ -9,7 +9,7 @@ use harrow_charter::Urgency;
 
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{BRISK_RECORDS, FETCH_MAX, sketch};
-use crate::message::{Holding, Lacks, Message, Nonce, Position, Question};
+use crate::message::{Holding, Lacks, Memory, Message, Nonce, Position, Question};
 use crate::papers::{RecordKey, Reference, Seat, Stamp, Wire};
 use crate::turn::Turn;
 use crate::witness::Witness;
@@ -33,6 +33,12 @@ impl Witness {
         question: &Question,
     ) {
         self.hear_of_waking(turn, peer, question.is_waking);
+        if let Some(comparison) = self.catch_up.comparisons.get_mut(&peer)
+            && question.has_forgotten
+            && comparison.memory == Memory::Unchecked
+        {
+            comparison.memory = Memory::Lost;
+        }
         if !question.of.contains(self.seat)
             || question.holding.sketch.len() + question.locks.len() > 2 * SKETCH_LENGTH_MAX
         {
@@ -74,7 +80,8 @@ impl Witness {
         let rest = records.iter().skip(RECORDS_NAMED_MAX).map(|(_, at)| *at).find(|&at| at > records[0].1);
         records.retain(|(_, at)| rest.is_none_or(|rest| *at < rest));
         open.truncate(PAPERS_NAMED_MAX);
-        Some(Lacks { records: records.into_iter().map(|(name, _)| name).collect(), rest, open })
+        let records = records.into_iter().map(|(name, _)| name).collect();
+        Some(Lacks { records, rest, open, memory: self.catch_up.memory })
     }
 
     pub(super) fn answer_tag(

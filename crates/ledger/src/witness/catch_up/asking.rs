@@ -4,17 +4,16 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, QUORUM, Urgency};
+use harrow_charter::{Address, Urgency};
 use rand::Rng;
 
 use super::comparison::Comparison;
-use super::{BRISK_RECORDS, FETCH_MAX, sketch};
-use crate::message::{Lacks, Message, Nonce, Question};
+use super::{BRISK_RECORDS, FETCH_MAX, sketch, sources};
+use crate::message::{Lacks, Memory, Message, Nonce, Question};
 use crate::papers::{RecordKey, Seat, Seats};
 use crate::turn::{Backoff, Turn};
 use crate::witness::Witness;
 
-const PEERS_NEEDED: usize = QUORUM - 1;
 /// An answer that has stood in a queue is as good as a prompt one.
 const QUESTIONS_KEPT: usize = 16;
 /// Where locks differ by more, a peer lists all of its own.
@@ -22,12 +21,14 @@ const LOCKS_SKETCH_LENGTH: usize = 10;
 const BRISK_WAIT: Backoff = Backoff::secs(30, 240);
 const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
 const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
+/// A peer says when it has caught up, so this matters only if that is not heard.
+const FORGETFUL_WAIT: Duration = Duration::from_secs(900);
 /// From the answer of the furthest peer to giving up on those that were to overhear the question.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
 /// A peer that keeps answering and gives nothing is passed over for another.
 const FRUITLESS_MAX: u32 = 16;
 /// After so many silences a peer is taken to be down, or to have lost what it named.
-const SILENCES_MAX: u32 = 2;
+pub const SILENCES_MAX: u32 = 2;
 
 impl Witness {
     pub(in crate::witness) fn tend_catch_up(&mut self, turn: &mut Turn) {
@@ -37,15 +38,19 @@ impl Witness {
         if self.catch_up.comparisons.is_empty() {
             self.begin_comparisons(turn);
         }
-        let state = &mut self.catch_up;
+        let (is_waking, state) = (!self.is_awake(), &mut self.catch_up);
         for (&peer, comparison) in &mut state.comparisons {
             if comparison.awaited_until.take_if(|until| *until <= turn.now).is_none() {
+                continue;
+            }
+            if comparison.was_in_vain() {
+                *comparison = Comparison::new(Nonce(turn.dice.random()), is_waking);
                 continue;
             }
             let silences = comparison.silences + 1;
             // A lock that has ended since it was listed is never supplied.
             if state.fetching.take_if(|(from, _)| *from == peer).is_some() && silences >= SILENCES_MAX {
-                *comparison = Comparison::new(Nonce(turn.dice.random()), state.is_waking);
+                *comparison = Comparison::new(Nonce(turn.dice.random()), is_waking);
             }
             comparison.silences = silences;
         }
@@ -67,8 +72,11 @@ impl Witness {
     /// Fetches what is known to be lacking, or else asks what is, or else has finished.
     fn go_on_comparing(&mut self, turn: &mut Turn) {
         let peers = self.peers_to_go_on_with(turn);
-        if peers.is_empty() {
+        if !self.is_awake() && !self.catch_up.sources().will_do(self.catch_up.memory) {
+            self.await_the_forgetful(turn);
+        } else if peers.is_empty() {
             if !self.is_awake() {
+                sources::save_memory(Memory::Checked, self.ward, turn.writes());
                 self.take_peers_locks(turn);
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Awake { ward: self.ward });
             }
@@ -96,14 +104,28 @@ impl Witness {
         }
     }
 
+    /// With nobody else to hope for, it asks the peers that had lost their memory again, after a while.
+    fn await_the_forgetful(&mut self, turn: &mut Turn) {
+        let comparisons = &mut self.catch_up.comparisons;
+        if comparisons.values().all(|it| it.is_done() || it.silences >= SILENCES_MAX) {
+            for comparison in comparisons.values_mut().filter(|it| it.was_in_vain()) {
+                comparison.awaited_until.get_or_insert_with(|| turn.after_about(FORGETFUL_WAIT));
+            }
+        }
+    }
+
     /// As many as are still needed, the most promising first.
     fn peers_to_go_on_with(&self, turn: &mut Turn) -> Vec<Seat> {
         let comparisons = &self.catch_up.comparisons;
         let mut left: Seats =
             comparisons.iter().filter(|(_, it)| !it.is_done()).map(|(&peer, _)| peer).collect();
-        let mut needed = PEERS_NEEDED.saturating_sub(comparisons.len() - left.count());
-        if self.is_awake() || needed == 0 && self.is_in_doubt(turn) {
-            left = left.iter().filter(|peer| comparisons[peer].silences < SILENCES_MAX).collect();
+        let sources = self.catch_up.sources();
+        let mut needed = sources.lacking();
+        if self.is_awake()
+            || sources.will_do(self.catch_up.memory) && (!sources.are_ample() || self.is_in_doubt(turn))
+        {
+            left =
+                left.iter().filter(|it| self.catch_up.is_worth_asking(turn.now, &comparisons[it])).collect();
             needed = left.count();
         }
         let mut peers = Vec::new();
@@ -121,15 +143,16 @@ impl Witness {
 
     /// The question goes to the furthest, and the others overhear it on its way.
     fn ask(&mut self, turn: &mut Turn, furthest: Seat, of: Seats) {
-        let (address, state) = (self.address_of(furthest), &mut self.catch_up);
+        let (address, is_waking, state) = (self.address_of(furthest), !self.is_awake(), &mut self.catch_up);
         let Some(holding) = state.comparisons[&furthest].next_question(&self.books) else { return };
-        let names = (state.is_waking && holding.from == 0).then(|| self.locks.names());
+        let names = (is_waking && holding.from == 0).then(|| self.locks.names());
         let locks =
             names.map(|names| sketch::sketch(names.iter().copied(), LOCKS_SKETCH_LENGTH.min(names.len())));
-        let question = Question { is_waking: state.is_waking, of, holding, locks: locks.unwrap_or_default() };
+        let has_forgotten = state.memory == Memory::Lost;
+        let question = Question { is_waking, has_forgotten, of, holding, locks: locks.unwrap_or_default() };
         state.asked.push_front((question.clone(), furthest));
         state.asked.truncate(QUESTIONS_KEPT);
-        let urgency = if state.is_waking { Urgency::Payment } else { Urgency::Text };
+        let urgency = if is_waking { Urgency::Payment } else { Urgency::Text };
         let until = wait_until(turn, urgency, state.comparisons[&furthest].silences);
         for (_, comparison) in state.comparisons.iter_mut().filter(|(peer, _)| of.contains(**peer)) {
             comparison.awaited_until = Some(until);
@@ -142,14 +165,14 @@ impl Witness {
     }
 
     fn fetch(&mut self, turn: &mut Turn, peer: Seat) {
-        let (address, state) = (self.address_of(peer), &mut self.catch_up);
+        let (address, is_waking, state) = (self.address_of(peer), !self.is_awake(), &mut self.catch_up);
         let Some(comparison) = state.comparisons.get_mut(&peer) else { return };
         // Records come first, since they end many of the locks.
         let records: Vec<_> = comparison.records.iter().take(FETCH_MAX).copied().collect();
         let papers: Vec<_> =
             comparison.papers.iter().take(FETCH_MAX).filter(|_| records.is_empty()).copied().collect();
         state.fetched += records.len();
-        let is_brisk = state.is_waking && (records.is_empty() || state.fetched <= BRISK_RECORDS);
+        let is_brisk = is_waking && (records.is_empty() || state.fetched <= BRISK_RECORDS);
         let urgency = if is_brisk { Urgency::Payment } else { Urgency::Text };
         // The mesh carries only one of each, so to ask for it again costs little.
         let again = turn.allow_for_queues(BRISK_WAIT.after(comparison.silences));
@@ -159,7 +182,7 @@ impl Witness {
             wait_until(turn, urgency, comparison.silences)
         });
         state.fetching = Some((peer, [&records[..], &papers].concat()));
-        let (is_waking, salt) = (state.is_waking, comparison.salt);
+        let salt = comparison.salt;
         turn.send(address, urgency, &Message::Fetch { ward: self.ward, is_waking, salt, records, papers });
     }
 

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 
 use super::sketch::sketch;
-use crate::message::{Holding, Lacks, Nonce, Position};
+use crate::message::{Holding, Lacks, Memory, Nonce, Position};
 use crate::papers::{RecordKey, Reference};
 use crate::witness::books::{Books, position};
 
@@ -33,6 +33,8 @@ pub struct Comparison {
     pub silences: u32,
     /// Answers since then.
     pub fruitless: u32,
+    /// The least that the peer has said for its own memory.
+    pub memory: Memory,
 }
 
 impl Comparison {
@@ -47,6 +49,7 @@ impl Comparison {
             awaited_until: None,
             silences: 0,
             fruitless: 0,
+            memory: Memory::Checked,
         }
     }
 
@@ -56,6 +59,11 @@ impl Comparison {
 
     pub fn is_done(&self) -> bool {
         self.stretches.is_empty() && !self.owes_anything()
+    }
+
+    /// Whether it is done and counts for nothing, so that it is worth repeating once the peer has caught up.
+    pub fn was_in_vain(&self) -> bool {
+        self.is_done() && self.memory == Memory::Lost
     }
 
     pub fn is_at(&self, holding: &Holding) -> bool {
@@ -83,7 +91,7 @@ impl Comparison {
             |&rest: &Position| holding.from < rest && holding.until.is_none_or(|until| rest < until);
         self.stretches.extend(lacks.rest.filter(is_inside).map(|rest| (rest, holding.until)));
         self.failures = 1;
-        self.records = lacks.records;
+        (self.records, self.memory) = (lacks.records, lacks.memory.min(self.memory));
         for key in books.stretch(holding.from, holding.until) {
             self.cross_off(key);
         }

@@ -1,8 +1,8 @@
 //! Comparing logs with peers.
 //!
 //! A relay cannot tell that its disk was put back, so after every start it is *waking*: it neither votes
-//! nor swears until it holds every record, and has weighed every open lock, of four peers. A certificate
-//! has four other signers among the six, so two of them are among those four.
+//! nor swears until it holds every record, and has weighed every open lock, of enough peers that remember: as a
+//! rule four. `sources` says which will do.
 //!
 //! It sends one `sketch` of its log to them all. Each `answers` with the names of what it lacks, and it fetches
 //! each thing once. Once awake it does the same with one peer now and then, to pick up what it did not overhear.
@@ -12,17 +12,20 @@ mod asking;
 mod comparison;
 mod recall;
 mod sketch;
+mod sources;
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, Start, Time};
-use harrow_charter::SEATS;
+use harrow_base::{Duration, Time};
+use harrow_charter::{SEATS, WardId};
 
 use self::answers::Gist;
 use self::comparison::Comparison;
+pub(super) use self::sources::memory_on;
+pub use self::sources::{Sources, open_seats};
 use super::locks::Paper;
-use crate::message::Question;
+use crate::message::{Memory, Question};
 use crate::papers::{Reference, Seat};
 use crate::turn::{Backoff, Turn};
 
@@ -37,7 +40,8 @@ const SUSPICION_GAP: Backoff = Backoff::secs(120, 900);
 const WAKING_MEMORY: Duration = Duration::from_secs(120);
 
 pub struct CatchUp {
-    is_waking: bool,
+    memory: Memory,
+    started: Time,
     /// One for each peer while waking, one in all for a routine comparison, and otherwise none.
     comparisons: BTreeMap<Seat, Comparison>,
     /// The latest first, each with the peer that it was addressed to.
@@ -58,16 +62,17 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(turn: &mut Turn, start: Start) -> Self {
-        let is_waking = start == Start::Restart;
+    pub fn new(turn: &mut Turn, ward: WardId, memory: Memory) -> Self {
+        sources::save_memory(memory, ward, turn.writes());
         Self {
-            is_waking,
+            memory,
+            started: turn.now,
             comparisons: BTreeMap::new(),
             asked: VecDeque::new(),
             fetching: None,
             fetched: 0,
             papers: BTreeMap::new(),
-            next_at: if is_waking { turn.now } else { turn.after_about(ROUTINE_GAP) },
+            next_at: if memory == Memory::Checked { turn.after_about(ROUTINE_GAP) } else { turn.now },
             last_began: turn.now,
             in_vain: 0,
             peers_waking_until: [Time::ZERO; SEATS],
@@ -77,15 +82,15 @@ impl CatchUp {
     }
 
     pub fn is_awake(&self) -> bool {
-        !self.is_waking
+        self.memory == Memory::Checked
     }
 
     pub fn due(&self) -> Time {
         self.comparisons.values().filter_map(|it| it.awaited_until).min().unwrap_or(self.next_at)
     }
 
-    /// Names mean nothing across a closing, and peers that would not compare until this witness had theirs now will.
-    pub fn note_closing(&mut self, now: Time) {
+    /// Drops the comparisons that are under way, and begins them afresh.
+    pub fn begin_again(&mut self, now: Time) {
         if !self.comparisons.is_empty() {
             (self.comparisons, self.fetching, self.next_at) = (BTreeMap::new(), None, now);
         }
@@ -108,6 +113,14 @@ impl CatchUp {
         }
     }
 
+    /// A peer that had lost its memory is worth comparing with again.
+    pub fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
+        self.note_waking(turn, peer, false);
+        if let Some(comparison) = self.comparisons.get_mut(&peer).filter(|it| it.was_in_vain()) {
+            comparison.awaited_until = Some(turn.now);
+        }
+    }
+
     pub fn is_waking(&self, now: Time, peer: Seat) -> bool {
         now < self.peers_waking_until[peer]
     }
@@ -120,8 +133,8 @@ impl CatchUp {
     }
 
     fn end(&mut self, turn: &mut Turn) {
-        self.in_vain = if self.is_waking || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
-        (self.is_waking, self.comparisons, self.fetching) = (false, BTreeMap::new(), None);
+        self.in_vain = if !self.is_awake() || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
+        (self.memory, self.comparisons, self.fetching) = (Memory::Checked, BTreeMap::new(), None);
         (self.asked, self.fetched, self.next_at) = (VecDeque::new(), 0, turn.after_about(ROUTINE_GAP));
     }
 }

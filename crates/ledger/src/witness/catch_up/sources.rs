@@ -1,0 +1,120 @@
+//! Whose word is enough to wake on.
+//!
+//! A certificate has five signers, so any three seats include one of them, and any four include two. That helps only if
+//! those seats remember what they signed. So each disk says whether it holds its seat's whole past, and each answer
+//! says what its giver's memory is worth.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::{Duration, Time};
+use harrow_charter::{QUORUM, SEATS, WardId};
+
+use super::asking::SILENCES_MAX;
+use super::comparison::Comparison;
+use crate::message::Memory;
+use crate::papers::{Certificate, Order};
+use crate::turn::Turn;
+use crate::witness::Witness;
+
+/// Whether the disk holds this seat's whole past, as far as the witness knows. It is written at the first start.
+const IS_WHOLE: Table<WardId, bool> = Table::new(0x15);
+const SET_UP: Table<(), ()> = Table::new(0x16);
+
+/// So many seats include a signer of every certificate,
+const SOURCES_MIN: usize = SEATS - QUORUM + 1;
+/// and so many include two, of whom one may lie.
+const SOURCES_WANTED: usize = SOURCES_MIN + 1;
+/// How long a ward that has restarted waits for two silent seats. They may be the only ones whose disks are not old,
+/// or they may be dead, and nothing tells which.
+const ABSENTEES_WAIT: Duration = Duration::from_secs(900);
+/// A witness that has been waking for longer tells its keeper why.
+const TROUBLE_AFTER: Duration = Duration::from_secs(1800);
+
+/// Marks the disk of a relay that has forgotten nothing, as at its set-up. An empty disk without the mark was wiped.
+pub fn open_seats(writes: &mut Writes) {
+    SET_UP.put(writes, &(), &());
+}
+
+/// What a witness that has restarted can say for its disk.
+pub fn memory_on(disk: &Disk, ward: WardId, is_successor: bool) -> Result<Memory, Damaged> {
+    // A relay that takes over a seat is newly set up too, but the seat has a past.
+    let is_set_up = SET_UP.load::<BTreeMap<_, _>>(disk)?.contains_key(&()) && !is_successor;
+    let is_whole = IS_WHOLE.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or(is_set_up);
+    Ok(if is_whole { Memory::Unchecked } else { Memory::Lost })
+}
+
+pub fn save_memory(memory: Memory, ward: WardId, writes: &mut Writes) {
+    IS_WHOLE.put(writes, &ward, &(memory != Memory::Lost));
+}
+
+/// The peers that a waking witness has finished comparing with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sources {
+    pub heard: usize,
+    /// Those of them that have not lost their memory,
+    pub sound: usize,
+    /// and those of them that are awake.
+    pub awake: usize,
+}
+
+impl Sources {
+    /// How many more peers it takes at least.
+    pub(super) fn lacking(self) -> usize {
+        SOURCES_WANTED.saturating_sub(self.sound)
+    }
+
+    /// Whether there is no need to ask the rest. Peers that are waking may all have old disks.
+    pub(super) fn are_ample(self) -> bool {
+        self.lacking() == 0 && self.awake >= SOURCES_MIN
+    }
+
+    /// Whether they will do once the rest have been asked in vain. The margin for a liar is given up only where
+    /// a peer has lost its memory too.
+    pub(super) fn will_do(self, own: Memory) -> bool {
+        self.lacking() == 0
+            || self.awake >= SOURCES_MIN && self.heard >= SOURCES_WANTED
+            || self.heard == SEATS - 1 && self.sound + usize::from(own != Memory::Lost) >= SOURCES_MIN
+    }
+}
+
+impl super::CatchUp {
+    pub(super) fn sources(&self) -> Sources {
+        let with =
+            |least: Memory| self.comparisons.values().filter(|it| it.is_done() && it.memory >= least).count();
+        Sources { heard: with(Memory::Lost), sound: with(Memory::Unchecked), awake: with(Memory::Checked) }
+    }
+
+    /// Whether a peer that the witness can do without is still worth asking.
+    pub(super) fn is_worth_asking(&self, now: Time, peer: &Comparison) -> bool {
+        let Sources { heard, awake, .. } = self.sources();
+        let is_bare = heard == SOURCES_WANTED && awake < SOURCES_MIN;
+        peer.silences < SILENCES_MAX || is_bare && now.since(self.started) < ABSENTEES_WAIT
+    }
+}
+
+impl Witness {
+    /// Whom it has caught up with so far, if it should have been awake by now.
+    pub fn overdue_waking(&self, now: Time) -> Option<Sources> {
+        let is_overdue = !self.is_awake() && now.since(self.catch_up.started) > TROUBLE_AFTER;
+        is_overdue.then(|| self.catch_up.sources())
+    }
+
+    /// A vote is saved before it leaves, so one of its own that the disk has no trace of shows that the disk is old.
+    pub(in crate::witness) fn check_memory(&mut self, turn: &mut Turn, certificate: &Certificate) {
+        let is_forgotten = |(place, order): (usize, &Order)| {
+            certificate.tally.backers(place).contains(self.seat)
+                && order.seq >= self.books.account(order.payer).next
+                && !self.locks.voted().any(|voted| voted == order)
+        };
+        if self.catch_up.memory == Memory::Unchecked
+            && !self.is_lying()
+            && certificate.certified().any(is_forgotten)
+        {
+            self.catch_up.memory = Memory::Lost;
+            save_memory(Memory::Lost, self.ward, turn.writes());
+            // Its new questions tell the peers who have counted on it.
+            self.catch_up.begin_again(turn.now);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+# 01. Three wiped or restored relays woke on each other's word, and a completed payment was spent again
+**State:** partly fixed. Any number of wiped relays is now safe. One case of restored relays is impossible to mend.
+
+## How it showed
+Two seats missed a payment, three of its five signers lost their disks, and the other two were away. The three and the two woke, the payment
+was gone, its number was certified again, and the audit summed to 10,000.
+
+## Cause
+A waking witness counted any four peers, even ones that had just lost their own disks. It could not do otherwise, since a newly founded
+relay and a wiped one both started with an empty disk.
+
+## Fix
+`witness/catch_up/sources.rs`.
+
+- Set-up marks a new relay, and its first start moves the mark into the database, with which it is then lost. A relay without the mark, or one that
+  takes over a seat, has *lost its memory*. That is saved, and lasts through restarts until it has caught up.
+- So has a waking relay that meets a certificate with a vote of its own of which its disk has no trace. That gives most old disks away.
+- Each answer says, under its tag, whether its giver is awake, waking or has lost its memory. Four peers that remember, three of them awake, are enough at once.
+  Otherwise every peer is asked, and a witness wakes on four that remember, or on three that are awake and a fourth of any kind, or on all six if three
+  of the seven remember. Each of those includes a signer of every certificate.
+- A ward that restarts with two seats silent waits 15 minutes for them.
+- A relay that is still waking after half an hour says in its troubles whom it has heard, and how many of them have lost their records.
+
+A first trial took a ward in which nobody has a record for a new one, and so let five wiped relays wake. It also woke five wiped relays on the word
+of the other two, which is unsafe: the five may have signed alone.
+
+## Tests
+`crates/ledger/tests/stories/forgetful_wards.rs`. The first case, on the whole simulator, is `wiped_relays_wait_for_those_that_remember_a_payment` in
+`crates/sim/tests/runs.rs`, and its script was run again. `a_relay_from_before_the_set_up_mark_is_not_taken_for_a_wiped_one` is in `crates/daemon/tests/upgrade.rs`.
+The review's test that five wiped relays wake from the other two is replaced by `five_or_more_wiped_relays_never_wake`.
+
+## Cost
+- Availability. A ward with five or more disks lost at once stays halted until its keepers act (`docs/relay-setup.md`). One with two to four lost
+  may have to wait until every seat answers. A ward that restarts, or is founded, with two seats dead is halted for 15 minutes more.
+- Airtime. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
+- Format. Two new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
+- Protocol. One more bit in `Compare`, and two in `Compared`.
+
+## What is left
+Three relays are put back to backups, two others missed all that those three have signed since, and the last two stay away for over 15 minutes.
+The five then see exactly what they would if they had only restarted and the two had died: the same disks, the same answers and the same silence.
+That ward must return, so this one does too, without the payment. No wait is long enough, and no mark helps, since a backup holds the marks as well.
+The same goes for four restored with one away, and for five or more. So a keeper must **never put an old disk back, but wipe it**, which is safe.
+`three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment` shows it, and is expected to fail.
