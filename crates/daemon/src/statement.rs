@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::api::forms::State;
 use crate::{Clock, money};
 
-const COLUMNS: [&str; 7] = ["time", "member", "note", "state", "paid in", "paid out", "not paid"];
+const COLUMNS: [&str; 8] =
+    ["time", "member", "note", "state", "paid in", "paid out", "not paid", "not known"];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Statement {
@@ -33,10 +34,15 @@ pub struct Line {
 
 impl Statement {
     /// Oldest first. Whatever is not completed has a column of its own, so that no sum can take it for paid.
+    /// So has a lapsed payment, which may well have been.
     pub fn to_csv(&self, clock: &Clock) -> String {
         let sums = |amount: i128, state| {
-            let column = if state == State::Completed { usize::from(amount < 0) } else { 2 };
-            [0, 1, 2].map(|place| if place == column { money::show(amount.abs()) } else { String::new() })
+            let column = match state {
+                State::Completed => usize::from(amount < 0),
+                State::Lapsed => 3,
+                _ => 2,
+            };
+            [0, 1, 2, 3].map(|place| if place == column { money::show(amount.abs()) } else { String::new() })
         };
         let unlisted = (self.unlisted != 0).then(|| {
             let words = ["", "", "payments that this handset has no record of", "completed"];

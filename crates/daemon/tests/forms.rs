@@ -2,7 +2,9 @@
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
+use harrow_daemon::Clock;
 use harrow_daemon::api::forms::State;
+use harrow_daemon::statement::{Line, Statement};
 use harrow_node::{Outcome, PaidFor, Payment, Purchase, Waiting};
 
 fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
@@ -23,4 +25,18 @@ fn a_lapsed_payment_is_called_neither_pending_nor_unpaid() {
     assert_eq!(state(None, Some(Waiting::Lapsed)), r#""lapsed""#);
     assert_eq!(state(None, Some(Waiting::Witnesses)), r#""pending""#);
     assert_eq!(state(Some(Outcome::Released), None), r#""released""#);
+}
+
+/// Most lapsed payments were made before the backup came back, and their money has gone.
+#[test]
+fn a_lapsed_payment_is_not_exported_as_not_paid() {
+    for (state, column) in [(State::Released, "not paid"), (State::Lapsed, "not known")] {
+        let (with, note) = ("Ben".into(), String::new());
+        let line = Line { at_s: 0.0, with, amount: -500, state, note, id: Some(1), seq: None };
+        let clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
+        let table = Statement { lines: vec![line], count: 1, unlisted: 0 }.to_csv(&clock);
+        let rows: Vec<Vec<_>> = table.lines().map(|row| row.split(',').collect()).collect();
+        let filled = rows[0].iter().zip(&rows[1]).filter(|(_, cell)| **cell == "5.00");
+        assert_eq!(filled.map(|(name, _)| name.trim_matches('"')).collect::<Vec<_>>(), [column]);
+    }
 }
