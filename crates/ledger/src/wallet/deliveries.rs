@@ -52,8 +52,10 @@ const FAR_PAYEE_CALLS: u32 = 2;
 const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
 /// While the relays round a market are queueing, such a try waits on the handset, and looks again after this.
 const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
-/// A link that a receipt has shown to be missing is said so often in a throng, and after that goes by relays so often.
+/// A link that a receipt has shown to be missing is said promptly so often in a throng, and then rarely.
 const LINK_CALLS: u32 = 3;
+/// Elsewhere it goes by relays. Some relays never stop queueing, so it is put off for them only so often.
+const LINK_PUT_OFFS_MAX: u32 = 6;
 const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 
 struct Delivery {
@@ -75,6 +77,8 @@ struct Delivery {
     may_queue_afar: bool,
     /// How often a try was put off for want of airtime.
     put_offs: u32,
+    /// How often the link has been put off for the relays' sake since it last went by them.
+    link_put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
 }
@@ -138,16 +142,16 @@ impl Delivery {
         self.link.as_ref().filter(|_| self.request.is_none()).map(|(_, link)| link)
     }
 
-    /// No money waits for a link. So in a throng it is only said in earshot, and it goes by relays only when they are at rest.
+    /// No money waits for a link, but its sale shows as unpaid without it. In a throng it is only said in earshot.
     fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
         let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
-        let is_thronged = bustle.is_thronged(turn);
-        if is_thronged && self.tries < LINK_CALLS {
+        if bustle.is_thronged(turn) {
             let message = Message::Link { order, link, wants_receipt: false };
             turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
             self.tries += 1;
-            return AGAIN.after(self.tries);
-        } else if is_thronged || turn.carrier.scarcity() >= AT_REST {
+            return if self.tries <= LINK_CALLS { AGAIN.after(self.tries) } else { SLOW_AGAIN };
+        } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX {
+            self.link_put_offs += 1;
             return SLOW_AGAIN;
         }
         turn.send(
@@ -155,7 +159,7 @@ impl Delivery {
             Urgency::Text,
             &Message::Link { order, link, wants_receipt: true },
         );
-        (self.has_asked, self.searches) = (true, self.searches + 1);
+        (self.has_asked, self.searches, self.link_put_offs) = (true, self.searches + 1, 0);
         let wait = LINK_AGAIN.after(self.searches);
         if self.was_called(turn, bustle) { wait.max(FAR_AGAIN.first) } else { wait }
     }
@@ -282,6 +286,7 @@ impl Deliveries {
                     first_search_at: None,
                     may_queue_afar: false,
                     put_offs: 0,
+                    link_put_offs: 0,
                     has_asked: false,
                 },
             );
