@@ -1,5 +1,4 @@
-import { readFileSync, writeFileSync } from "node:fs";
-import { HOSTILE, MALLORY, expect, follow, heading, inspect, press, problem, tab, test } from "./valley.js";
+import { HOSTILE, MALLORY, expect, follow, heading, inspect, press, problem, restartWithClockBack, tab, test } from "./valley.js";
 
 test("a text is delivered only once it is stored, and the reply comes by keyboard alone", async ({ valley }) => {
   const ada = await valley.open("Ada", "texts");
@@ -80,15 +79,6 @@ test("a conversation is archived, brought back and deleted, and the next text st
   await say("Found it?");
   expect((await valley.api("Hugo", "/v1/inbox")).body).toMatchObject([{ number: 1, body: "Found it?" }]);
 });
-
-/** As when its clock had been ahead and is put right, or has a flat battery and counts from the founding again. */
-async function restartWithClockBack(valley, member, seconds) {
-  const { name, folder } = await valley.handset(member);
-  await valley.mischief({ do: "kill", node: name });
-  const path = `${folder}/settings.toml`;
-  writeFileSync(path, readFileSync(path, "utf8").replace(/(?<=start_reading_s = )[\d.]+/, (reading) => Math.max(0, reading - seconds).toFixed(1)));
-  await valley.mischief({ do: "start", node: name });
-}
 
 const inbox = async (valley, member) => (await valley.api(member, "/v1/inbox")).body.map((text) => text.body);
 

@@ -1,7 +1,7 @@
 import { writeFileSync } from "node:fs";
 import jsQR from "jsqr";
 import { PNG } from "pngjs";
-import { MALLORY, expect, follow, heading, inspect, press, problem, saved, tab, test } from "./valley.js";
+import { MALLORY, expect, follow, heading, inspect, press, problem, restartWithClockBack, saved, tab, test } from "./valley.js";
 
 async function keyIn(till, price, how) {
   for (const key of price) await press(till, key === "." ? "Point" : key);
@@ -155,4 +155,23 @@ test("with fifty sales waiting the till shows them all, and one can be cancelled
   await expect(heading(bruno, "Cancelled, not paid")).toBeVisible();
   await follow(bruno, "Next customer");
   await expect(heading(bruno, "49 not paid yet")).toBeVisible();
+});
+
+test("a sale is paid and counted today whichever way the till's clock is wrong, and a refused one is not opened", async ({ valley }) => {
+  const sell = async (id) => (await valley.api("Bruno", "/v1/sales", { id, amount: 450 })).body;
+  const pay = async ({ id, number }) => {
+    await valley.cli("Ada", ["pay", "Bruno", "4.50", "--sale", number, "--wait"]);
+    await expect.poll(async () => (await valley.api("Bruno", `/v1/sales/${id}`)).body.state).toBe("paid");
+  };
+  await restartWithClockBack(valley, "Bruno", -3 * 86400);
+  const [first, second] = [await sell(1), await sell(2)];
+  await pay(first);
+  await restartWithClockBack(valley, "Bruno", Infinity);
+  await pay(second);
+  await restartWithClockBack(valley, "Bruno", -6 * 86400);
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/till")).body).toMatchObject({ count: 2, total: 900 });
+
+  await valley.api("Bruno", "/v1/texts", { id: 3, recipient: "Ada", body: "Thank you" });
+  expect((await valley.api("Bruno", "/v1/sales", { id: 3, amount: 450, customer: "Ada" })).status).toBe(422);
+  expect((await valley.api("Bruno", "/v1/sales/3")).status).toBe(404);
 });

@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -23,6 +23,15 @@ export const HOSTILE = `</p><script>alert(1)</script><img src="http://evil.examp
 /** Runs the program, and gives what it printed. It throws if that fails. */
 export const harrow = async (words, env = {}) =>
   (await promisify(execFile)(PROGRAM, words.map(String), { env: { ...process.env, ...env } })).stdout;
+
+/** As when its clock had been ahead and is put right, or has a flat battery and counts from the founding again. Fewer than zero `seconds` set it ahead. */
+export async function restartWithClockBack(valley, member, seconds) {
+  const { name, folder } = await valley.handset(member);
+  await valley.mischief({ do: "kill", node: name });
+  const path = `${folder}/settings.toml`;
+  writeFileSync(path, readFileSync(path, "utf8").replace(/(?<=start_reading_s = )[\d.]+/, (reading) => Math.max(0, reading - seconds).toFixed(1)));
+  await valley.mischief({ do: "start", node: name });
+}
 
 /** Calls a node's API with the token in its `link`. With a `body` it is a POST. */
 export async function call(link, path, body, headers = {}) {

@@ -3,6 +3,8 @@
 //! Rows are in postcard, which has no field names, so almost any change to a saved type is a new format.
 //! Add a step here that rewrites the old rows. `tests/upgrade.rs` fails until you have.
 
+mod ticks;
+
 use harrow_base::disk::{Damaged, Disk, Writes};
 
 /// Rewrites the rows of one format as the next. It needs its own copy of each old type that it reads.
@@ -13,6 +15,7 @@ pub const STEPS: &[Step] = &[
     // Format 2 has the same rows. It is the first whose database says what format it is.
     |_| Ok(()),
     mark_relay_as_set_up,
+    ticks::step,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.

@@ -8,13 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{LinkedOrder, Outcome, Payment, SaleNumber, Taking};
+use harrow_node::{LinkedOrder, Outcome, Payment, SALES_KEPT, SaleNumber, SaleOpening, Taking};
 use serde::{Deserialize, Serialize};
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
-/// Five market days at the busiest stall. Forgetting a sale loses its note, and never its payment.
-pub const SALES_MAX: usize = 10_000;
 
 /// After this an unpaid sale leaves the list of those that are waiting.
 const LAPSE: Duration = Duration::from_secs(12 * 3600);
@@ -28,8 +26,7 @@ pub struct Sale {
     /// Who was asked by radio.
     pub customer: Option<MemberId>,
     pub note: String,
-    /// When the handset that opened it had started.
-    pub till_started_at: Time,
+    pub opening: SaleOpening,
     pub opened_at: Time,
     pub cancelled_at: Option<Time>,
 }
@@ -41,24 +38,28 @@ impl Sale {
 
     /// A link can name only a sale that was open to be named, and only its whole price pays it.
     fn is_named_by(&self, linked: &LinkedOrder) -> bool {
-        linked.order.payment() == Some((self.seller, self.amount)) && self.opened_at <= linked.heard_at
+        linked.order.payment() == Some((self.seller, self.amount)) && self.opening.tick <= linked.heard
     }
 
-    /// A payer with altered firmware can link any order of theirs. So the certificate must be one that the till had not
-    /// seen when it opened the sale, nor can have seen before its start and forgotten.
-    fn is_paid_by(&self, linked: &LinkedOrder, taking: &Taking) -> bool {
-        self.is_named_by(linked)
-            && self.opened_at <= taking.received_at
-            && linked.certified_at.is_some_and(|at| self.till_started_at <= at)
+    fn is_paid_by(&self, linked: &LinkedOrder) -> bool {
+        self.is_named_by(linked) && self.opening.is_paid_by(linked)
+    }
+
+    /// Sorts the oldest first. The clock only parts those between which the till heard nothing.
+    pub fn age(&self) -> impl Ord + use<> {
+        (self.opening.tick, self.opened_at)
     }
 }
 
 /// A number that no sale on the disk has. It is drawn at random, since a restored handset that counted upwards would
 /// give out the very numbers that it has forgotten.
-pub fn free_number<'a>(sales: impl Iterator<Item = &'a Sale>, mut draw: impl FnMut() -> u16) -> SaleNumber {
+pub fn free_number<'a>(
+    sales: impl Iterator<Item = &'a Sale>,
+    mut draw: impl FnMut() -> SaleNumber,
+) -> SaleNumber {
     let taken: BTreeSet<_> = sales.map(|sale| sale.number).collect();
     loop {
-        let number = SaleNumber(draw());
+        let number = draw();
         if !taken.contains(&number) {
             return number;
         }
@@ -108,12 +109,13 @@ impl Till {
         let places: BTreeMap<_, _> =
             takings.iter().enumerate().map(|(place, taking)| ((taking.payer, taking.seq), place)).collect();
         let place_of = |linked: &LinkedOrder| {
-            linked.certified_at.and(places.get(&(linked.order.payer, linked.order.seq)).copied())
+            linked.certified.and(places.get(&(linked.order.payer, linked.order.seq)).copied())
         };
         // Of two who pay one sale, it stays with the first whose link and certificate were both here.
-        links.sort_by_key(|it| {
-            place_of(it).map_or(it.heard_at, |at| takings[at].received_at.max(it.heard_at))
-        });
+        links.sort_by_key(|it| it.certified.unwrap_or_default().max(it.heard));
+        // The taking that paid an older sale than this may have been dropped.
+        let whole_from =
+            LinkedOrder::latest_for_sales(links.iter()).get(SALES_KEPT - 1).and_then(|it| it.certified);
 
         let unlinked = |taking| Paid {
             is_recovered: is_recovered(&taking),
@@ -125,9 +127,7 @@ impl Till {
         for linked in links {
             let named = linked.memo.sale.and_then(|number| unpaid.get_mut(&number));
             if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
-                if let Some(number) =
-                    named.filter(|it| it.sale.is_paid_by(&linked, &paid.taking)).and(linked.memo.sale)
-                {
+                if let Some(number) = named.filter(|it| it.sale.is_paid_by(&linked)).and(linked.memo.sale) {
                     (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
                 }
                 paid.payers_note = linked.memo.note;
@@ -136,7 +136,8 @@ impl Till {
             }
         }
         let mut unpaid: Vec<_> = unpaid.into_values().collect();
-        unpaid.sort_by_key(|it| it.sale.opened_at);
+        unpaid.retain(|it| whole_from <= Some(it.sale.opening.tick));
+        unpaid.sort_by_key(|it| it.sale.age());
         Self { paid, unpaid }
     }
 }

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
-use harrow_daemon::till::{Sale, Till, free_number, refund_of};
-use harrow_ledger::papers::{Deed, Order};
-use harrow_node::{LinkedOrder, Memo, Outcome, PaidFor, Payment, Purchase, SaleNumber, Taking};
+use harrow_daemon::format::{STEPS, upgrade};
+use harrow_daemon::till::{SALES, Sale, Till, free_number, refund_of};
+use harrow_ledger::papers::{Deed, Mark, Order};
+use harrow_node::{
+    LinkedOrder, Memo, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleNumber, SaleOpening, Taking, Tick,
+};
 
 const STALL: MemberId = MemberId(0);
 const ADA: MemberId = MemberId(1);
 const BEN: MemberId = MemberId(2);
-const STARTED_S: u64 = 10;
 
-/// For 4.50. Its id and its number are the second at which it was opened.
+/// For 4.50. Its id, its number and its tick are the second at which it was opened.
 fn sale(at_s: u64) -> Sale {
     Sale {
         id: RequestId(at_s),
@@ -22,7 +25,7 @@ fn sale(at_s: u64) -> Sale {
         amount: 450.try_into().unwrap(),
         customer: None,
         note: String::new(),
-        till_started_at: Time::from_secs(STARTED_S),
+        opening: SaleOpening { tick: Tick(at_s), is_unsure: false },
         opened_at: Time::from_secs(at_s),
         cancelled_at: None,
     }
@@ -47,8 +50,8 @@ fn link(Taking { payer, seq, payee, amount, received_at, .. }: &Taking, sale: u1
     LinkedOrder {
         order: Order { payer: *payer, seq: *seq, deed, mark: None, all_receipted: true },
         memo: Memo { sale: Some(SaleNumber(sale)), note: String::new() },
-        heard_at: *received_at,
-        certified_at: Some(*received_at),
+        heard: Tick(received_at.as_secs()),
+        certified: Some(Tick(received_at.as_secs())),
     }
 }
 
@@ -57,8 +60,11 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
     let (adas, bens, short, early) =
         (taking(30, 450, ADA), taking(40, 450, BEN), taking(30, 449, ADA), taking(15, 450, ADA));
     let overdue = taking(9000, 450, ADA);
-    let late = |linked| LinkedOrder { heard_at: Time::from_secs(50), ..linked };
-    let old = |linked| LinkedOrder { certified_at: Some(Time::from_secs(STARTED_S - 1)), ..linked };
+    let late = |linked| LinkedOrder { heard: Tick(50), ..linked };
+    let marked = |linked: LinkedOrder, random| LinkedOrder {
+        order: Order { mark: Some(Mark { random, is_guest: false }), ..linked.order },
+        ..linked
+    };
     for (story, takings, links, settled) in [
         ("the one that it names", vec![&adas], vec![link(&adas, 21)], vec![Some(21)]),
         (
@@ -79,29 +85,75 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
         ),
         ("not with too little", vec![&short], vec![link(&short, 20)], vec![None]),
         ("not with an earlier payment", vec![&early], vec![late(link(&early, 20))], vec![None]),
-        ("not with a recovered one", vec![&adas], vec![old(link(&adas, 20))], vec![None]),
+        ("not with one that may be recovered", vec![&adas], vec![link(&adas, 23)], vec![None]),
+        ("nor by any other mark", vec![&adas], vec![marked(link(&adas, 23), 0x5_0018)], vec![None]),
+        (
+            "but by one that bears its number",
+            vec![&adas],
+            vec![marked(link(&adas, 23), 0x5_0017)],
+            vec![Some(23)],
+        ),
         ("even after a long outage", vec![&overdue], vec![link(&overdue, 20)], vec![Some(20)]),
         ("even after it was cancelled", vec![&adas], vec![link(&adas, 22)], vec![Some(22)]),
     ] {
-        let sales = vec![sale(20), sale(21), Sale { cancelled_at: Some(Time::from_secs(23)), ..sale(22) }];
+        let cancelled = Sale { cancelled_at: Some(Time::from_secs(23)), ..sale(22) };
+        let unsure = Sale { opening: SaleOpening { tick: Tick(23), is_unsure: true }, ..sale(23) };
+        // Its clock was far ahead.
+        let sales =
+            vec![Sale { opened_at: Time::from_secs(99_999), ..sale(20) }, sale(21), cancelled, unsure];
         let till = Till::pair(sales, takings.into_iter().cloned().collect(), links, |_| false);
         let paired: Vec<_> = till.paid.iter().map(|paid| paid.sale.as_ref().map(|sale| sale.id.0)).collect();
         assert_eq!(paired, settled, "{story}");
-        assert_eq!(till.unpaid.len(), 3 - settled.iter().flatten().count(), "{story}");
+        assert_eq!(till.unpaid.len(), 4 - settled.iter().flatten().count(), "{story}");
         assert!(till.unpaid.iter().all(|unpaid| unpaid.order_from.is_none()), "{story}");
     }
 }
 
 #[test]
 fn an_order_in_hand_is_shown_on_its_own_sale_and_pays_nothing() {
-    let in_hand = LinkedOrder { certified_at: None, ..link(&taking(30, 450, ADA), 21) };
+    let in_hand = LinkedOrder { certified: None, ..link(&taking(30, 450, ADA), 21) };
     let till = Till::pair(vec![sale(20), sale(21)], vec![], vec![in_hand], |_| false);
     assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.order_from).collect::<Vec<_>>(), [None, Some(ADA)]);
 }
 
 #[test]
+fn a_sale_so_old_that_its_taking_may_have_been_dropped_is_not_called_unpaid() {
+    for (later, known) in [(SALES_KEPT - 1, vec![20, 40]), (SALES_KEPT, vec![40])] {
+        let takings: Vec<_> = (30..).take(later).map(|at_s| taking(at_s, 1, ADA)).collect();
+        let links = takings.iter().map(|taking| link(taking, 7)).collect();
+        let till = Till::pair(vec![sale(20), sale(40)], takings, links, |_| false);
+        assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.sale.id.0).collect::<Vec<_>>(), known);
+    }
+}
+
+#[test]
+fn an_upgrade_leaves_each_sale_as_paid_or_unpaid_as_the_clock_had_it() {
+    let (mut writes, mut disk, at) = (Writes::default(), Disk::new(), Time::from_secs);
+    // The till started at 10. Each has its number, when its payment came, and when that was taken to be certified.
+    let stories = [(20, 30, 30), (21, 31, 12), (22, 32, 9), (23, 15, 15)];
+    for (number, received_s, certified_s) in stories {
+        let (Sale { id, number, seller, amount, customer, note, opened_at, .. }, taking) =
+            (sale(number), taking(received_s, 450, ADA));
+        let (key, LinkedOrder { order, memo, .. }) = ((STALL, ADA, taking.seq), link(&taking, number.0));
+        let sale = (id, number, seller, amount, customer, note, at(10), opened_at, None::<Time>);
+        Table::new(0x60).put(&mut writes, &id, &sale);
+        Table::new(0x23).put(&mut writes, &key, &(taking, 0u32, at(certified_s), false));
+        Table::new(0x26).put(&mut writes, &key, &(order, memo, at(40), Some(at(certified_s))));
+    }
+    writes.apply_to(&mut disk);
+
+    let disk = upgrade(disk, 2, STEPS).unwrap();
+    let sales: BTreeMap<_, _> = SALES.load(&disk).unwrap();
+    let links: BTreeMap<(MemberId, MemberId, u32), _> = Table::new(0x26).load(&disk).unwrap();
+    let takings = stories.map(|(_, received_s, _)| taking(received_s, 450, ADA)).into();
+    let till = Till::pair(sales.into_values().collect(), takings, links.into_values().collect(), |_| false);
+    assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.sale.id.0).collect::<Vec<_>>(), [22, 23]);
+    assert_eq!(Table::new(0x28).load::<Vec<_>>(&disk), Ok(vec![(STALL, Tick(at(40).as_micros() + 1))]));
+}
+
+#[test]
 fn no_two_sales_on_the_disk_have_one_number() {
-    let mut draws = [20, 21, 5].into_iter();
+    let mut draws = [20, 21, 5].into_iter().map(SaleNumber);
     assert_eq!(free_number([sale(20), sale(21)].iter(), || draws.next().unwrap()), SaleNumber(5));
 }
 

@@ -12,7 +12,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{LinkedOrder, Payment, Taking, Wallet};
+use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
@@ -130,8 +130,17 @@ impl Handset {
         self.wallet.may_have_refunded(taking)
     }
 
-    pub fn started_at(&self) -> Time {
-        self.wallet.started_at()
+    /// The date by radio, when this node's own clock has this reading.
+    pub fn date(&self, reading: Time) -> Time {
+        self.chassis.mesh.date(reading)
+    }
+
+    pub fn received_on(&self, taking: &Taking) -> Time {
+        self.wallet.received_on(taking)
+    }
+
+    pub fn open_sale(&self, seller: MemberId) -> Option<SaleOpening> {
+        self.wallet.open_sale(seller)
     }
 
     pub fn inbox(&self) -> Vec<InboxEntry> {

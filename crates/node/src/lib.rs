@@ -26,7 +26,8 @@ pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::open_seats;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
-    LinkedOrder, Outcome, PaidFor, Payment, Purchase, Taking, Waiting, open_account,
+    LinkedOrder, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
+    open_account,
 };
 pub use harrow_mesh::{Atlas, Trouble};
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};

@@ -200,7 +200,7 @@ impl Resolver<'_> {
         let request = self.number(id)?;
         self.payments.add(id, (node, request))?;
         // Every payment is taken to be for a sale at a till, so that its link is paid for in airtime.
-        let paid_for = PaidFor::Sale(SaleNumber(request.0 as u16));
+        let paid_for = PaidFor::Sale(SaleNumber::new(request.0 as u16, false));
         Ok(Action::Request(
             node,
             Request::Pay(request, Purchase { payer, payee, amount, note: String::new(), paid_for }),

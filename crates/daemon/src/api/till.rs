@@ -9,9 +9,9 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::disk::Writes;
-use harrow_base::{RequestId, Time};
+use harrow_base::{Duration, RequestId};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, Taking, Text};
+use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, SALES_KEPT, Taking, Text};
 use serde::Deserialize;
 
 use super::account::payments_of;
@@ -20,10 +20,10 @@ use super::handset::{amount, key_in_payment, taken};
 use super::texts::key_in_text;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::till::{SALES, SALES_MAX, Sale, TABLE, Till, free_number, refund_of};
+use crate::till::{SALES, Sale, TABLE, Till, free_number, refund_of};
 use crate::{Client, money};
 
-const DAY_S: u64 = 86_400;
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// Whose lines to list, and which of them.
 #[derive(Default, Deserialize)]
@@ -66,16 +66,29 @@ pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, 
 async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<forms::Till> {
     let Query(listing) = listing?;
     let (own, charter) = (caller.own("member", listing.member.as_deref())?, caller.charter());
-    let ask = move |turn: Turn<Handset>| (load_till(&turn, own), payments_of(turn.node, own), turn.now);
-    let (till, payments, now) = caller.handle.ask(ask).await?;
-    let (till, payments) = (till?, payments.into_iter().map(|payment| (payment.request, payment)).collect());
+    let ask = move |turn: Turn<Handset>| {
+        // Today is the relays' day, since this handset's own clock may be wrong, or have been so.
+        let into_day = Duration::from_micros(turn.node.date(turn.now).as_micros() % DAY.as_micros() as u64);
+        let since_s = listing.since_s.unwrap_or((turn.now - into_day).as_secs_f64());
+        let is_today = |taking: &Taking| match listing.since_s {
+            Some(since_s) => taking.received_at.as_secs_f64() >= since_s,
+            None => turn.node.received_on(taking) >= turn.node.date(turn.now) - into_day,
+        };
+        let till = load_till(&turn, own)?;
+        let are_todays: Vec<_> = till.paid.iter().map(|paid| is_today(&paid.taking)).collect();
+        Ok::<_, Problem>((till, are_todays, since_s, payments_of(turn.node, own), turn.now))
+    };
+    let (till, are_todays, since_s, payments, now) = caller.handle.ask(ask).await??;
+    let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
 
-    let since_s = listing.since_s.unwrap_or((now.as_secs() / DAY_S * DAY_S) as f64);
-    let is_today = |at: Time| at.as_secs_f64() >= since_s;
     let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
-    let refunded =
-        refunds.filter(|refund| refund.outcome == Some(Outcome::Completed) && is_today(refund.keyed_at));
-    let today = || till.paid.iter().rev().filter(|paid| is_today(paid.taking.received_at));
+    let until_s = if listing.since_s.is_some() { f64::INFINITY } else { since_s + DAY.as_secs_f64() };
+    let refunded = refunds.filter(|refund| {
+        refund.outcome == Some(Outcome::Completed)
+            && (since_s..until_s).contains(&refund.keyed_at.as_secs_f64())
+    });
+    let today =
+        || till.paid.iter().zip(&are_todays).rev().filter(|(_, is_today)| **is_today).map(|(paid, _)| paid);
     let counted = || today().filter(|paid| !paid.is_recovered);
     let paid = today().filter(|paid| listing.finds(&charter.member(paid.taking.payer).name));
     let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open(now));
@@ -113,25 +126,13 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             }
             Some(_) => return Err(taken(id)),
             None => {
-                let number = free_number(sales.values(), || Client::fresh_id() as u16);
-                let (till_started_at, opened_at, cancelled_at) = (turn.node.started_at(), turn.now, None);
-                let sale = Sale {
-                    id,
-                    number,
-                    seller,
-                    amount,
-                    customer,
-                    note,
-                    till_started_at,
-                    opened_at,
-                    cancelled_at,
-                };
-                open(&turn, &sales, &sale)?;
-                sale
+                let opening = turn.node.open_sale(seller).expect("the seller is of this household");
+                let number = free_number(sales.values(), || opening.number(Client::fresh_id() as u16));
+                let (opened_at, cancelled_at) = (turn.now, None);
+                Sale { id, number, seller, amount, customer, note, opening, opened_at, cancelled_at }
             }
         };
-        let request = customer.map(|recipient| Text { sender: seller, recipient, body: request(&sale) });
-        request.map(|text| key_in_text(turn, id, text)).transpose()
+        if sales.contains_key(&id) { ask_customer(turn, &sale) } else { open(turn, &sales, &sale) }
     };
     caller.handle.ask(ask).await??;
     look_up(caller, Ok(Path(id.0)), false).await
@@ -143,15 +144,25 @@ fn request(Sale { amount, note, number, .. }: &Sale) -> String {
     format!("Please pay {}{joint}{note} (sale {})", money::show(*amount), number.0)
 }
 
-fn open(turn: &Turn<Handset>, sales: &BTreeMap<RequestId, Sale>, sale: &Sale) -> Result<(), Problem> {
-    let mut writes = Writes::default();
-    if let Some(oldest) =
-        sales.values().min_by_key(|sale| sale.opened_at).filter(|_| sales.len() >= SALES_MAX)
-    {
-        SALES.remove(&mut writes, &oldest.id);
-    }
+fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
+    let text = sale.customer.map(|recipient| Text { sender: sale.seller, recipient, body: request(sale) });
+    text.map_or(Ok(()), |text| key_in_text(turn, sale.id, text).map(drop))
+}
+
+/// The sale is on the disk before its number can reach a customer, and is taken off again if its request is refused.
+fn open(turn: Turn<Handset>, sales: &BTreeMap<RequestId, Sale>, sale: &Sale) -> Result<(), Problem> {
+    let (store, mut writes) = (turn.store, Writes::default());
     SALES.put(&mut writes, &sale.id, sale);
-    Ok(turn.store.keep(&writes)?)
+    store.keep(&writes)?;
+    let asked = ask_customer(turn, sale);
+    // Forgetting the oldest loses its note, and never its payment.
+    let oldest = sales.values().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
+    if let Some(dropped) = if asked.is_ok() { oldest } else { Some(sale) } {
+        let mut writes = Writes::default();
+        SALES.remove(&mut writes, &dropped.id);
+        store.keep(&writes)?;
+    }
+    asked
 }
 
 async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: bool) -> Reply<forms::Sale> {

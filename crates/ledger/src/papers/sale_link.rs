@@ -23,6 +23,28 @@ pub const NOTE_BYTES_MAX: usize = 200;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SaleNumber(pub u16);
 
+impl SaleNumber {
+    /// Set in a number that is a challenge: the till will take only an order that was signed after it was drawn.
+    const CHALLENGE: u16 = 1 << 15;
+
+    pub fn new(random: u16, is_challenge: bool) -> Self {
+        Self(if is_challenge { random | Self::CHALLENGE } else { random & !Self::CHALLENGE })
+    }
+
+    pub fn is_challenge(self) -> bool {
+        self.0 & Self::CHALLENGE != 0
+    }
+
+    /// A mark that bears this number in its lower half.
+    pub fn in_mark(self, random: u32) -> u32 {
+        random << 16 | u32::from(self.0)
+    }
+
+    pub fn is_borne_by(self, order: &Order) -> bool {
+        order.mark.is_some_and(|mark| mark.random as u16 == self.0)
+    }
+}
+
 /// What a link says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {

@@ -2,7 +2,8 @@
 //!
 //! A taking is dropped only below a later order of the same payer's that says all before it were receipted.
 //! So a certificate that turns up for a lower number has been counted already: here, or else by a statement,
-//! if this handset has forgotten it. The money is spent by a statement too.
+//! if this handset has forgotten it. That is only the payer's word, so the till then fetches a statement, which counts
+//! it in any case. The money is spent by a statement too.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -70,9 +71,14 @@ impl Drawer {
             return Ok(());
         }
         self.archive.tidied_at = Some(turn.now);
-        let mut old: Vec<_> =
-            self.held.values().filter(|held| turn.now.since(held.taking.received_at) > KEPT_FOR).collect();
-        old.sort_by_key(|held| held.taking.received_at);
+        // Either clock may have leapt ahead, so a taking is old only if both say so.
+        let age =
+            |held: &Held| turn.now.since(held.taking.received_at).min(turn.date().since(held.received_on));
+        let of_sales = links.of_sales();
+        let old =
+            self.held.iter().filter(|(payment, held)| age(held) > KEPT_FOR && !of_sales.contains(payment));
+        let mut old: Vec<_> = old.map(|(_, held)| held).collect();
+        old.sort_by_key(|held| held.arrived);
         old.truncate(spare);
 
         // The archive is taken to be counted in the statement, so anything later would be set against

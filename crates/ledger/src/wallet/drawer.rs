@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::Archive;
 use super::client::Taking;
+use super::sales::Tick;
 use crate::papers::{Stamp, Statement};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -21,13 +22,14 @@ pub const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
 pub struct Held {
     pub taking: Taking,
     pub stamp: Stamp,
-    /// When the till takes the certificate to have been made: see [`Drawer::date`].
-    pub certified_at: Time,
-    /// It was made before the handset had started, so it may have been held once already and forgotten.
+    pub arrived: Tick,
+    /// The date by radio when it came.
+    pub received_on: Time,
+    /// It may have been held once already and forgotten, and does not seem to have been made since the handset started.
+    /// That only keeps it out of the day's total.
     pub is_recovered: bool,
-    /// It was made since the handset last started. Its time cannot tell, since the clock may then have been another.
-    #[serde(skip)]
-    pub is_fresh: bool,
+    /// By a payment that this device has no record of.
+    pub may_be_refunded: bool,
 }
 
 /// What the till knows of one ward's payments to the member.
@@ -79,11 +81,9 @@ impl Drawer {
         self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling).or_else(by_hearsay)
     }
 
-    /// Where nothing is forgotten, a certificate that is not held is new, whatever its clerk's clock says. Otherwise it
-    /// may be an old one that has come back, and only its stamp can tell. It is then as old as either this node's own clock or
-    /// the radio's makes it, so that one of them being behind cannot make it seem new.
-    pub fn date(&self, stamp: Stamp, turn: &Turn) -> Time {
-        if self.ceiling == Some(0) { turn.now } else { stamp.time().min(turn.reading_at(stamp.time())) }
+    /// The most that the ward has paid and the till does not hold, if that is known.
+    pub fn unseen(&self) -> Option<i128> {
+        self.at_most().map(|at_most| at_most - self.sum(|_| true))
     }
 
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {

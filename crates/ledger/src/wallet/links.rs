@@ -3,14 +3,15 @@
 //! The link of a certified order is kept for as long as the taking, and nothing replaces it. Any other can safely be
 //! dropped, since the payer sends it again until a receipt covers it.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
-use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
+use super::sales::{SALES_KEPT, Tick};
 use crate::papers::{Memo, Order};
 use crate::rules::Seq;
 
@@ -25,10 +26,19 @@ const UNCERTIFIED_MAX: usize = 8;
 pub struct LinkedOrder {
     pub order: Order,
     pub memo: Memo,
-    pub heard_at: Time,
-    /// Once the till holds the certificate of this very order, when it takes that to have been made. Until then the
-    /// order is only in hand, and may never be paid.
-    pub certified_at: Option<Time>,
+    pub heard: Tick,
+    /// When the till stored the certificate of this very order. Until then the order is only in hand, and may never be paid.
+    pub certified: Option<Tick>,
+}
+
+impl LinkedOrder {
+    /// The last [`SALES_KEPT`] that name a sale and are certified, newest first. A till drops none of these.
+    pub fn latest_for_sales<'a>(all: impl Iterator<Item = &'a Self>) -> Vec<&'a Self> {
+        let mut latest: Vec<_> = all.filter(|it| it.memo.sale.is_some() && it.certified.is_some()).collect();
+        latest.sort_by_key(|it| Reverse(it.certified));
+        latest.truncate(SALES_KEPT);
+        latest
+    }
 }
 
 pub struct Links {
@@ -50,17 +60,23 @@ impl Links {
         self.all.get(&(order.payer, order.seq)).is_some_and(|linked| linked.order == *order)
     }
 
+    /// The payments that may be all that shows a sale as paid.
+    pub fn of_sales(&self) -> BTreeSet<(MemberId, Seq)> {
+        let latest = LinkedOrder::latest_for_sales(self.iter());
+        latest.into_iter().map(|linked| (linked.order.payer, linked.order.seq)).collect()
+    }
+
     /// Keeps a link that has been checked. An order's first link stands, so that one payment cannot pay two sales in turn.
     pub fn add(&mut self, writes: &mut Writes, linked: LinkedOrder) {
         let Order { payer, seq, .. } = linked.order;
-        let stands = |first: &LinkedOrder| first.order == linked.order || first.certified_at.is_some();
+        let stands = |first: &LinkedOrder| first.order == linked.order || first.certified.is_some();
         if self.all.get(&(payer, seq)).is_some_and(stands) {
             return;
         }
         let others = self.all.range((payer, 0)..=(payer, Seq::MAX)).map(|(_, other)| other);
-        let uncertified: Vec<_> = others.filter(|other| other.certified_at.is_none()).collect();
+        let uncertified: Vec<_> = others.filter(|other| other.certified.is_none()).collect();
         if uncertified.len() >= UNCERTIFIED_MAX
-            && let Some(oldest) = uncertified.into_iter().min_by_key(|other| other.heard_at)
+            && let Some(oldest) = uncertified.into_iter().min_by_key(|other| other.heard)
         {
             self.remove(writes, payer, oldest.order.seq);
         }
@@ -69,10 +85,10 @@ impl Links {
     }
 
     /// The till has stored this order's certificate. A link to any rival at its number is dead.
-    pub fn certify(&mut self, writes: &mut Writes, order: &Order, at: Time) {
+    pub fn certify(&mut self, writes: &mut Writes, order: &Order, at: Tick) {
         match self.all.get_mut(&(order.payer, order.seq)) {
             Some(linked) if linked.order == *order => {
-                linked.certified_at = Some(at);
+                linked.certified = Some(at);
                 LINKS.put(writes, &(self.payee, order.payer, order.seq), linked);
             }
             Some(_) => self.remove(writes, order.payer, order.seq),

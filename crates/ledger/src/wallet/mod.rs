@@ -23,8 +23,11 @@ mod purse;
 mod reading;
 mod receipts;
 mod room;
+mod sales;
+mod suspicion;
 mod terms;
 mod till;
+mod today;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -38,10 +41,12 @@ use harrow_charter::{Address, MemberId, WardId};
 use self::bustle::{Bustle, MARKET_ORDERS};
 use self::clerk::Clerk;
 pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
+use self::drawer::Held;
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::open_account;
 pub use self::purse::restoring::mark_as_restored;
+pub use self::sales::{SALES_KEPT, SaleOpening, Tick};
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::Turn;
@@ -286,10 +291,10 @@ impl Wallet {
 
     /// Oldest first.
     pub fn takings(&self) -> Vec<Taking> {
-        let mut takings: Vec<_> =
-            self.purses.iter().flat_map(|purse| purse.till.takings()).cloned().collect();
-        takings.sort_by_key(|taking| taking.received_at);
-        takings
+        let drawers = self.purses.iter().flat_map(|purse| &purse.till.drawers);
+        let mut held: Vec<_> = drawers.flat_map(|drawer| drawer.held.values()).collect();
+        held.sort_by_key(|held| held.arrived);
+        held.into_iter().map(|held| held.taking.clone()).collect()
     }
 
     /// The orders that payers have told of by a sale link, certified or not.
@@ -300,8 +305,16 @@ impl Wallet {
 
     /// Whether the taking may be an old one, which the handset had forgotten and has been shown again.
     pub fn is_recovered(&self, taking: &Taking) -> bool {
-        (self.purses.iter().filter(|purse| purse.member == taking.payee))
-            .any(|purse| purse.till.held(taking.payer, taking.seq).is_some_and(|held| held.is_recovered))
+        self.held(taking).is_some_and(|held| held.is_recovered)
+    }
+
+    /// The date by radio when the taking came.
+    pub fn received_on(&self, taking: &Taking) -> Time {
+        self.held(taking).map_or(taking.received_at, |held| held.received_on)
+    }
+
+    fn held(&self, taking: &Taking) -> Option<&Held> {
+        self.purses.iter().find(|purse| purse.member == taking.payee)?.till.held(taking.payer, taking.seq)
     }
 
     /// Whether a payment that the handset has forgotten may have been this taking's refund. If so it makes no other.
@@ -310,9 +323,9 @@ impl Wallet {
             .any(|purse| purse.may_have_refunded(taking.payer, taking.seq))
     }
 
-    /// A certificate from before this may have come here already, and been forgotten.
-    pub fn started_at(&self) -> Time {
-        self.purses.iter().map(|purse| purse.till.started_at).max().unwrap_or_default()
+    /// What a sale that is opened now must keep, to know its payment by. `None` for another handset's member.
+    pub fn open_sale(&self, seller: MemberId) -> Option<SaleOpening> {
+        self.purses.iter().find(|purse| purse.member == seller).map(|purse| purse.till.open_sale())
     }
 
     /// Whether nothing is pending, and the balances are known to be true.

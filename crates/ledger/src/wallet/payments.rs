@@ -33,7 +33,7 @@ pub struct Keyed {
     pub keyed_at: Time,
     /// What the ledger knows this request by, in an order that is marked.
     pub mark: u32,
-    /// It was keyed in while the handset could not be sure of its place in the account.
+    /// It was keyed in while the handset could not be sure of its place in the account, or for a till's challenge.
     pub must_mark: bool,
     pub wants_release: bool,
     pub stage: Stage,
@@ -57,7 +57,9 @@ impl Payments {
     }
 
     pub fn key_in(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase, must_mark: bool) {
-        let (place, keyed_at, mark) = (self.all.len(), turn.now, turn.dice.random());
+        let (place, keyed_at, random) = (self.all.len(), turn.now, turn.dice.random());
+        let challenge = purchase.sale().filter(|sale| sale.is_challenge());
+        let (mark, must_mark) = challenge.map_or((random, must_mark), |sale| (sale.in_mark(random), true));
         let keyed =
             Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage: Stage::InLine };
         PAYMENTS.put(turn.writes(), &request, &keyed);

@@ -19,6 +19,9 @@ use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
+use super::sales::{SaleOpening, Ticker};
+use super::suspicion::Suspicion;
+use super::today::Today;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, SaleLink, Statement, Wire};
 use crate::rules::Seq;
@@ -42,7 +45,10 @@ pub struct Till {
     /// One for each ward.
     pub drawers: Vec<Drawer>,
     pub links: Links,
+    pub(super) suspicion: Suspicion,
+    ticker: Ticker,
     pub started_at: Time,
+    today: Today,
     receipts: Receipts,
     paid_at: Option<Time>,
 }
@@ -75,14 +81,16 @@ impl Till {
         {
             drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
         }
-        // A clock that has lost the date starts at zero, and dates at zero all that came before.
-        let (links, started_at) = (Links::load(member, disk)?, turn.now.max(Time::from_micros(1)));
+        let (links, started_at) = (Links::load(member, disk)?, turn.now);
         Ok(Self {
             member,
             is_guest,
             drawers,
             links,
+            suspicion: Suspicion::load(member, disk)?,
+            ticker: Ticker::load(member, disk)?,
             started_at,
+            today: Today::new(turn.now),
             receipts: Receipts::default(),
             paid_at: None,
         })
@@ -96,11 +104,9 @@ impl Till {
         self.drawers.iter().find_map(|drawer| drawer.held.get(&(payer, seq)))
     }
 
-    /// A time after every taking from before the start, even if this node's own clock has gone back since.
-    pub(super) fn after_old_takings(&self, turn: &Turn) -> Time {
-        let old = self.drawers.iter().flat_map(|drawer| drawer.held.values()).filter(|held| !held.is_fresh);
-        let started_at = self.started_at.max(turn.carrier.date(self.started_at));
-        old.map(|held| held.certified_at + Duration::from_micros(1)).fold(started_at, Time::max)
+    pub fn open_sale(&self) -> SaleOpening {
+        let is_unsure = self.drawers.iter().any(|drawer| drawer.unseen() != Some(0));
+        SaleOpening { tick: self.ticker.next, is_unsure }
     }
 
     pub fn at_least(&self) -> i128 {
@@ -170,18 +176,28 @@ impl Till {
                 return false;
             }
             let is_new = known.is_none() && !drawer.archive.covers(order);
-            if is_new {
+            if known.is_none() && !is_new {
+                // Only its payer's word says that it was counted.
+                (drawer.ceiling, drawer.seems_current) = (None, false);
+                drawer.doubt(turn, FIRST_ASK);
+            } else if is_new {
                 let seats = turn.charter.witnesses(order.payer);
                 let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
                 let (payer, seq, received_at) = (order.payer, order.seq, turn.now);
                 let taking =
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
-                let stamp = certificate.batch.stamp;
-                let certified_at = drawer.date(stamp, turn);
-                self.links.certify(turn.writes(), order, certified_at);
-                let is_recovered = certified_at < self.started_at;
-                let held = Held { taking, stamp, certified_at, is_recovered, is_fresh: !is_recovered };
-                self.store(turn, certificate.batch.ward, held);
+                let (ward, stamp, arrived) =
+                    (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
+                self.links.certify(turn.writes(), order, arrived);
+                let held = Held {
+                    taking,
+                    stamp,
+                    arrived,
+                    received_on: if turn.carrier.has_time() { turn.date() } else { stamp.time() },
+                    is_recovered: drawer.unseen() != Some(0) && self.today.doubts(turn, order, stamp),
+                    may_be_refunded: self.suspicion.falls_on(payer, ward, amount, stamp),
+                };
+                self.store(turn, ward, held);
             }
             self.owe_receipt(turn, place, heard, is_new, bustle);
             is_paid = true;
@@ -192,10 +208,11 @@ impl Till {
     /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &Secret, order: &Order, link: &SaleLink) {
         let Some(memo) = link.check(order, secret, turn.charter) else { return };
-        if self.certified_order(turn, order.payer, order.seq).is_none_or(|certified| certified == *order) {
-            let (heard_at, certified_at) =
-                (turn.now, self.held(order.payer, order.seq).map(|held| held.certified_at));
-            self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard_at, certified_at });
+        let certified = self.certified_order(turn, order.payer, order.seq);
+        if certified.is_none_or(|certified| certified == *order) && !self.links.holds(order) {
+            let (heard, certified) =
+                (self.ticker.tick(turn), self.held(order.payer, order.seq).map(|held| held.arrived));
+            self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard, certified });
         }
     }
 
@@ -304,6 +321,9 @@ impl Till {
             STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
             drawer.statement = Some(statement.clone());
         }
+        if self.suspicion.hear_statement(statement, held, turn.charter) {
+            self.suspicion.save(self.member, turn.writes());
+        }
         let figures = statement.figures;
         let ceiling = (figures.most - held).max(0).min(drawer.ceiling.unwrap_or(i128::MAX));
         let is_exact = ceiling == 0
@@ -320,6 +340,7 @@ impl Till {
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
         let now = turn.now;
         self.receipts.handle_timeout(turn, secret, &self.links);
+        self.today.review(turn, self.member, &mut self.drawers);
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;

@@ -2,8 +2,9 @@
 
 use harrow_base::disk::Disk;
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Certificate, Record, Wire};
+use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::Completed;
+use harrow_ledger::wallet::PaidFor;
 
 use crate::exchange::*;
 
@@ -78,4 +79,43 @@ fn a_taking_that_was_never_receipted_is_still_taken_in_after_later_ones_are_old(
     exchange.wait_s(3 * DAY_S);
     assert_eq!(exchange.outcome(late), Some(Completed));
     assert_eq!(exchange.takings(VENDOR).len(), 212);
+}
+
+#[test]
+fn a_sale_that_was_paid_stays_so_when_the_takings_of_its_day_are_dropped() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    exchange.key_in(handset(ANN), purchase(ANN, VENDOR, 450, PaidFor::Sale(sale.1))).unwrap();
+    sell(&mut exchange, 205);
+    exchange.wait_s(41 * DAY_S);
+    sell(&mut exchange, 1);
+    assert_eq!(certificates_held(&exchange), 200);
+    assert!(exchange.is_sale_paid(VENDOR, sale));
+}
+
+#[test]
+fn a_certificate_that_its_payer_hid_for_forty_days_is_counted_if_it_is_receipted() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let [hidden, shown @ ..] = [(0, 700), (1, 1), (2, 1)].map(|(seq, hundredths)| {
+        let deed = Deed::Pay { payee: VENDOR, amount: amount(hundredths) };
+        let order = Order { payer: ANN, seq, deed, mark: None, all_receipted: true };
+        exchange.certify_as_ann(order, Stamp::at(exchange.now))
+    });
+    shown.into_iter().for_each(|show| exchange.say(handset(ANN), handset(VENDOR), show));
+    for days in [0; 205].into_iter().chain([41]) {
+        exchange.wait_s(days * DAY_S);
+        exchange.pay(BEN, VENDOR, 1);
+        exchange.wait_s(300);
+    }
+    assert_eq!(exchange.balance(VENDOR), 208);
+
+    exchange.say(handset(ANN), handset(VENDOR), hidden);
+    exchange.wait_until_said(|message| matches!(message, Message::Receipt { .. }));
+    assert!(!exchange.is_balance_checked(handset(VENDOR), VENDOR));
+    exchange.wait_s(600);
+    assert_eq!((exchange.is_balance_checked(handset(VENDOR), VENDOR), exchange.balance(VENDOR)), (true, 908));
+    let request = exchange.pay(VENDOR, BEN, 908);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

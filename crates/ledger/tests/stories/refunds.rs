@@ -3,7 +3,7 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Certificate, Record, Wire};
+use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
 use harrow_ledger::wallet::{PaidFor, PayError};
 
@@ -100,4 +100,91 @@ fn a_blank_till_that_had_lost_the_date_does_not_repeat_a_refund_once_its_clock_i
     exchange.say(handset(ANN), handset(BEN), Message::Show { record: Record::Certificate(old) });
     exchange.wait_s(1);
     assert_eq!(refund(&mut exchange, 0), Err(PayError::MayBeRefunded));
+}
+
+/// Nobody cheats: the customer's own new handset shows the till the certificate again.
+#[test]
+fn a_blank_till_does_not_repeat_a_refund_after_its_clock_has_been_set_forward() {
+    let mut exchange = Exchange::new();
+    pay_and_refund(&mut exchange);
+    exchange.wait_s(86_400);
+    exchange.clock_lags.insert(handset(BEN), exchange.now.since(Time::ZERO));
+    exchange.restart_from(handset(BEN), Disk::new());
+    exchange.wait_s(3600);
+    exchange.clock_lags.clear();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(3600);
+    assert_eq!(exchange.wallet(BEN).takings().len(), 1);
+    assert_eq!(refund(&mut exchange, 0), Err(PayError::MayBeRefunded));
+}
+
+/// Witnesses allow a stamp up to a day ahead, and a valley's date can be put back.
+#[test]
+fn a_blank_till_does_not_refund_twice_a_taking_that_was_stamped_ahead_and_still_refunds_new_ones() {
+    for (hours_ahead, blank_for_s) in [(0, 3600), (1, 3600), (20, 3600), (20, 0)] {
+        let mut exchange = Exchange::new();
+        exchange.switch_off(handset(ANN));
+        let deed = Deed::Pay { payee: BEN, amount: amount(450) };
+        let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+        let show =
+            exchange.certify_as_ann(order, Stamp::at(exchange.now + Duration::from_secs(hours_ahead * 3600)));
+        exchange.say(handset(ANN), handset(BEN), show.clone());
+        exchange.wait_s(60);
+        refund(&mut exchange, 0).unwrap();
+        exchange.wait_s(600);
+
+        exchange.restart_from(handset(BEN), Disk::new());
+        exchange.wait_s(blank_for_s);
+        exchange.say(handset(ANN), handset(BEN), show);
+        exchange.wait_s(1);
+        _ = refund(&mut exchange, 0);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.audit().balances[&ANN], 0, "refunded twice, with a stamp {hours_ahead} h ahead");
+
+        exchange.pay(CAT, BEN, 450);
+        exchange.wait_s(60);
+        let new = exchange.key_in(handset(BEN), purchase(BEN, CAT, 450, PaidFor::Refund(0))).unwrap();
+        exchange.wait_s(60);
+        assert_eq!(exchange.outcome(new), Some(Completed));
+    }
+}
+
+/// The two take turns on the air, and neither restarts. The second was running before the taking was made.
+#[test]
+fn two_tills_with_one_key_refund_a_taking_once() {
+    let (mut exchange, till) = (Exchange::new(), handset(BEN));
+    let first = exchange.pause(till);
+    exchange.switch_on(till);
+    exchange.wait_s(3600);
+    exchange.pay(ANN, BEN, 450);
+    exchange.wait_s(60);
+    let second = exchange.pause(till);
+
+    exchange.resume(first);
+    let taking = Certificate::from_bytes(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
+    exchange.say(handset(ANN), till, Message::Show { record: Record::Certificate(taking) });
+    exchange.wait_s(1);
+    let once = refund(&mut exchange, 0).unwrap();
+    exchange.wait_s(600);
+    exchange.pause(till);
+
+    exchange.resume(second);
+    let again = refund(&mut exchange, 0).unwrap();
+    exchange.wait_s(600);
+    assert_eq!([once, again].map(|request| exchange.outcome(request)), [Some(Completed), Some(Released)]);
+    assert_eq!(exchange.audit().balances[&ANN], 0);
+}
+
+#[test]
+fn a_forgotten_payment_to_one_member_stops_no_refund_to_another() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 450);
+    exchange.wait_s(60);
+    let backup = exchange.disks[&handset(BEN)].clone();
+    exchange.pay(BEN, CAT, 450);
+    exchange.wait_s(600);
+    exchange.restart_from(handset(BEN), backup);
+    let request = refund(&mut exchange, 0).unwrap();
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

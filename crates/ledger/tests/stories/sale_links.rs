@@ -1,10 +1,10 @@
 //! A payer ties an order to a sale, and the till learns of it whatever is lost on the way.
 
-use harrow_base::RequestId;
 use harrow_base::disk::Disk;
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::Address;
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Wire};
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::Completed;
 use harrow_ledger::wallet::{PaidFor, Purchase};
 
@@ -34,7 +34,7 @@ fn tell(exchange: &mut Exchange, order: Order, sale: u16) {
 /// Of each link at the vendor's till: the order's number, the sale, and whether the order is certified.
 fn links(exchange: &mut Exchange) -> Vec<(u32, u16, bool)> {
     let linked = exchange.wallet(VENDOR).linked_orders(VENDOR).into_iter();
-    linked.map(|it| (it.order.seq, it.memo.sale.unwrap().0, it.certified_at.is_some())).collect()
+    linked.map(|it| (it.order.seq, it.memo.sale.unwrap().0, it.certified.is_some())).collect()
 }
 
 fn is_link(message: &Message) -> bool {
@@ -169,12 +169,92 @@ fn a_cheat_cannot_move_a_payment_to_another_sale_nor_pass_an_old_one_off_as_new(
     let (from, to, certificate) = shown.unwrap().clone();
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.settle();
-    tell(&mut exchange, anns_order(0), 2);
+    let sale = exchange.open_sale(VENDOR);
+    tell(&mut exchange, anns_order(0), sale.1.0);
     exchange.say(from, to, certificate);
     exchange.settle();
+    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert!(!exchange.is_sale_paid(VENDOR, sale));
     let till = exchange.wallet(VENDOR);
-    assert!(till.linked_orders(VENDOR)[0].certified_at.unwrap() < till.started_at());
     assert!(till.is_recovered(&till.takings()[0]));
+}
+
+/// Witnesses allow a stamp up to a day ahead.
+#[test]
+fn a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills_new_sale() {
+    for (hours_ahead, blank_for_s) in [(0, 3600), (20, 3600), (20, 0), (1, 3600)] {
+        let mut exchange = Exchange::new();
+        exchange.switch_off(handset(ANN));
+        let stamp = Stamp::at(exchange.now + Duration::from_secs(hours_ahead * 3600));
+        let show = exchange.certify_as_ann(anns_order(0), stamp);
+        exchange.restart_from(handset(VENDOR), Disk::new());
+        exchange.wait_s(blank_for_s);
+
+        let sale = exchange.open_sale(VENDOR);
+        tell(&mut exchange, anns_order(0), sale.1.0);
+        exchange.say(handset(ANN), handset(VENDOR), show);
+        exchange.wait_s(3600);
+        assert_eq!((exchange.balance(VENDOR), links(&mut exchange)), (450, vec![(0, sale.1.0, true)]));
+        assert!(!exchange.is_sale_paid(VENDOR, sale), "with a stamp {hours_ahead} h ahead");
+        let till = exchange.wallet(VENDOR);
+        assert_eq!(
+            till.is_recovered(&till.takings()[0]),
+            hours_ahead != 1,
+            "the day's total goes by the stamp"
+        );
+    }
+}
+
+#[test]
+fn a_till_that_has_lost_the_date_does_not_take_an_old_payment_for_a_new_sale() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(86_400);
+    exchange.pay(ANN, VENDOR, 450);
+    exchange.wait_s(86_400);
+    exchange.clock_lags.insert(handset(VENDOR), exchange.now.since(Time::ZERO));
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(3600);
+
+    let sale = exchange.open_sale(VENDOR);
+    tell(&mut exchange, anns_order(0), sale.1.0);
+    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert!(!exchange.is_sale_paid(VENDOR, sale));
+}
+
+#[test]
+fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_is_of_its_disk() {
+    let hour = Duration::from_secs(3600);
+    for (is_blank, started_s) in [(false, 3600), (false, 10), (true, 10), (true, 3600)] {
+        for (lag_at_opening, lag_at_paying) in [(0, 0), (0, 4), (4, 0)] {
+            // So many that an unprompted proof is days away.
+            let mut exchange = Exchange::with_neighbours(150);
+            exchange.set_all_back(hour * 2);
+            exchange.pay(ANN, BEN, 450);
+            exchange.wait_s(3 * 3600);
+            exchange.clock_lags.insert(handset(BEN), hour * lag_at_opening);
+            let disk = if is_blank { Disk::new() } else { exchange.disks[&handset(BEN)].clone() };
+            exchange.restart_from(handset(BEN), disk);
+            exchange.wait_s(started_s);
+            let sale = exchange.open_sale(BEN);
+            assert_eq!(sale.1.is_challenge(), is_blank || started_s == 10);
+            if lag_at_paying != lag_at_opening {
+                exchange.clock_lags.insert(handset(BEN), hour * lag_at_paying);
+                exchange.switch_on(handset(BEN));
+                exchange.wait_s(10);
+            }
+
+            exchange.key_in(handset(ANN), purchase(ANN, BEN, 450, PaidFor::Sale(sale.1))).unwrap();
+            exchange.wait_s(60);
+            assert!(
+                exchange.is_sale_paid(BEN, sale),
+                "{is_blank} {started_s} {lag_at_opening} {lag_at_paying}"
+            );
+            let till = exchange.wallet(BEN);
+            let last = till.takings().pop().unwrap();
+            assert_eq!((last.seq, till.is_recovered(&last)), (1, false));
+            assert_eq!(till.linked_orders(BEN)[0].order.mark.is_some(), sale.1.is_challenge());
+        }
+    }
 }
 
 #[test]
@@ -211,4 +291,35 @@ fn at_a_market_a_missing_link_is_said_again_in_earshot_and_goes_by_relays_only_a
         exchange.wait_s(4 * 3600);
         assert_eq!(links(&mut exchange), [(0, 7, true)]);
     }
+}
+
+#[test]
+fn a_sale_whose_link_was_lost_is_paid_soon_however_busy_the_relays_stay() {
+    for (scarcity, hours) in [(0.0, 1), (0.2, 1), (0.9, 2)] {
+        let mut exchange = Exchange::new();
+        exchange.market = Some(scarcity);
+        exchange.lose(|_, _, message| is_link(message));
+        let request = buy(&mut exchange, handset(ANN), 7);
+        exchange.wait_s(600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+
+        exchange.heal();
+        exchange.wait_s(hours * 3600);
+        assert_eq!(links(&mut exchange), [(0, 7, true)], "at a scarcity of {scarcity}");
+    }
+}
+
+#[test]
+fn a_link_that_a_busy_till_missed_every_time_reaches_it_while_the_customer_is_still_at_the_market() {
+    let mut exchange = market(0.0);
+    exchange.lose(|_, _, message| is_link(message));
+    buy(&mut exchange, handset(ANN), 7);
+    for half_minutes in 0..60 {
+        if half_minutes == 20 {
+            exchange.heal();
+        }
+        announce(&mut exchange, VENDOR, 8);
+        exchange.wait_s(30);
+    }
+    assert_eq!(links(&mut exchange), [(0, 7, true)]);
 }

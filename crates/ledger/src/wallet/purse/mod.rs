@@ -113,8 +113,6 @@ pub struct Purse {
     fence_mark: u32,
     dated: rivals::Dated,
     nudged_at: Option<Time>,
-    /// The account made payments before this that the device has no record of.
-    forgotten_before: Time,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
     /// The next payment waits for the market to have room for it.
@@ -168,7 +166,6 @@ impl Purse {
             fence_mark: turn.dice.random(),
             dated: rivals::load_dated(member, disk)?,
             nudged_at: None,
-            forgotten_before: refunds::load_forgotten_before(member, disk)?,
             telling: telling::Telling::default(),
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
@@ -236,6 +233,7 @@ impl Purse {
         }
         self.telling.handle_timeout(turn, self.account.next, bustle.is_thronged(turn));
         self.deliveries.handle_timeout(turn, bustle);
+        self.tend_suspicion(turn);
         self.till.handle_timeout(turn, &self.secret);
     }
 
@@ -327,7 +325,7 @@ impl Purse {
             let may_skip = self.payments.line().all(|(_, keyed)| self.payments.is_fresh(keyed));
             let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
             if spent > self.account.spent {
-                self.note_forgotten_payment(turn);
+                self.note_forgotten_payment(turn, None);
             }
             self.account =
                 Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };

@@ -1,47 +1,60 @@
-//! A taking is refunded once, even by a handset that is blank or was restored from a backup.
+//! A taking is refunded once, even by a handset that is blank, was restored from a backup, or shares its key with another.
 //!
-//! On the air a refund is a payment like any other, so a handset that has forgotten some of its payments cannot tell
-//! which takings they gave back. It then refunds nothing from before its start. It need not know in advance that it
-//! has forgotten: a new order is certified only once the device has passed every number before it, and so has found out.
+//! On the air a refund is a payment like any other, so a handset that finds a payment which it did not make cannot tell
+//! whether that gave a taking back. It then refunds its payee only what `suspicion.rs` proves new. It need not know of
+//! the payment in advance: a new order is certified only once the device has passed every number before it, and so has found it.
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
-use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::MemberId;
+use harrow_base::Duration;
+use harrow_charter::{MemberId, WardId};
 
 use super::Purse;
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::client::{PaidFor, Purchase};
-
-/// The time before which each account made payments that this device has no record of.
-const FORGOTTEN: Table<MemberId, Time> = Table::new(0x27);
-
-pub fn load_forgotten_before(member: MemberId, disk: &Disk) -> Result<Time, Damaged> {
-    let saved = FORGOTTEN.load::<Vec<_>>(disk)?.into_iter().find(|(of, _)| *of == member);
-    Ok(saved.map_or(Time::ZERO, |(_, before)| before))
-}
+use crate::wallet::drawer::TAKINGS;
 
 impl Purse {
-    /// Whether a payment that this device has forgotten may have been the refund of this taking.
+    /// Whether a payment that this device has no record of may have been the refund of this taking.
     pub(in crate::wallet) fn may_have_refunded(&self, payer: MemberId, seq: Seq) -> bool {
-        self.till
-            .held(payer, seq)
-            .is_none_or(|held| !held.is_fresh && held.certified_at < self.forgotten_before)
+        self.till.held(payer, seq).is_none_or(|held| held.may_be_refunded)
     }
 
     pub(super) fn may_refund_twice(&self, purchase: &Purchase) -> bool {
         matches!(purchase.paid_for, PaidFor::Refund(seq) if self.may_have_refunded(purchase.payee, seq))
     }
 
-    /// The account has made a payment that was keyed in on the member's own handset, and is not on this disk.
-    pub(super) fn note_forgotten_payment(&mut self, turn: &mut Turn) {
-        self.forgotten_before = self.forgotten_before.max(self.till.after_old_takings(turn));
-        FORGOTTEN.put(turn.writes(), &self.member, &self.forgotten_before);
+    /// The account has made a payment that was keyed in on a handset of the member's own, and is not on this disk.
+    /// `payee` is `None` if the device has passed over it unseen.
+    pub(super) fn note_forgotten_payment(&mut self, turn: &mut Turn, payee: Option<MemberId>) {
+        if self.is_guest {
+            return;
+        }
+        let questions = self.till.drawers.iter().filter_map(|drawer| drawer.question.as_ref());
+        let asked = questions.filter(|question| question.held.is_some()).map(|question| question.challenge);
+        self.till.suspicion.add(payee, asked.collect(), turn.charter);
+        self.till.suspicion.save(self.member, turn.writes());
+        for (&(payer, seq), held) in self.till.drawers.iter_mut().flat_map(|drawer| &mut drawer.held) {
+            if !held.may_be_refunded && payee.is_none_or(|payee| payee == payer) {
+                held.may_be_refunded = true;
+                TAKINGS.put(turn.writes(), &(self.member, payer, seq), held);
+            }
+        }
         let doubtful = self.payments.line().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
             self.payments.ask_release(turn, request);
+        }
+    }
+
+    /// Asks for the statements that will tell new takings from old. It waits until no more payments are being found,
+    /// since each would need another.
+    pub(super) fn tend_suspicion(&mut self, turn: &mut Turn) {
+        let is_walking = self.is_walking();
+        for (ward, drawer) in (0..).map(WardId).zip(&mut self.till.drawers) {
+            if !is_walking && self.till.suspicion.wants_statement(ward, turn.charter) {
+                drawer.doubt(turn, Duration::ZERO);
+            }
         }
     }
 }

@@ -78,8 +78,8 @@ impl Purse {
                 request.and_then(|request| Some((request, self.payments.get(request)?.purchase.memo())));
             self.deliveries.add(turn, &self.secret, order, certificate.clone(), known, bustle);
         }
-        if order.payment().is_some() && request.is_none() && !order.is_from_guest() {
-            self.note_forgotten_payment(turn);
+        if let Some((payee, _)) = order.payment().filter(|_| request.is_none() && !order.is_from_guest()) {
+            self.note_forgotten_payment(turn, Some(payee));
         }
         let stage = match order.deed {
             Deed::Pay { .. } => Stage::Certified,

@@ -1,0 +1,68 @@
+//! Whether a payment was made for a sale, or before it. No clock takes part in that.
+//!
+//! A payer with altered firmware can link any order of theirs to a sale, so the certificate must be one that the till
+//! had never held. The till numbers what it hears, which tells that for all that is on its disk. Where the disk may
+//! have forgotten a taking, the sale's number is a *challenge*, and the order must bear it in its mark.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::MemberId;
+use serde::{Deserialize, Serialize};
+
+use super::links::LinkedOrder;
+use crate::papers::SaleNumber;
+use crate::turn::Turn;
+
+/// Each till's next tick.
+const TICKS: Table<MemberId, Tick> = Table::new(0x28);
+
+/// A till keeps so many sales, and at least so many of the takings that name one, however old they are.
+/// It is five market days at the busiest stall.
+pub const SALES_KEPT: usize = 10_000;
+
+/// The place of an event among those of one till.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tick(pub u64);
+
+pub struct Ticker {
+    member: MemberId,
+    pub next: Tick,
+}
+
+impl Ticker {
+    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+        let next = TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
+        Ok(Self { member, next })
+    }
+
+    /// It always counts up. It also keeps up with the clock, only so that housemates' takings can share a list.
+    pub fn tick(&mut self, turn: &mut Turn) -> Tick {
+        let tick = self.next.max(Tick(turn.now.as_micros()));
+        self.next = Tick(tick.0 + 1);
+        TICKS.put(turn.writes(), &self.member, &self.next);
+        tick
+    }
+}
+
+/// How the till stood when a sale was opened. It is kept with the sale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaleOpening {
+    /// What the till hears afterwards has this tick or a later one.
+    pub tick: Tick,
+    /// It could not tell that it held every taking that it ever had.
+    pub is_unsure: bool,
+}
+
+impl SaleOpening {
+    /// `random` must be one that no payer can foresee.
+    pub fn number(self, random: u16) -> SaleNumber {
+        SaleNumber::new(random, self.is_unsure)
+    }
+
+    /// For an order whose link names the sale: whether it was certified, and is no earlier payment.
+    pub fn is_paid_by(self, linked: &LinkedOrder) -> bool {
+        let is_answer = linked.memo.sale.is_some_and(|number| number.is_borne_by(&linked.order));
+        linked.certified.is_some_and(|certified| self.tick <= certified) && (is_answer || !self.is_unsure)
+    }
+}

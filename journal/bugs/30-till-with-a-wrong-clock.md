@@ -1,0 +1,30 @@
+# 30. A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale
+**State:** fixed.
+
+## How it showed
+With its clock ten minutes ahead, or set back, a till left paid sales unpaid and their money out of the day's total. With a lost date, or a stamp that a cheat had set ahead,
+an old payment paid a new sale.
+
+## Cause
+Sales, links and takings were ordered by the till's own clock, across restarts, and a certificate was called new by holding its stamp against that clock.
+
+## Fix
+- A counter on the disk, the *tick*, orders them (`wallet/sales.rs`).
+- A till that cannot tell that it has forgotten no taking sets the top bit of the sale's number. The payer then puts the number in the order's mark, and only
+  such an order pays the sale. A challenge in every order had been tried, and jams market day.
+- The day's total goes by the radio's date alone: which day it is, on which day a taking came, and whether its stamp is since the start (`wallet/today.rs`).
+
+## Tests
+In `crates/ledger/tests/stories/sale_links.rs`: `a_sale_is_paid_and_counted_whatever_the_tills_clock_says…`, `a_till_that_has_lost_the_date…` and
+`a_certificate_that_was_stamped_ahead…`. In `crates/daemon/tests/till.rs`: `an_upgrade_leaves_each_sale…`. On real processes, the last test of `tests/browser/till.test.js`.
+The first cases were run again.
+
+Two tests asked for the old comparison of times, and now ask the new rule about the same cheat: `a_cheat_cannot_move_a_payment_to_another_sale…`, and the
+row "not with a recovered one" of `a_sale_is_paid_only_by_a_new_certificate…`, which became three.
+
+## Cost
+A sale's number has 15 random bits, so a cheat's old order has one chance in 32,768 of bearing a challenge. Orders are marked for a till that has just started, until summaries
+have borne its disk out, and for good at one that has lost takings. A till that is switched on in a crowd may stay unsure all day. That was not measured, since the simulator opens no sales.
+The disk's format changed (`daemon/src/format/ticks.rs`).
+
+A cheat can still tie a payment that *another copy* of the till took to a sale on this one, if both are in use at once or the sale came back unpaid with a backup. The money is the stallholder's all the same.
