@@ -26,11 +26,13 @@ impl Cast for Stewardship {
         stage.with_turn(|turn| {
             let (ward, disk) = (turn.charter.member(READER).ward, &Disk::new());
             let relay: RelayId = turn.charter.ward(ward).seats[0];
+            let reader = Reader::new(turn, READER, disk, start).unwrap().unwrap();
+            let secret = Secret::from_seed(&VALLEY.steward_seed());
             Self {
-                crier: Crier::new(turn, relay, relay_secret(relay), start).unwrap(),
+                crier: Crier::new(turn, relay, relay_secret(relay), disk, start).unwrap().unwrap(),
                 witnesses: [Witness::new(turn, ward, 0, relay_secret(relay), disk, start).unwrap()],
-                reader: Reader::new(turn, READER, disk, start).unwrap().unwrap(),
-                desk: Desk::new(turn, HandsetId(0), Secret::from_seed(&VALLEY.steward_seed()), disk, start).unwrap(),
+                desk: Desk::new(turn, &reader, HandsetId(0), secret, disk, start).unwrap(),
+                reader,
             }
         })
     }
@@ -49,7 +51,7 @@ impl Cast for Stewardship {
             let is_due = |timeout: Option<_>| timeout.is_some_and(|due| due <= now);
             is_due(crier.poll_timeout()).then(|| crier.handle_timeout(turn, witnesses));
             is_due(reader.poll_timeout()).then(|| reader.handle_timeout(turn));
-            is_due(desk.poll_timeout()).then(|| desk.handle_timeout(turn));
+            is_due(desk.poll_timeout()).then(|| desk.handle_timeout(turn, reader));
             if cue & 1 == 0 {
                 crier.handle_overheard(turn, from, &message);
                 let load = Load { airtime_left_percent: 50, queued: 0, battery_percent: None };

@@ -46,7 +46,8 @@ impl Relay {
                 .collect::<Result<_, _>>()
         })?;
         let key = secret.enrol().key;
-        let crier = chassis.with_turn(boot.now, |turn| Crier::new(turn, id, secret, boot.start));
+        let crier =
+            chassis.with_turn(boot.now, |turn| Crier::new(turn, id, secret, boot.disk, boot.start))?;
         let mut relay = Self { chassis, witnesses, id, key, crier, battery_percent: None };
         relay.retire_if_replaced();
         Ok(relay)

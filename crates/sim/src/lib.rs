@@ -16,5 +16,6 @@ mod watcher;
 pub use legs::{Legs, Milestones};
 pub use run::{Run, Workload};
 pub use simulation::Simulation;
+pub use station::successor_seed;
 pub use trace::Trace;
 pub use watcher::{Happening, Watcher};

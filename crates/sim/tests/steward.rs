@@ -4,42 +4,83 @@ use harrow_base::Time;
 use harrow_charter::keys::{Card, Secret};
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, HandsetId, MemberId, RelayId};
-use harrow_node::Handset;
+use harrow_node::{Handset, Relay};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::{Draft, NodeId, Scenario};
-use harrow_sim::Simulation;
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Trial, replay_command};
+use harrow_sim::{Simulation, successor_seed};
 use harrow_steward::desk::{Task, Verdict};
 use rayon::prelude::*;
 
 const STEWARD: MemberId = MemberId(0);
 const BEN: MemberId = MemberId(1);
 const QUIET: Recipe = Recipe { relays: 18, members: 12, payments: 0, texts: 0, ..Recipe::HAMLET };
+const HOUR: u64 = 3600;
+const DAY: u64 = 24 * HOUR;
 
 fn scenario(events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
+    scenario_in(QUIET.draw(1), events)
+}
+
+fn scenario_in(valley: Draft, events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
     let events = events.into_iter().map(|(t, verb)| Line { t: t as f64, verb }).collect();
-    let mut draft = Draft { events, ..QUIET.draw(1) };
+    let mut draft = Draft { events, ..valley };
     draft.sort_events();
-    draft.settings.end_s += draft.events.last().map_or(0.0, |line| line.t);
+    draft.settings.end_s = (10 * DAY) as f64;
     let mut scenario = Scenario::found(&draft).unwrap();
     scenario.appoint_steward(HandsetId(0), 0);
     scenario
 }
 
-fn play<'a>(scenario: &'a Scenario, tasks: &[(u64, Task)], until_s: u64) -> Simulation<'a, ()> {
+fn mischief(scenario: &Scenario, tasks: &[(u64, Task)]) -> Mischief {
     let prank = |(place, (at, _)): (usize, &(u64, Task))| {
         (Time::from_secs(*at), scenario.handset_of(STEWARD), Prank::Task(place))
     };
     let (pranks, tasks) =
         (tasks.iter().enumerate().map(prank).collect(), tasks.iter().map(|it| it.1.clone()).collect());
-    let mut simulation =
-        Simulation::new(scenario, Mischief { pranks, tasks, is_warm: true, ..Mischief::default() }, ());
-    while simulation.now() < Time::from_secs(until_s) {
-        simulation.advance();
-    }
+    Mischief { pranks, tasks, is_warm: true, ..Mischief::default() }
+}
+
+fn play<'a>(scenario: &'a Scenario, tasks: &[(u64, Task)], until_s: u64) -> Simulation<'a, ()> {
+    let mut simulation = Simulation::new(scenario, mischief(scenario, tasks), ());
+    play_on(&mut simulation, until_s);
     simulation
+}
+
+fn play_on(simulation: &mut Simulation<()>, until_s: u64) {
+    while simulation.now() < Time::from_secs(until_s) && simulation.advance() {}
+}
+
+/// Gives the desk these tasks, and returns what it turned down.
+fn refusals(scenario: &Scenario, tasks: &[(u64, Task)]) -> Vec<String> {
+    play(scenario, tasks, tasks.last().unwrap().0 + 60).take_stock().troubles
+}
+
+fn restart_desk(at: u64, error_s: f64) -> [(u64, Verb); 3] {
+    let node = || "h0".to_string();
+    [
+        (at, Verb::Off { node: node() }),
+        (at + 1, Verb::Clock { node: node(), error_s }),
+        (at + 60, Verb::On { node: node() }),
+    ]
+}
+
+fn lose_desk(at: u64) -> [(u64, Verb); 2] {
+    [(at, Verb::Destroy { node: "h0".into() }), (at + 100, Verb::Recover { handset: "h0".into() })]
+}
+
+fn deaths(at: u64, relays: &[RelayId], charter: &Charter) -> Vec<(u64, Verb)> {
+    relays.iter().map(|&relay| (at, Verb::Off { node: charter.relay_name(relay).into() })).collect()
+}
+
+fn replace(relay: RelayId, key: u8) -> Task {
+    Task::Amend(Change::Replace { relay, card: Card::of(&Secret::from_seed(&[key; 32])) })
+}
+
+fn freeze(member: MemberId) -> Task {
+    Task::Amend(Change::Freeze { member, is_frozen: true })
 }
 
 fn handset<'a>(scenario: &Scenario, simulation: &'a Simulation<()>, member: MemberId) -> &'a Handset {
@@ -136,8 +177,7 @@ fn an_audit_adds_up_and_names_the_witness_that_lacks_a_payment_until_it_has_caug
 
 #[test]
 fn a_desk_with_an_empty_disk_signs_nothing_until_it_has_its_own_amendments_back() {
-    let scenario =
-        scenario([(600, Verb::Destroy { node: "h0".into() }), (700, Verb::Recover { handset: "h0".into() })]);
+    let scenario = scenario(lose_desk(600));
     let mut simulation = play(&scenario, &[(10, limit(1)), (701, limit(2)), (2000, limit(3))], 3000);
     let troubles = simulation.take_stock().troubles;
     assert!(matches!(&troubles[..], [only] if only.contains("have yet to confirm")), "{troubles:?}");
@@ -149,13 +189,156 @@ fn a_desk_with_an_empty_disk_signs_nothing_until_it_has_its_own_amendments_back(
     }
 }
 
+/// A long valley, in which the steward goes to a member of the far ward. That place is cut off, with so many of the
+/// ward's relays, and the steward freezes the member there. Then the handset is lost, and at home a blank one is told to
+/// change a limit. The cut heals a day later.
+struct LostBeyondACut {
+    scenario: Scenario,
+    far: MemberId,
+}
+
+impl LostBeyondACut {
+    const LOST_AT: u64 = 2 * HOUR;
+
+    fn new(relays_beyond: usize) -> Self {
+        let valley = Recipe { relays: 30, members: 30, handsets: 30, ..QUIET }.draw(1);
+        let charter = Scenario::found(&valley).unwrap().charter;
+        let home = |member| charter.handset(charter.member(member).handset).home;
+        let km = |member| charter.survey.km(home(member), home(STEWARD));
+        let far = charter.directory().map(|(id, _)| id).max_by(|&a, &b| km(a).total_cmp(&km(b))).unwrap();
+        let mut seats = *charter.witnesses(far);
+        assert!(seats.iter().all(|seat| !charter.witnesses(STEWARD).contains(seat)));
+        let km = |relay: RelayId| charter.survey.km(home(far), relay.into());
+        seats.sort_by(|&a, &b| km(a).total_cmp(&km(b)));
+
+        let name = |site| charter.survey.site(site).name.clone();
+        let east_km = seats.map(|seat| charter.survey.site(seat.into()).x_km);
+        let west_km = east_km.into_iter().fold(charter.survey.site(home(far)).x_km, f64::min);
+        let east_km = east_km.into_iter().fold(charter.survey.site(home(far)).x_km, f64::max);
+        let near_side = Vec::from_iter(seats[relays_beyond..].iter().map(|&seat| name(seat.into())));
+        let sites = valley.sites.iter().filter(|it| (west_km..=east_km).contains(&it.x_km));
+        let sites = sites.map(|it| it.site.clone()).filter(|it| !near_side.contains(it));
+        let goes_to = |member| Verb::Move { handset: "h0".into(), spot: name(home(member)) };
+        let events = [
+            (10, goes_to(far)),
+            (20, Verb::Cut { sites: sites.collect() }),
+            (Self::LOST_AT + 50, goes_to(STEWARD)),
+            (DAY, Verb::Heal),
+        ];
+        Self { scenario: scenario_in(valley, events.into_iter().chain(lose_desk(Self::LOST_AT))), far }
+    }
+
+    fn mischief(&self) -> Mischief {
+        mischief(&self.scenario, &[(1800, freeze(self.far)), (20 * HOUR, limit(1)), (2 * DAY, limit(2))])
+    }
+
+    /// Returns whether the freeze was in force when the desk was lost, and whether it is in the log in the end.
+    fn play(&self, mischief: Mischief) -> (bool, bool) {
+        let mut simulation = Simulation::new(&self.scenario, mischief, ());
+        play_on(&mut simulation, Self::LOST_AT - 600);
+        let was_in_force = in_force(&self.scenario, &simulation) == [true];
+        play_on(&mut simulation, 3 * DAY);
+        let charter = handset(&self.scenario, &simulation, STEWARD).charter();
+        let forked = self.scenario.node_ids().filter(|&id| {
+            let held =
+                simulation.relay(id).map(Relay::charter).or(simulation.handset(id).map(Handset::charter));
+            !charter.amendments().starts_with(held.unwrap().amendments())
+        });
+        assert_eq!(Vec::from_iter(forked), [], "the charter has forked");
+        assert_eq!(charter.member(BEN).credit_limit.hundredths(), 2);
+        (was_in_force, charter.is_frozen(self.far))
+    }
+}
+
+fn in_force(scenario: &Scenario, simulation: &Simulation<()>) -> Vec<bool> {
+    let steward = handset(scenario, simulation, STEWARD);
+    let (desk, charter) = (steward.desk().unwrap(), steward.charter());
+    charter.amendments().iter().map(|it| desk.progress(it, charter).is_in_force).collect()
+}
+
+#[test]
+fn a_blank_desk_signs_over_no_amendment_that_got_out_beyond_a_cut_whether_in_force_or_not() {
+    let play = |relays_beyond| {
+        let story = LostBeyondACut::new(relays_beyond);
+        story.play(story.mischief())
+    };
+    let ends: Vec<_> = [0, 1, 2, 3, 4, 7].into_par_iter().map(play).collect();
+    let never_left_the_desk = (false, false);
+    assert_eq!(ends, [[never_left_the_desk; 4].as_slice(), &[(false, true), (true, true)]].concat());
+}
+
+/// A new relay or member needs today's charter at once, so a file holds even what the desk withholds from the radio.
+#[test]
+#[should_panic(expected = "the charter has forked")]
+fn a_blank_desk_signs_over_no_amendment_that_left_only_by_hand() {
+    let story = LostBeyondACut::new(0);
+    let (mut mischief, node) = (story.mischief(), story.scenario.handset_of(story.far));
+    mischief.pranks.splice(1..1, [Prank::Refit, Prank::Reboot].map(|it| (Time::from_secs(1900), node, it)));
+    story.play(mischief);
+}
+
+#[test]
+fn a_freeze_or_a_lower_limit_is_in_force_only_once_all_seven_witnesses_hold_it() {
+    let charter = scenario([]).charter;
+    let node = || charter.relay_name(charter.witnesses(BEN)[6]).to_string();
+    let scenario = scenario([(1, Verb::Off { node: node() }), (2 * HOUR, Verb::On { node: node() })]);
+    let mut simulation = play(&scenario, &[(10, freeze(BEN)), (20, limit(1)), (30, limit(2))], HOUR);
+    assert_eq!(in_force(&scenario, &simulation), [false, false, true]);
+    play_on(&mut simulation, 5 * HOUR);
+    assert_eq!(in_force(&scenario, &simulation), [true; 3]);
+}
+
+#[test]
+fn a_desk_whose_clock_was_once_ahead_can_freeze_an_account_after_its_next_start() {
+    let starts = [restart_desk(HOUR, (365 * DAY) as f64), restart_desk(6 * HOUR, 0.0)];
+    assert_eq!(refusals(&scenario(starts.concat()), &[(8 * HOUR, freeze(BEN))]), [""; 0]);
+}
+
+#[test]
+fn a_desk_that_has_restarted_can_replace_the_dead_relays_of_its_own_ward() {
+    let charter = scenario([]).charter;
+    let seats = *charter.witnesses(STEWARD);
+    let mishaps = |dead: usize| {
+        scenario(deaths(HOUR, &seats[7 - dead..], &charter).into_iter().chain(restart_desk(6 * HOUR, 0.0)))
+    };
+    let (replacement, word) = ((8 * HOUR, replace(seats[6], 1)), (7 * HOUR, Task::Proceed));
+    for (dead, tasks) in [(2, vec![]), (3, vec![]), (4, vec![word])] {
+        let scenario = mishaps(dead);
+        let mut simulation = play(&scenario, &[tasks, vec![replacement.clone()]].concat(), 10 * HOUR);
+        assert_eq!(simulation.relay(seats[0].into()).unwrap().charter().edition(), 1, "with {dead} dead");
+        assert_eq!(simulation.take_stock().troubles, [""; 0]);
+    }
+    // Those four may only be cut off, and hold an amendment. The steward must say that it is not so.
+    assert_eq!(refusals(&mishaps(4), &[replacement]).len(), 1);
+}
+
+#[test]
+fn two_new_relays_that_have_both_died_do_not_block_each_others_replacement() {
+    let founded = scenario([]);
+    let [.., first, second] = *founded.charter.witnesses(STEWARD);
+    let lives = [(first, HOUR), (second, 4 * HOUR)];
+    let destroyed =
+        lives.map(|(relay, at)| (at - 10, Verb::Destroy { node: founded.charter.relay_name(relay).into() }));
+    let started =
+        lives.map(|(relay, at)| (at + 20, Verb::On { node: founded.charter.relay_name(relay).into() }));
+    let died = deaths(7 * HOUR, &[first, second], &founded.charter);
+    let scenario = scenario([&destroyed[..], &started, &died, &lose_desk(8 * HOUR)].concat());
+
+    let successor = |relay| Card::of(&Secret::from_seed(&successor_seed(&scenario, relay)));
+    let seated =
+        lives.map(|(relay, at)| (at, Task::Amend(Change::Replace { relay, card: successor(relay) })));
+    let mut mischief = mischief(&scenario, &[&seated[..], &[(12 * HOUR, replace(second, 1))]].concat());
+    mischief.pranks.extend(lives.map(|(relay, at)| (Time::from_secs(at + 10), relay.into(), Prank::Refit)));
+    mischief.pranks.sort_by_key(|&(at, ..)| at);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 13 * HOUR);
+    assert_eq!(simulation.take_stock().troubles, [""; 0]);
+}
+
 #[test]
 fn a_second_seat_of_a_ward_cannot_change_until_the_first_has_caught_up() {
     let scenario = scenario([]);
-    let replace = |seat: usize, key| {
-        let card = Card::of(&Secret::from_seed(&[key; 32]));
-        Task::Amend(Change::Replace { relay: scenario.charter.witnesses(BEN)[seat], card })
-    };
+    let replace = |seat: usize, key| replace(scenario.charter.witnesses(BEN)[seat], key);
     let mut simulation =
         play(&scenario, &[(10, replace(0, 1)), (1200, replace(1, 2)), (1300, replace(0, 3))], 1400);
     let troubles = simulation.take_stock().troubles;

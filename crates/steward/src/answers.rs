@@ -1,17 +1,23 @@
 //! A relay's answers to the desk: how it is, and what its books hold.
 
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
+use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, Urgency};
 use harrow_ledger::message::Position;
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness};
 
-use crate::message::{Answer, Message, Page, Question, Report, Summary, log_check, short};
+use crate::message::{Answer, LogHead, Message, Page, Question, Report, SERIAL_COUNT_BITS, Summary, short};
 use crate::pace::if_idle;
 use crate::vitals::Vitals;
 
+const RESERVED: Table<(), LogHead> = Table::new(0x76);
+
+/// A question of an older session could be played again, at the cost of one answer that the desk ignores.
+const SESSIONS_MAX: usize = 64;
 /// An answer to the auditor stops at the certificate that takes it past this: about three frames.
 const PAGE_BYTES: usize = 320;
 
@@ -25,56 +31,87 @@ pub struct Load {
 
 pub struct Answerer {
     secret: Secret,
-    last_serial: u64,
+    /// The last serial of each of the desk's sessions, the latest last.
+    serials: VecDeque<u64>,
+    /// The furthest that a desk has said that it has signed. See `desk/reports.rs`.
+    reserved: Option<LogHead>,
 }
 
 impl Answerer {
-    pub fn new(secret: Secret) -> Self {
-        Self { secret, last_serial: 0 }
+    pub fn new(secret: Secret, disk: &Disk) -> Result<Self, Damaged> {
+        let reserved = RESERVED.load::<Vec<_>>(disk)?.pop().map(|((), head)| head);
+        Ok(Self { secret, serials: VecDeque::new(), reserved })
     }
 
-    /// Whether the question is the steward's and new. If so, it is the one that the next answer is to.
+    /// Whether the question is the steward's and new.
     pub fn admits(&mut self, charter: &Charter, serial: u64, question: &Question, tag: u32) -> bool {
+        let is_of_session = |other: u64| other >> SERIAL_COUNT_BITS == serial >> SERIAL_COUNT_BITS;
         let is_stewards =
             || charter.steward().is_some_and(|it| tag == question.tag(&self.secret, &it.key, serial));
-        let admits = serial > self.last_serial && is_stewards();
+        let admits = !self.serials.iter().any(|&last| is_of_session(last) && last >= serial) && is_stewards();
         if admits {
-            self.last_serial = serial;
+            self.serials.retain(|&last| !is_of_session(last));
+            self.serials.push_back(serial);
+            self.serials.drain(..self.serials.len().saturating_sub(SESSIONS_MAX));
         }
         admits
     }
 
-    pub fn answer(&self, turn: &mut Turn, question: &Question, witnesses: &[Witness], load: Load) {
+    pub fn answer(
+        &mut self,
+        turn: &mut Turn,
+        serial: u64,
+        question: &Question,
+        witnesses: &[Witness],
+        load: Load,
+    ) {
+        if let Question::Reserve(head) = *question
+            && head.edition > self.head(turn.charter).edition
+        {
+            RESERVED.put(turn.writes(), &(), &head);
+            self.reserved = Some(head);
+        }
         let (Some(steward), Some(answer)) =
-            (turn.charter.steward(), look_up(turn, question, witnesses, load))
+            (turn.charter.steward(), self.look_up(turn, question, witnesses, load))
         else {
             return;
         };
-        let urgency = if *question == Question::Report { Urgency::Text } else { if_idle(turn) };
-        let (serial, tag) = (self.last_serial, answer.tag(&self.secret, &steward.key, self.last_serial));
+        let urgency = match question {
+            // A freeze may be waiting for it.
+            Question::Reserve(_) => Urgency::Payment,
+            Question::Report => Urgency::Text,
+            _ => if_idle(turn),
+        };
+        let tag = answer.tag(&self.secret, &steward.key, serial);
         Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), urgency);
     }
-}
 
-fn look_up(turn: &Turn, question: &Question, witnesses: &[Witness], load: Load) -> Option<Answer> {
-    let charter = turn.charter;
-    let witness_of = |ward| witnesses.iter().find(|witness| witness.ward() == ward);
-    Some(match *question {
-        Question::Report => {
-            Answer::Report(report(charter, witnesses, load), Vitals::own(turn.now, load.battery_percent))
-        }
-        Question::Books { ward, from, until, ref held } => {
-            Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref()))
-        }
-        Question::Totals { ward, page } => {
-            let closed = witness_of(ward)?.closed_books()?;
-            Answer::Totals { ward, until: closed.closing.until, page, bytes: closed.page(page) }
-        }
-        Question::Position { member, since, ward } => {
-            let witness = witness_of(ward).filter(|_| charter.leavers().any(|it| it == (member, since)))?;
-            Answer::Position { member, since, ward, position: witness.net_position(member, charter)? }
-        }
-    })
+    fn head(&self, charter: &Charter) -> LogHead {
+        self.reserved.filter(|it| it.edition > charter.edition()).unwrap_or_else(|| LogHead::of(charter))
+    }
+
+    fn look_up(&self, turn: &Turn, question: &Question, witnesses: &[Witness], load: Load) -> Option<Answer> {
+        let charter = turn.charter;
+        let witness_of = |ward| witnesses.iter().find(|witness| witness.ward() == ward);
+        Some(match *question {
+            Question::Report | Question::Reserve(_) => {
+                let vitals = Vitals::own(turn.now, load.battery_percent);
+                Answer::Report(report(charter, witnesses, load), self.head(charter), vitals)
+            }
+            Question::Books { ward, from, until, ref held } => {
+                Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref()))
+            }
+            Question::Totals { ward, page } => {
+                let closed = witness_of(ward)?.closed_books()?;
+                Answer::Totals { ward, until: closed.closing.until, page, bytes: closed.page(page) }
+            }
+            Question::Position { member, since, ward } => {
+                let witness =
+                    witness_of(ward).filter(|_| charter.leavers().any(|it| it == (member, since)))?;
+                Answer::Position { member, since, ward, position: witness.net_position(member, charter)? }
+            }
+        })
+    }
 }
 
 fn report(
@@ -82,9 +119,14 @@ fn report(
     witnesses: &[Witness],
     Load { airtime_left_percent, queued, .. }: Load,
 ) -> Report {
-    let (edition, is_awake) = (charter.edition(), witnesses.iter().all(Witness::is_awake));
-    let log_check = log_check(charter, edition).unwrap_or_default();
-    Report { edition, log_check, is_awake, airtime_left_percent, queued }
+    let LogHead { edition, check: log_check } = LogHead::of(charter);
+    Report {
+        edition,
+        log_check,
+        is_awake: witnesses.iter().all(Witness::is_awake),
+        airtime_left_percent,
+        queued,
+    }
 }
 
 fn page(

@@ -4,6 +4,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
+use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
@@ -51,11 +52,19 @@ pub struct Crier {
 
 impl Crier {
     /// `None` where there is no steward.
-    pub fn new(turn: &mut Turn, id: RelayId, secret: Secret, start: Start) -> Option<Self> {
-        turn.charter.steward()?;
+    pub fn new(
+        turn: &mut Turn,
+        id: RelayId,
+        secret: Secret,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Option<Self>, Damaged> {
+        if turn.charter.steward().is_none() {
+            return Ok(None);
+        }
         let mut crier = Self {
             id,
-            answerer: Answerer::new(secret),
+            answerer: Answerer::new(secret, disk)?,
             tree: Tree::new(turn.charter),
             gossip: Gossip::default(),
             doubts: BTreeMap::new(),
@@ -70,7 +79,7 @@ impl Crier {
             }
             crier.woken_by = Some(turn.now + WAKING_PATIENCE);
         }
-        Some(crier)
+        Ok(Some(crier))
     }
 
     /// Its neighbours in the tree, and its fellow witnesses.
@@ -114,7 +123,7 @@ impl Crier {
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
             Message::Question { serial, question, tag } => {
                 if self.answerer.admits(turn.charter, serial, &question, tag) {
-                    self.answerer.answer(turn, &question, witnesses, load)
+                    self.answerer.answer(turn, serial, &question, witnesses, load)
                 }
             }
             Message::Cried(_) | Message::Noted { .. } | Message::Answer { .. } => {}

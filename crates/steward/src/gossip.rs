@@ -17,6 +17,7 @@ use crate::message::Message;
 use crate::pace::after_patience;
 
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
+const WITHHELD: Table<(), u32> = Table::new(0x77);
 
 const AGAIN: Backoff = Backoff::secs(45, 1800);
 /// A device that has not answered in this many tries is left to ask for itself.
@@ -72,9 +73,34 @@ pub struct Gossip {
     /// Sources that have sent nothing since the last amendment came.
     misses: u32,
     allowances: Allowances,
+    /// On a desk: the first amendment that it has signed and may not pass on yet, as its number is not reserved.
+    withheld_from: Option<u32>,
 }
 
 impl Gossip {
+    pub fn load(charter: &Charter, disk: &Disk) -> Result<Self, Damaged> {
+        let withheld_from = WITHHELD.load::<Vec<_>>(disk)?.pop().map(|((), number)| number);
+        Ok(Self { withheld_from: withheld_from.filter(|&it| it <= charter.edition()), ..Self::default() })
+    }
+
+    /// The amendments that others may have.
+    pub fn released<'a>(&self, charter: &'a Charter) -> &'a [Amendment] {
+        let log = charter.amendments();
+        self.withheld_from.and_then(|first| log.get(..first.checked_sub(1)? as usize)).unwrap_or(log)
+    }
+
+    pub fn withheld_from(&self) -> Option<u32> {
+        self.withheld_from
+    }
+
+    pub fn withhold_from(&mut self, turn: &mut Turn, first: Option<u32>) {
+        match (core::mem::replace(&mut self.withheld_from, first), first) {
+            (_, Some(first)) => WITHHELD.put(turn.writes(), &(), &first),
+            (Some(_), None) => WITHHELD.remove(turn.writes(), &()),
+            (None, None) => {}
+        }
+    }
+
     /// Compares editions with `peer` from `at` on, until they are level. A call under way keeps its pace.
     pub fn call(&mut self, peer: Address, at: Time) {
         if !is_device(peer) || self.calls.keys().filter(|&&peer| is_device(peer)).count() < DEVICES_MAX {
@@ -95,11 +121,11 @@ impl Gossip {
     }
 
     pub fn hear_edition(&mut self, turn: &mut Turn, from: Address, edition: u32, is_question: bool) {
-        let own = turn.charter.edition();
+        let own = self.released(turn.charter).len() as u32;
         if edition >= own {
             self.hang_up(from);
         }
-        if edition > own {
+        if edition > turn.charter.edition() {
             self.add_source(turn, from, edition);
         } else if is_question && self.may_answer(turn.now, from) {
             let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
@@ -134,7 +160,7 @@ impl Gossip {
     }
 
     pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
-        let wanted = turn.charter.amendments().get((number as usize).wrapping_sub(1));
+        let wanted = self.released(turn.charter).get((number as usize).wrapping_sub(1));
         if let Some(amendment) =
             wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
         {
@@ -164,6 +190,8 @@ impl Gossip {
     pub fn hear_amendment(&mut self, turn: &mut Turn, amendment: &Amendment) -> Option<Charter> {
         let charter = accept(turn, amendment).ok()?;
         self.misses = 0;
+        // It follows on from whatever was withheld, so that is out already.
+        self.withhold_from(turn, None);
         self.want_after(turn, charter.edition());
         Some(charter)
     }
@@ -185,10 +213,11 @@ impl Gossip {
             self.want_after(turn, turn.charter.edition());
         }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
+        let edition = self.released(turn.charter).len() as u32;
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
             let urgency =
                 if call.tries < URGENT_TRIES || !is_device(peer) { Urgency::Payment } else { Urgency::Text };
-            Message::Edition { edition: turn.charter.edition(), is_question: true }.send(turn, peer, urgency);
+            Message::Edition { edition, is_question: true }.send(turn, peer, urgency);
             *call = Call { due: after_patience(turn, AGAIN.after(call.tries)), tries: call.tries + 1 };
             called.push((peer, call.tries));
         }

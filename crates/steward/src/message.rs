@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::Notice;
 use crate::vitals::Vitals;
 
+/// The low bits of a serial count the desk's questions. The rest are drawn at its start, and name its session.
+pub(crate) const SERIAL_COUNT_BITS: u32 = 24;
+
 /// These messages share the ledger's port, and no message of the ledger's starts with eight zeros.
 const LEAD: u8 = 0;
 
@@ -37,7 +40,7 @@ pub enum Message {
     Noted {
         issued_s: u32,
     },
-    /// The desk to a relay. Serials only grow, so a question cannot be played again.
+    /// The desk to a relay. Serials grow from a random one at each start, so a question cannot be played again.
     Question {
         serial: u64,
         question: Question,
@@ -75,6 +78,8 @@ pub enum Question {
         since: u32,
         ward: WardId,
     },
+    /// To remember that the numbers up to this one are taken, and then to report.
+    Reserve(LogHead),
 }
 
 impl Question {
@@ -85,10 +90,21 @@ impl Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    Report(Report, Vitals),
+    /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
+    Report(Report, LogHead, Vitals),
     Books(Page),
-    Totals { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> },
-    Position { member: MemberId, since: u32, ward: WardId, position: NetPosition },
+    Totals {
+        ward: WardId,
+        until: Stamp,
+        page: u32,
+        bytes: Vec<u8>,
+    },
+    Position {
+        member: MemberId,
+        since: u32,
+        ward: WardId,
+        position: NetPosition,
+    },
 }
 
 impl Answer {
@@ -130,6 +146,25 @@ impl Report {
     }
 }
 
+/// The amendments up to some number, in short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogHead {
+    pub edition: u32,
+    pub check: [u8; 2],
+}
+
+impl LogHead {
+    pub fn of(charter: &Charter) -> Self {
+        let edition = charter.edition();
+        Self { edition, check: log_check(charter, edition).unwrap_or_default() }
+    }
+
+    /// Whether those amendments are the first of this charter's.
+    pub fn agrees_with(&self, charter: &Charter) -> bool {
+        log_check(charter, self.edition) == Some(self.check)
+    }
+}
+
 /// A stretch of a log, in short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -163,7 +198,7 @@ pub(crate) fn short(&RecordKey { hash: [a, b, c, d, ..], .. }: &RecordKey) -> [u
 }
 
 /// Of the first `edition` amendments. `None` if the charter has fewer.
-pub(crate) fn log_check(charter: &Charter, edition: u32) -> Option<[u8; 2]> {
+fn log_check(charter: &Charter, edition: u32) -> Option<[u8; 2]> {
     let mut hasher = blake3::Hasher::new();
     charter.amendments().get(..edition as usize)?.iter().for_each(|it| _ = hasher.update(&it.signature.0));
     hasher.finalize().as_bytes().first_chunk().copied()

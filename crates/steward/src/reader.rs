@@ -61,7 +61,7 @@ impl Reader {
         }
         let mut reader = Self {
             member,
-            gossip: Gossip::default(),
+            gossip: Gossip::load(turn.charter, disk)?,
             doubts: Doubts::default(),
             source: None,
             is_leisurely: false,

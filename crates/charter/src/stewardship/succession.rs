@@ -38,6 +38,11 @@ impl Charter {
         self.turnover.former.iter().chain(self.steward().map(|it| &it.key)).any(|it| it == key)
     }
 
+    /// The key that signed the last handover.
+    pub fn former_steward(&self) -> Option<&PublicKey> {
+        self.turnover.former.last()
+    }
+
     pub(super) fn hand_over(
         &mut self,
         to: &Successor,

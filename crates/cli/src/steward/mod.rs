@@ -88,6 +88,12 @@ enum Command {
         #[command(flatten)]
         desk: Handset,
     },
+    /// Sign without the relays' word that this desk has every amendment, until the handset next starts
+    ///
+    /// It is for when four relays of one ward are dead for good, or when the last amendment was lost together with the
+    /// old handset. First check that `harrow steward log` has every change that you made. If one is missing, and some
+    /// relay or handset that is out of reach still has it, the charter forks, and those nodes must be wiped.
+    Proceed(Handset),
     /// List the amendments, how far each has got, and the vacancies
     Log(Handset),
     /// List the members, with their limits
@@ -142,6 +148,7 @@ async fn work(command: Command) -> Result<()> {
         Command::Notice { body, village, desk } => {
             desk.post("/v1/steward/notice", &NewNotice { village, body }, wording::notice_sent).await
         }
+        Command::Proceed(desk) => desk.post("/v1/steward/proceed", &(), wording::overview).await,
         Command::Log(desk) => desk.get("/v1/steward", wording::overview).await,
         Command::Members(desk) => desk.list("/v1/steward/members", wording::member).await,
         Command::Relays { ask: false, desk } => desk.list("/v1/steward/relays", wording::relay).await,

@@ -34,11 +34,13 @@ impl Handset {
 
     /// Straight after the start, for each key that is the steward's or has been offered as that.
     pub fn open_desk(&mut self, now: Time, secret: Secret, disk: &Disk, start: Start) -> Result<(), Damaged> {
-        let Some(Address::Handset(own)) = self.chassis.own_address else { return Ok(()) };
+        let (Some(Address::Handset(own)), Some(reader)) = (self.chassis.own_address, &self.reader) else {
+            return Ok(());
+        };
         self.chassis.with_turn(now, |turn| {
             match &mut self.desk {
-                Some(desk) => desk.add_key(turn, secret),
-                None => self.desk = Some(Desk::new(turn, own, secret, disk, start)?),
+                Some(desk) => desk.add_key(turn, reader, secret),
+                None => self.desk = Some(Desk::new(turn, reader, own, secret, disk, start)?),
             }
             Ok(())
         })
@@ -80,8 +82,8 @@ impl Handset {
             reader.note(amendment, &charter);
             self.chassis.met = self.chassis.met.take().or(reader.minds_peers().then(Vec::new));
         }
-        if let Some(desk) = &mut self.desk {
-            self.chassis.with_turn(now, |turn| desk.handle_amendment(turn));
+        if let (Some(desk), Some(reader)) = (&mut self.desk, &self.reader) {
+            self.chassis.with_turn(now, |turn| desk.handle_amendment(turn, reader));
         }
         self.with_post(now, |post| post.adopt(charter));
         self.chassis.with_turn(now, |turn| self.wallet.handle_amendment(turn));
@@ -103,8 +105,10 @@ impl Handset {
         if let Some(reader) = self.reader.as_mut().filter(|reader| is_due(reader.poll_timeout(), now)) {
             self.chassis.with_turn(now, |turn| reader.handle_timeout(turn));
         }
-        if let Some(desk) = self.desk.as_mut().filter(|desk| is_due(desk.poll_timeout(), now)) {
-            self.chassis.with_turn(now, |turn| desk.handle_timeout(turn));
+        if let Some(desk) = self.desk.as_mut().filter(|desk| is_due(desk.poll_timeout(), now))
+            && let Some(reader) = &self.reader
+        {
+            self.chassis.with_turn(now, |turn| desk.handle_timeout(turn, reader));
         }
     }
 

@@ -49,7 +49,7 @@ async function terms({ name = "", application, edition }) {
   fillIn();
   function refresh() {
     element.querySelector("button").disabled = !desk.ready;
-    show(element.querySelector(".note"), desk.ready, (ready) => !ready && "This handset has just started, and is waiting to hear from five of the relays. That can take some minutes. The button will come on by itself.");
+    show(element.querySelector(".note"), desk.ready, (ready) => !ready && "This handset has just started, and is waiting to hear from the relays. That can take some minutes. The button will come on by itself.");
   }
   return { body: element, refresh };
 }

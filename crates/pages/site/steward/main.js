@@ -42,12 +42,12 @@ function notices() {
 function log() {
   const [state, list] = [h("div"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
   function refresh() {
-    show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take a quarter of an hour."));
+    show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take a quarter of an hour, and it needs four relays of every ward."));
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }
   const saving = action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain");
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");
-  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it. Until then it shows how many have."), list, saving, why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze or a lower limit once all seven have. Until then it shows how many have."), list, saving, why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
 }
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");

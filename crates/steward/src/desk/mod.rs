@@ -9,13 +9,17 @@ mod reports;
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Membership, NewRelay};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, QUORUM, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{
+    Address, Charter, HandsetId, MemberId, QUORUM, RelayId, SEATS, SiteId, Urgency, WardId,
+};
 use harrow_ledger::Turn;
+use rand::Rng;
 
 use self::auditor::Auditor;
 pub use self::departures::Departure;
@@ -24,16 +28,13 @@ use self::notices::Notices;
 pub use self::reckoning::{Audit, Entry, Verdict, reckon};
 use self::reports::Reports;
 use crate::gossip::accept;
-use crate::message::{Answer, Message, Question, Report};
+use crate::message::{Answer, Message, Question, Report, SERIAL_COUNT_BITS};
 use crate::tree::keeper;
 use crate::vitals::Sample;
 use crate::{NOTICE_BYTES_MAX, Notice, Reader};
 
 /// A member is told of their own limit or freeze, once they have had the chance to hear it cried.
 const CRY_WAIT: Duration = Duration::from_secs(40);
-/// A serial counts these.
-const SERIAL_MICROS: u64 = 100_000;
-const SERIALS_PER_S: u64 = 1_000_000 / SERIAL_MICROS;
 
 const VITALS: Table<RelayId, Sample> = Table::new(0x7e);
 
@@ -48,6 +49,9 @@ pub enum Task {
     },
     AskForReports,
     Audit,
+    /// Until the next start, sign and send without the relays' word that a number is free. It is the way on when most
+    /// of a ward is dead, or when an amendment was lost together with the desk.
+    Proceed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,11 +63,11 @@ pub enum TaskError {
     )]
     NotTheSteward,
     #[error(
-        "the relays have yet to confirm that this desk knows every amendment, which can take a quarter of an hour after a start: try again then, and check that the radio is plugged in and the relays are on"
+        "the relays have yet to confirm that this desk knows every amendment, which can take a quarter of an hour after a start: try again then, and check that the radio is plugged in and that four relays of every ward are on. If that can never be, see `harrow steward proceed --help`"
     )]
     CatchingUp,
     #[error(
-        "the new {0} has not reported that it has caught up, and only one relay of a ward at a time can be replaced: start it with today's charter, and wait until the log shows it in force"
+        "the new {0} has not reported that it has caught up, and only one relay of a ward at a time can be replaced: start it with today's charter, and wait until the log shows it in force. If it has died, replace it again first"
     )]
     SeatChanging(String),
     #[error("a notice holds 1 to {NOTICE_BYTES_MAX} bytes: reword it")]
@@ -85,16 +89,23 @@ pub struct Progress {
 /// The steward's key, as it puts questions to relays.
 struct Asker {
     secret: Secret,
-    serial: u64,
+    /// Of this session's questions so far. No clock has a part in them, since a relay remembers the last.
+    serials: Range<u64>,
 }
 
 impl Asker {
+    fn new(turn: &mut Turn, secret: Secret) -> Self {
+        let first = u64::from(turn.dice.random::<u32>()) << SERIAL_COUNT_BITS;
+        Self { secret, serials: first..first }
+    }
+
     /// Returns the question's serial. Whatever answers a later one is no older.
     fn ask(&mut self, turn: &mut Turn, relay: RelayId, question: Question, urgency: Urgency) -> u64 {
-        self.serial = (self.serial + 1).max(turn.date().as_micros() / SERIAL_MICROS);
-        let tag = question.tag(&self.secret, &turn.charter.relay(relay).key, self.serial);
-        Message::Question { serial: self.serial, question, tag }.send(turn, Address::Relay(relay), urgency);
-        self.serial
+        let serial = self.serials.end;
+        self.serials.end += 1;
+        let tag = question.tag(&self.secret, &turn.charter.relay(relay).key, serial);
+        Message::Question { serial, question, tag }.send(turn, Address::Relay(relay), urgency);
+        serial
     }
 }
 
@@ -103,9 +114,15 @@ pub struct Desk {
     handset: HandsetId,
     keys: Vec<(PublicKey, Secret)>,
     in_office: Option<PublicKey>,
+    /// The key that the relays know, which is still the old one while a handover is withheld.
+    asking_as: Option<PublicKey>,
+    /// See [`Task::Proceed`].
+    is_overruled: bool,
     asker: Asker,
     departures: Departures,
     reports: Reports,
+    /// The relay that reported last.
+    last_heard: Option<RelayId>,
     vitals: BTreeMap<RelayId, Sample>,
     auditor: Auditor,
     notices: Notices,
@@ -114,6 +131,7 @@ pub struct Desk {
 impl Desk {
     pub fn new(
         turn: &mut Turn,
+        reader: &Reader,
         handset: HandsetId,
         secret: Secret,
         disk: &Disk,
@@ -123,29 +141,42 @@ impl Desk {
             handset,
             keys: [(secret.enrol().key, secret.clone())].into(),
             in_office: None,
-            asker: Asker { secret, serial: 0 },
+            asking_as: None,
+            is_overruled: false,
+            asker: Asker::new(turn, secret),
             departures: Departures::default(),
             reports: Reports::load(turn, disk, start)?,
+            last_heard: None,
             vitals: VITALS.load(disk)?,
             auditor: Auditor::load(disk)?,
             notices: Notices::load(disk)?,
         };
         desk.in_office = desk.appointed_key(turn.charter).map(|(key, _)| key.clone());
+        desk.asking_as = desk.known_key(turn.charter, reader).map(|(key, _)| key.clone());
         desk.departures.follow(turn);
         Ok(desk)
     }
 
     /// Another key, to which the stewardship has been handed or may be.
-    pub fn add_key(&mut self, turn: &Turn, secret: Secret) {
+    pub fn add_key(&mut self, turn: &Turn, reader: &Reader, secret: Secret) {
         let key = secret.enrol().key;
         self.keys.retain(|(known, _)| *known != key);
         self.keys.push((key, secret));
-        self.handle_amendment(turn);
+        self.handle_amendment(turn, reader);
     }
 
     fn appointed_key(&self, charter: &Charter) -> Option<&(PublicKey, Secret)> {
         let steward = charter.steward().filter(|steward| steward.handset == self.handset)?;
         self.keys.iter().find(|(key, _)| *key == steward.key)
+    }
+
+    fn known_key(&self, charter: &Charter, reader: &Reader) -> Option<&(PublicKey, Secret)> {
+        match charter.amendments().last().filter(|_| reader.gossip.withheld_from().is_some()) {
+            Some(Amendment { change: Change::HandOver(_), .. }) => {
+                self.keys.iter().find(|(key, _)| Some(key) == charter.former_steward())
+            }
+            _ => self.appointed_key(charter),
+        }
     }
 
     pub fn is_in_office(&self) -> bool {
@@ -158,10 +189,11 @@ impl Desk {
     }
 
     /// After the handset has taken up an amended charter, whoever signed it.
-    pub fn handle_amendment(&mut self, turn: &Turn) {
-        let appointed = self.appointed_key(turn.charter).cloned();
-        let before = core::mem::replace(&mut self.in_office, appointed.as_ref().map(|(key, _)| key.clone()));
-        if let Some((_, secret)) = appointed.filter(|_| before != self.in_office) {
+    pub fn handle_amendment(&mut self, turn: &Turn, reader: &Reader) {
+        self.in_office = self.appointed_key(turn.charter).map(|(key, _)| key.clone());
+        let known = self.known_key(turn.charter, reader).cloned();
+        let before = core::mem::replace(&mut self.asking_as, known.as_ref().map(|(key, _)| key.clone()));
+        if let Some((_, secret)) = known.filter(|_| before != self.asking_as) {
             // Like a desk that has restarted, it signs nothing until its witnesses answer to the new key.
             self.asker.secret = secret;
             self.reports.begin(turn, Start::Restart);
@@ -202,12 +234,17 @@ impl Desk {
             }
             Task::AskForReports => self.reports.ask_all(turn),
             Task::Audit => self.auditor.begin(turn),
+            Task::Proceed => {
+                self.is_overruled = true;
+                self.reports.assume_level();
+                self.release(turn, reader, turn.charter.edition());
+            }
         }
         Ok(None)
     }
 
     fn amend(&mut self, turn: &mut Turn, reader: &mut Reader, change: Change) -> Result<Charter, TaskError> {
-        if !self.reports.is_level(turn.charter) {
+        if !self.is_ready(turn.charter) {
             return Err(TaskError::CatchingUp);
         }
         if let Change::Replace { relay, .. } = change
@@ -221,26 +258,52 @@ impl Desk {
         }
         let amendment = Amendment::sign(change, &self.asker.secret, turn.charter);
         let charter = accept(turn, &amendment)?;
-        // By the charter before it, since a relay that it adds is not on its roof yet.
-        reader.gossip.call(Address::Relay(own_relay(turn.charter)), turn.now);
-        if let Some(handset) = handset_concerned(&amendment.change, &charter).filter(|&it| it != self.handset)
-        {
-            reader.gossip.call(Address::Handset(handset), turn.now + CRY_WAIT);
+        if let Change::Replace { relay, .. } = amendment.change {
+            self.reports.forget(turn, relay);
         }
-        self.reports.follow(turn, &amendment, &charter);
+        if self.is_overruled {
+            self.spread(turn, reader, &amendment, &charter);
+        } else {
+            reader.gossip.withhold_from(turn, reader.gossip.withheld_from().or(Some(amendment.number)));
+            // Its own ward is nearest. If that is out of reach, those concerned may not be.
+            self.reports.ask_own_ward(turn);
+            self.reports.follow(turn, &amendment, &charter);
+        }
         Ok(charter)
     }
 
-    /// A new relay counts as its ward's one faulty witness until it has caught up.
+    /// Passes on what was withheld, up to this number.
+    fn release(&mut self, turn: &mut Turn, reader: &mut Reader, last: u32) {
+        let Some(first) = reader.gossip.withheld_from().filter(|&first| first <= last) else { return };
+        let charter = turn.charter;
+        reader.gossip.withhold_from(turn, (last < charter.edition()).then_some(last + 1));
+        for amendment in charter.amendments().iter().filter(|it| (first..=last).contains(&it.number)) {
+            self.spread(turn, reader, amendment, charter);
+        }
+        self.handle_amendment(turn, reader);
+    }
+
+    fn spread(&mut self, turn: &mut Turn, reader: &mut Reader, amendment: &Amendment, charter: &Charter) {
+        // The desk's own relay may be dead, or one that has been added and is not on its roof yet.
+        for relay in [Some(own_relay(turn.charter)), self.last_heard].into_iter().flatten() {
+            reader.gossip.call(Address::Relay(relay), turn.now);
+        }
+        if let Some(handset) = handset_concerned(&amendment.change, charter).filter(|&it| it != self.handset)
+        {
+            reader.gossip.call(Address::Handset(handset), turn.now + CRY_WAIT);
+        }
+        self.reports.follow(turn, amendment, charter);
+    }
+
+    /// A new relay counts as its ward's one faulty witness until it has caught up. Only a ward's last replacement can
+    /// be in that state, since it waited for the one before, even if this desk has no record of that.
     fn changing_seat_beside(&self, relay: RelayId, charter: &Charter) -> Option<RelayId> {
-        let is_beside = |other| {
-            charter.wards.iter().any(|ward| ward.seats.contains(&relay) && ward.seats.contains(&other))
-        };
-        charter.amendments().iter().find_map(|amendment| match amendment.change {
-            Change::Replace { relay: other, .. } if other != relay && is_beside(other) => {
-                (!self.progress(amendment, charter).is_in_force).then_some(other)
-            }
-            _ => None,
+        charter.wards.iter().filter(|ward| ward.seats.contains(&relay)).find_map(|ward| {
+            let (last, other) = charter.amendments().iter().rev().find_map(|it| match it.change {
+                Change::Replace { relay: other, .. } if ward.seats.contains(&other) => Some((it, other)),
+                _ => None,
+            })?;
+            (other != relay && !self.progress(last, charter).is_in_force).then_some(other)
         })
     }
 
@@ -249,7 +312,8 @@ impl Desk {
         match *message {
             Message::Noted { issued_s } => self.notices.hear_noted(relay, issued_s),
             Message::Answer { serial, ref answer, tag }
-                if tag == answer.tag(&self.asker.secret, &turn.charter.relay(relay).key, serial) =>
+                if self.asker.serials.contains(&serial)
+                    && tag == answer.tag(&self.asker.secret, &turn.charter.relay(relay).key, serial) =>
             {
                 self.hear_answer(turn, reader, relay, serial, answer)
             }
@@ -266,13 +330,15 @@ impl Desk {
         answer: &Answer,
     ) {
         match *answer {
-            Answer::Report(report, vitals) => {
-                if self.reports.hear(turn, relay, serial, report) {
-                    let (asked_s, heard_s) = (serial / SERIALS_PER_S, turn.date().as_secs());
+            Answer::Report(report, head, vitals) => {
+                if let Some(asked_at) = self.reports.hear(turn, relay, serial, report, head) {
+                    let (asked_s, heard_s) = (asked_at.as_secs(), turn.date().as_secs());
                     let sample = Sample { vitals, asked_s: asked_s.min(heard_s), heard_s };
                     VITALS.put(turn.writes(), &relay, &sample);
                     self.vitals.insert(relay, sample);
                     self.level_with(turn, reader, relay, report.edition);
+                    self.last_heard = Some(relay);
+                    self.release(turn, reader, self.reports.reserved(turn.charter));
                 }
             }
             Answer::Position { member, since, ward, position } => {
@@ -288,8 +354,11 @@ impl Desk {
     /// Gossip can be fooled by a stolen relay, so one that still lags after a while is sent what it lacks.
     fn level_with(&self, turn: &mut Turn, reader: &mut Reader, relay: RelayId, edition: u32) {
         let to = Address::Relay(relay);
-        if let Some(next) =
-            turn.charter.amendments().get(edition as usize).filter(|_| self.reports.is_overdue(relay))
+        if let Some(next) = reader
+            .gossip
+            .released(turn.charter)
+            .get(edition as usize)
+            .filter(|_| self.reports.is_overdue(relay))
         {
             Message::Amendment(next.clone()).send(turn, to, Urgency::Payment);
         } else if edition > turn.charter.edition() {
@@ -297,16 +366,16 @@ impl Desk {
         }
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, reader: &Reader) {
         self.notices.handle_timeout(turn);
         self.departures.handle_timeout(turn, &mut self.asker);
-        self.reports.handle_timeout(turn, &mut self.asker);
+        self.reports.handle_timeout(turn, &mut self.asker, reader.gossip.withheld_from().is_some());
         self.auditor.handle_timeout(turn, &mut self.asker);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let dues = [self.notices.due(), self.departures.due(), self.reports.due(), self.auditor.due()];
-        dues.into_iter().flatten().min().filter(|_| self.is_in_office())
+        dues.into_iter().flatten().min().filter(|_| self.asking_as.is_some())
     }
 
     pub fn progress(&self, amendment: &Amendment, charter: &Charter) -> Progress {
@@ -327,13 +396,13 @@ impl Desk {
         };
         Progress {
             witnesses: fewest.unwrap_or(0),
-            is_in_force: has_woken && fewest.is_none_or(|count| count >= QUORUM),
+            is_in_force: has_woken && fewest.is_none_or(|count| count >= holders_needed(amendment, charter)),
         }
     }
 
     /// Whether amendments can be signed.
     pub fn is_ready(&self, charter: &Charter) -> bool {
-        self.is_in_office() && self.reports.is_level(charter)
+        self.is_in_office() && self.in_office == self.asking_as && self.reports.is_level(charter)
     }
 
     /// The relay's last report, and when it came.
@@ -382,6 +451,20 @@ fn handset_concerned(change: &Change, charter: &Charter) -> Option<HandsetId> {
         Change::HandOver(ref successor) => Some(successor.handset),
         _ => None,
     }
+}
+
+/// A payment that three witnesses report having voted for may be finished in spite of a freeze or a lower limit. Two
+/// liars and one witness that has not heard are three, so these are in force only once all seven hold them.
+fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
+    let is_curb = match amendment.change {
+        Change::Freeze { is_frozen, .. } => is_frozen,
+        Change::Limit { member, limit } => {
+            let before = charter.limits(member).iter().rfind(|(number, _)| *number < amendment.number);
+            before.is_some_and(|&(_, before)| limit < before)
+        }
+        _ => false,
+    };
+    if is_curb { SEATS } else { QUORUM }
 }
 
 /// The wards whose witnesses must know of a change for it to take effect.

@@ -1,18 +1,22 @@
 //! What each relay last said of itself. A relay reports only when asked: about once a day, and until it
 //! is seen to hold an amendment that concerns one of its seats.
+//!
+//! The reports also keep a desk from using an amendment's number twice, though its disk may be old or blank. It passes
+//! no amendment on until most seats of some ward have reserved the number on their disks. After a start it signs
+//! nothing until most seats of every ward know of no number that it lacks. Two such majorities share a seat.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change};
-use harrow_charter::{Charter, QUORUM, RelayId, Urgency};
+use harrow_charter::{Charter, QUORUM, RelayId, SEATS, Urgency, Ward};
 use harrow_ledger::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::{Asker, own_ward, wards_concerned};
-use crate::message::{Question, Report};
+use crate::message::{LogHead, Question, Report};
 use crate::pace::after_patience;
 
 const HEARD: Table<RelayId, Heard> = Table::new(0x73);
@@ -27,6 +31,10 @@ const SPREADING: Duration = Duration::from_secs(25);
 const AGAIN: Backoff = Backoff::secs(40, 3600);
 /// A relay that still lags at this many askings has been passed over by the gossip.
 const OVERDUE_TRIES: u32 = 4;
+/// An answer to a question before the last so many is dropped.
+const OPEN_MAX: usize = 8;
+/// A ward with fewer relays left can never vote again, even with new ones.
+const MAJORITY: usize = SEATS / 2 + 1;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Heard {
@@ -36,13 +44,15 @@ struct Heard {
     awake_at_edition: Option<u32>,
 }
 
+#[derive(Default)]
 struct Round {
     due: Time,
     tries: u32,
-    /// The serial of the first question that has not been answered.
-    since: Option<u64>,
-    /// Whether it has answered since the desk started.
-    is_fresh: bool,
+    /// The serial and date of each question that is later than the last answer.
+    open: VecDeque<(u64, Time)>,
+    is_awaited: bool,
+    /// From its last answer since the desk started.
+    head: Option<LogHead>,
 }
 
 pub struct Reports {
@@ -63,15 +73,21 @@ impl Reports {
     pub fn begin(&mut self, turn: &Turn, start: Start) {
         (self.rounds, self.may_lag) = (Vec::new(), start == Start::Restart);
         self.enrol_relays(turn);
-        if let Some(ward) = own_ward(turn.charter).filter(|_| self.may_lag) {
-            turn.charter.ward(ward).seats.into_iter().for_each(|seat| self.ask_by(seat, turn.now));
+        if self.may_lag {
+            self.ask_own_ward(turn);
+            let seats = turn.charter.wards.iter().flat_map(|ward| ward.seats);
+            seats.zip(0..).for_each(|(seat, place)| self.ask_by(seat, turn.now + ASKED_PACE * place));
         }
+    }
+
+    pub fn ask_own_ward(&mut self, turn: &Turn) {
+        let seats = own_ward(turn.charter).into_iter().flat_map(|ward| turn.charter.ward(ward).seats);
+        seats.for_each(|seat| self.ask_by(seat, turn.now));
     }
 
     /// Gives a round to each relay in service that has none.
     pub fn enrol_relays(&mut self, turn: &Turn) {
-        let first =
-            |place| Round { due: turn.now + FIRST_PACE * place, tries: 0, since: None, is_fresh: false };
+        let first = |place| Round { due: turn.now + FIRST_PACE * place, ..Round::default() };
         let missing = turn.charter.relays_in_service().skip(self.rounds.len()).count();
         self.rounds.extend((1..).map(first).take(missing));
     }
@@ -94,19 +110,30 @@ impl Reports {
             turn.charter.ward(ward).seats.into_iter().for_each(|seat| self.ask_by(seat, at));
         }
         if let Change::Replace { relay, .. } = amendment.change {
-            HEARD.remove(turn.writes(), &relay);
-            self.heard.remove(&relay);
             self.ask_by(relay, at);
         }
     }
 
-    /// Says whether the report answers an open question.
-    pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, report: Report) -> bool {
-        let Some(round) = self.rounds.get_mut(relay.index()) else { return false };
-        if round.since.take_if(|since| *since <= serial).is_none() {
-            return false;
-        }
-        round.is_fresh = true;
+    /// What a replaced relay said does not go for its successor.
+    pub fn forget(&mut self, turn: &mut Turn, relay: RelayId) {
+        HEARD.remove(turn.writes(), &relay);
+        self.heard.remove(&relay);
+        self.rounds[relay.index()].head = None;
+    }
+
+    /// If the report answers an open question, returns the date at which that was asked.
+    pub fn hear(
+        &mut self,
+        turn: &mut Turn,
+        relay: RelayId,
+        serial: u64,
+        report: Report,
+        head: LogHead,
+    ) -> Option<Time> {
+        let round = self.rounds.get_mut(relay.index())?;
+        let place = round.open.iter().position(|&(open, _)| open == serial)?;
+        let (_, asked_at) = round.open.drain(..=place).next_back()?;
+        (round.is_awaited, round.head) = (false, Some(head));
         if report.is_awake && report.edition == turn.charter.edition() {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
         } else {
@@ -123,14 +150,20 @@ impl Reports {
         HEARD.put(turn.writes(), &relay, &heard);
         self.heard.insert(relay, heard);
         self.may_lag = !self.is_level(turn.charter);
-        true
+        Some(asked_at)
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
-        let now = turn.now;
+    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, is_withholding: bool) {
+        let (now, is_reserving) = (turn.now, is_withholding && self.is_level(turn.charter));
         for (relay, round) in (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, round)| round.due <= now) {
-            let serial = asker.ask(turn, relay, Question::Report, Urgency::Text);
-            round.since.get_or_insert(serial);
+            let serial = if is_reserving {
+                asker.ask(turn, relay, Question::Reserve(LogHead::of(turn.charter)), Urgency::Payment)
+            } else {
+                asker.ask(turn, relay, Question::Report, Urgency::Text)
+            };
+            round.open.push_back((serial, turn.date()));
+            round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
+            round.is_awaited = true;
             (round.due, round.tries) = (after_patience(turn, AGAIN.after(round.tries)), round.tries + 1);
         }
     }
@@ -139,12 +172,38 @@ impl Reports {
         self.rounds.iter().map(|round| round.due).min()
     }
 
-    /// Whether five of the steward's own witnesses, asked since the start, know of no amendment that the desk lacks.
+    /// Whether every ward, asked since the start, knows of no amendment that the desk lacks. Five seats allow for one
+    /// that lies or has lost its disk. Four do once the rest have been asked in vain, or the dead could not be replaced.
     pub fn is_level(&self, charter: &Charter) -> bool {
-        let vouches = |seat: &&RelayId| self.rounds[seat.index()].is_fresh && self.holds(**seat, 0, charter);
-        !self.may_lag
-            || own_ward(charter)
-                .is_some_and(|ward| charter.ward(ward).seats.iter().filter(vouches).count() >= QUORUM)
+        let vouches = |ward: &Ward| {
+            let vouching = self.editions_known(ward, charter).count();
+            let is_dead =
+                |seat: &&RelayId| self.rounds[seat.index()].head.is_none() && self.is_overdue(**seat);
+            vouching >= QUORUM
+                || vouching >= MAJORITY && vouching + ward.seats.iter().filter(is_dead).count() == SEATS
+        };
+        !self.may_lag || charter.wards.iter().all(vouches)
+    }
+
+    /// The last amendment whose number is reserved.
+    pub fn reserved(&self, charter: &Charter) -> u32 {
+        let in_ward = |ward| {
+            let mut editions = Vec::from_iter(self.editions_known(ward, charter));
+            editions.sort();
+            editions.into_iter().nth_back(MAJORITY - 1)
+        };
+        charter.wards.iter().filter_map(in_ward).max().unwrap_or(0)
+    }
+
+    /// How far the log reaches for each seat that has answered, and knows of no other log than this charter's.
+    fn editions_known(&self, ward: &Ward, charter: &Charter) -> impl Iterator<Item = u32> {
+        let heads = ward.seats.iter().filter_map(|seat| self.rounds[seat.index()].head);
+        heads.filter(|head| head.agrees_with(charter)).map(|head| head.edition)
+    }
+
+    /// On the steward's word, in place of the relays'.
+    pub fn assume_level(&mut self) {
+        self.may_lag = false;
     }
 
     pub fn holds(&self, relay: RelayId, amendment: u32, charter: &Charter) -> bool {
@@ -164,6 +223,6 @@ impl Reports {
     }
 
     pub fn awaits(&self, relay: RelayId) -> bool {
-        self.rounds[relay.index()].since.is_some()
+        self.rounds[relay.index()].is_awaited
     }
 }

@@ -41,6 +41,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/freeze", post(freeze))
         .route("/v1/steward/move", post(move_account))
         .route("/v1/steward/replace", post(replace))
+        .route("/v1/steward/proceed", post(proceed))
         .route("/v1/steward/notice", post(announce))
         .route("/v1/steward/relays", get(relays).post(ask_relays))
         .route("/v1/steward/audit", get(audit).post(begin_audit))
@@ -158,6 +159,10 @@ fn amount(limit: u64) -> Result<Amount, Problem> {
 
 async fn overview(steward: Steward) -> Reply<forms::Overview> {
     steward.overview(None).await
+}
+
+async fn proceed(steward: Steward) -> Reply<forms::Overview> {
+    steward.overview(Some(Task::Proceed)).await
 }
 
 async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
