@@ -28,6 +28,8 @@ pub struct Audit {
     pub payments: usize,
     /// Whatever should never be, in plain words. Empty in a sound exchange.
     pub findings: Vec<String>,
+    /// Those of the findings that a disk which was not read could explain.
+    pub shortfalls: Vec<String>,
 }
 
 pub fn audit<'a>(
@@ -35,7 +37,7 @@ pub fn audit<'a>(
     verifier: &dyn Verifier,
     disks: impl IntoIterator<Item = (RelayId, &'a Disk)>,
 ) -> Audit {
-    let mut findings = Vec::new();
+    let (mut findings, mut shortfalls) = (Vec::new(), Vec::new());
     let mut verified = BTreeMap::new();
     let mut settled: BTreeMap<(MemberId, Seq), Order> = BTreeMap::new();
     let mut rivals = BTreeSet::new();
@@ -81,7 +83,7 @@ pub fn audit<'a>(
     settled.retain(|&(payer, seq), _| seq >= carried(payer).open_from);
     for (&(payer, seq), order) in &settled {
         if seq > carried(payer).open_from && !settled.contains_key(&(payer, seq - 1)) {
-            findings.push(format!("no relay holds {}'s number {}", charter.member(payer).name, seq - 1));
+            shortfalls.push(format!("no relay holds {}'s number {}", charter.member(payer).name, seq - 1));
         }
         if let Some((payee, _)) = order.payment() {
             *balances.entry(payer).or_default() -= order.amount();
@@ -93,13 +95,15 @@ pub fn audit<'a>(
         let orders = settled.range((member, 0)..=(member, Seq::MAX)).map(|(_, order)| order);
         let heeded = orders.filter_map(Order::heeded).max().max(carried(member).heeded);
         if *balance < -i128::from(charter.binding_limit(member, heeded)) {
-            findings.push(format!("{} stands at {balance}, below their limit", charter.member(member).name));
+            shortfalls
+                .push(format!("{} stands at {balance}, below their limit", charter.member(member).name));
         }
         if *balance != 0 && charter.has_left(member) {
-            findings.push(format!("{} has left, and stands at {balance}", charter.member(member).name));
+            shortfalls.push(format!("{} has left, and stands at {balance}", charter.member(member).name));
         }
     }
-    Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings }
+    findings.extend(shortfalls.iter().cloned());
+    Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings, shortfalls }
 }
 
 /// A ward debits a payer once for each number, but a payee can spend any certificate. So a second one

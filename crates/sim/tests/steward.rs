@@ -11,7 +11,7 @@ use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Trial, replay_command};
 use harrow_sim::{Simulation, successor_seed};
-use harrow_steward::desk::{Task, Verdict};
+use harrow_steward::desk::{Audit, Task, Verdict};
 use rayon::prelude::*;
 
 const STEWARD: MemberId = MemberId(0);
@@ -149,7 +149,7 @@ fn the_map_shows_each_relay_that_answers_and_which_one_does_not() {
 }
 
 #[test]
-fn an_audit_adds_up_and_names_the_witness_that_lacks_a_payment_until_it_has_caught_up() {
+fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_it_has_caught_up() {
     let founded = scenario([]).charter;
     let asleep = founded.witnesses(STEWARD)[0];
     let node = || founded.relay_name(asleep).to_string();
@@ -162,17 +162,52 @@ fn an_audit_adds_up_and_names_the_witness_that_lacks_a_payment_until_it_has_caug
     let simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
     let steward = handset(&stopped, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
-    assert!(audit.is_finished && audit.findings.is_empty() && !audit.is_in_order());
+    assert!(audit.is_finished && audit.findings.is_empty() && audit.is_in_order());
     assert_eq!((audit.balances[&STEWARD], audit.balances[&BEN]), (-500, 500));
     let dissent: Vec<_> =
         audit.witnesses.into_iter().filter(|it| it.2 != Verdict::Agrees).map(|it| (it.1, it.2)).collect();
-    assert_eq!(dissent, [(asleep, Verdict::Disagrees { claims: 0, proven: 1 })]);
+    assert_eq!(dissent, [(asleep, Verdict::Behind)]);
 
     let scenario = scenario(events);
     let simulation = play(&scenario, &[(700, Task::Audit)], 3000);
     let steward = handset(&scenario, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
-    assert!(audit.is_finished && audit.is_in_order());
+    assert!(audit.is_in_order() && audit.witnesses.iter().all(|it| it.2 == Verdict::Agrees));
+}
+
+fn audit_at(scenario: &Scenario, at_s: u64) -> Audit {
+    let simulation = play(scenario, &[(at_s, Task::Audit)], at_s + 8 * HOUR);
+    let steward = handset(scenario, &simulation, STEWARD);
+    steward.desk().unwrap().audit(steward.charter()).filter(|it| it.is_finished).unwrap()
+}
+
+fn pay(id: u64, payer: MemberId, payee: MemberId, amount: u64) -> Verb {
+    let [payer, payee] = [payer, payee].map(|it| format!("m{}", it.0));
+    Verb::Pay { id: format!("p{id}"), payer, payee, amount, handset: None }
+}
+
+#[test]
+fn an_audit_that_has_not_heard_a_ward_is_incomplete_and_accuses_nobody_of_passing_their_limit() {
+    let mut valley = Recipe { relays: 40, members: 24, ..QUIET }.draw(1);
+    valley.members.iter_mut().for_each(|member| member.credit_limit = 1000);
+    let charter = Scenario::found(&valley).unwrap().charter;
+    let shares_none =
+        |it: &MemberId| charter.witnesses(*it).iter().all(|it| !charter.witnesses(STEWARD).contains(it));
+    let stranger = charter.directory().map(|it| it.0).find(shares_none).unwrap();
+    let trade = [(100, pay(0, stranger, STEWARD, 500)), (HOUR, pay(1, STEWARD, stranger, 1500))];
+    assert!(audit_at(&scenario_in(valley.clone(), trade.clone()), 3 * HOUR).is_in_order());
+
+    let silence = deaths(2 * HOUR, charter.witnesses(stranger), &charter);
+    let audit = audit_at(&scenario_in(valley, trade.into_iter().chain(silence)), 3 * HOUR);
+    assert_eq!((audit.is_complete, audit.is_in_order(), audit.findings), (false, false, vec![]));
+}
+
+/// To a desk whose clock is behind, every batch looks as one does that its clerk has dated ahead.
+#[test]
+fn an_audit_that_is_begun_before_the_desk_has_the_time_still_gathers_every_payment() {
+    let trade = (0..200).map(|id| (100 + 120 * id, pay(id, BEN, MemberId(2), 1)));
+    let audit = audit_at(&scenario(trade.chain(restart_desk(8 * HOUR, -1e6))), 8 * HOUR + 70);
+    assert_eq!((audit.is_in_order(), audit.payments.len()), (true, 200));
 }
 
 #[test]

@@ -6,9 +6,9 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, Urgency};
-use harrow_ledger::message::Position;
+use harrow_ledger::message::{LOG_END, Position};
 use harrow_ledger::papers::Wire;
-use harrow_ledger::{Turn, Witness};
+use harrow_ledger::{Turn, Witness, position};
 
 use crate::message::{Answer, LogHead, Message, Page, Question, Report, SERIAL_COUNT_BITS, Summary, short};
 use crate::pace::if_idle;
@@ -151,6 +151,10 @@ fn page(
         summary: Summary::of(stretch().map(|(key, _)| key)),
         settled: (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it))),
         certificates,
+        end: (from == 0)
+            .then(|| witness.certificates(until, LOG_END).last())
+            .flatten()
+            .map(|(key, _)| position(key) + 1),
         closing: witness.closed_books().filter(|_| from == 0).map(|it| it.closing.clone()),
     }
 }

@@ -122,6 +122,8 @@ pub struct Page {
     /// several certificates, and a liar can make more, so it is by this that books are judged.
     pub settled: Option<Summary>,
     pub certificates: Vec<Vec<u8>>,
+    /// For the same: a place just past its last certificate, if that is later than the stretch.
+    pub end: Option<Position>,
     /// The witness's latest, for a stretch that starts where the log does.
     pub closing: Option<Closing>,
 }

@@ -25,6 +25,8 @@ pub fn run(args: Args) -> Result<()> {
         if folder.settings()?.relay.is_some() {
             let (relay, _) = relay_of(&folder, &folder.charter()?)?;
             match Snapshot::take(&folder.database()).and_then(|snapshot| snapshot.open()?.disk()) {
+                // The relay has never run, or has been wiped.
+                Ok(disk) if disk.is_empty() && !folder.database().exists() => {}
                 Ok(disk) => _ = disks.insert(relay, disk),
                 Err(error) => unread.push(format!("{}: {error}", folder.database().display())),
             }
@@ -34,14 +36,14 @@ pub fn run(args: Args) -> Result<()> {
     let charter = harrow_node::latest_charter(&charter, &Pairings, disks.values()).unwrap_or(charter);
     let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
     audit.findings.append(&mut unread);
-    for (number, ward) in charter.wards.iter().enumerate() {
+    let unheard = charter.wards.iter().enumerate().filter_map(|(number, ward)| {
         let read = ward.seats.iter().filter(|seat| disks.contains_key(seat)).count();
-        if read < QUORUM {
-            audit
-                .findings
-                .push(format!("only {read} witnesses of ward {number} were read: it takes {QUORUM}, so name more of their folders"));
-        }
-    }
+        (read < QUORUM).then(|| format!("only {read} witnesses of ward {number} were read: it takes {QUORUM}, so name more of their folders"))
+    });
+    let unheard = Vec::from_iter(unheard);
+    let is_complete = unheard.is_empty();
+    audit.findings.retain(|finding| is_complete || !audit.shortfalls.contains(finding));
+    audit.findings.extend(unheard);
 
     let balances = audit.balances.iter().map(|(&member, &balance)| (&charter.member(member).name, balance));
     let (sum, read, relays) =
@@ -49,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.json {
         let report = json!({
             "balances": balances.collect::<BTreeMap<_, _>>(), "sum": sum, "payments": audit.payments,
-            "relays_read": read, "relays": relays, "findings": audit.findings,
+            "relays_read": read, "relays": relays, "complete": is_complete, "findings": audit.findings,
         });
         println!("{report:#}");
     } else {
@@ -63,6 +65,7 @@ pub fn run(args: Args) -> Result<()> {
             );
         }
     }
+    ensure!(is_complete, "the audit is incomplete, so its balances may be wrong: see what was found");
     ensure!(audit.findings.is_empty(), "the books are not in order: see what was found");
     Ok(())
 }

@@ -178,8 +178,9 @@ async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {
     let audit = desk.visit(gather).await?;
     desk.print(&audit, wording::audit)?;
     ensure!(
-        audit.in_order,
-        "the books are not shown to be in order: see what was found. A relay that has been off differs innocently, so audit again in a few hours"
+        audit.complete,
+        "the audit is incomplete: see which relays did not answer or are behind, and audit again once they are back"
     );
+    ensure!(audit.in_order, "the books are not shown to be in order: see what was found");
     Ok(())
 }

@@ -66,7 +66,7 @@ fn machine(Vitals { battery_percent, clock_ahead_s: [least, most], version, .. }
     format!("; {battery}, clock {least:+} to {most:+} s from the desk's, version {version}")
 }
 
-pub fn audit(Audit { payments, sum, balances, findings, witnesses, .. }: &Audit) -> String {
+pub fn audit(Audit { complete, payments, sum, balances, findings, witnesses, .. }: &Audit) -> String {
     let mut all: Vec<_> =
         balances.iter().map(|(name, &sum)| format!("{name:<20} {:>14}", money::show(sum))).collect();
     all.push(format!("{:<20} {:>14}", "sum", money::show(*sum)));
@@ -74,16 +74,20 @@ pub fn audit(Audit { payments, sum, balances, findings, witnesses, .. }: &Audit)
     all.push(format!("payments verified: {payments}; {agreeing} of {} witnesses agree", witnesses.len()));
     all.extend(witnesses.iter().filter(|witness| witness.verdict != "agrees").map(dissent));
     all.extend(findings.iter().map(|finding| format!("FOUND: {finding}")));
+    all.extend((!complete).then(|| {
+        "INCOMPLETE: five witnesses of each ward must agree, so these balances may be wrong".into()
+    }));
     lines(&all, String::clone)
 }
 
-fn dissent(Witness { relay, ward, claims, proven, .. }: &Witness) -> String {
+fn dissent(Witness { relay, ward, verdict, claims, proven, .. }: &Witness) -> String {
     match claims.zip(*proven) {
         Some((claims, proven)) => {
             format!(
                 "DISAGREES: {relay} says that it holds {claims} settled orders of ward {ward}, and {proven} were proven"
             )
         }
+        None if verdict == "behind" => format!("{relay} has yet to catch up with ward {ward}"),
         None => format!("no answer from {relay}, of ward {ward}"),
     }
 }

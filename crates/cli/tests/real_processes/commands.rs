@@ -89,7 +89,7 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
         let audit = json(harrow(&["audit", "--json"]).args(folders));
         audit["sum"] == 0 && audit["balances"]["m1"] == -320
     });
-    assert!(fails(harrow(&["audit"]).arg(valley.folder("r0"))).contains("not in order"));
+    assert!(fails(harrow(&["audit"]).arg(valley.folder("r0"))).contains("is incomplete"));
 
     for (arguments, cure) in [
         (&["pay", "m2", "4", "--id", "77"][..], "use a new one"),

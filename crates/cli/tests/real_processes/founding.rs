@@ -104,6 +104,16 @@ fn members_whose_names_differ_only_in_capitals_are_refused() {
 }
 
 #[test]
+fn an_audit_of_folders_that_hold_no_database_clears_nothing() {
+    let exchange = Exchange::with(SEVENTH, "");
+    succeeds(&mut exchange.run("found", &["--now"]));
+    let relays =
+        Vec::from_iter(fs::read_dir(exchange.at("founded/relays")).unwrap().map(|it| it.unwrap().path()));
+    relays.iter().for_each(|relay| drop(fs::remove_file(Folder::at(relay).database())));
+    assert!(fails(harrow(&["audit"]).args(relays)).contains("no relay's disk could be read"));
+}
+
+#[test]
 fn a_wrong_setting_is_blamed_on_the_file_that_holds_it() {
     let exchange = Exchange::with(SEVENTH, "");
     fs::write(exchange.at("exchange.toml"), format!("{TERMS}\nnearby_km = -1")).unwrap();

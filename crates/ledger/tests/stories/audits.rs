@@ -7,7 +7,7 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::{Address, QUORUM};
 use harrow_ledger::audit::{audit, certificates};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Certificate, Objections, Order, Record, Stamp, Tally};
+use harrow_ledger::papers::{Certificate, Objections, Order, Record, Tally};
 use harrow_steward::desk::reckon;
 
 use crate::cheats::{order, submission};
@@ -36,10 +36,22 @@ fn forge(orders: &[Order]) -> Exchange {
 fn verdicts(orders: &[Order]) -> [(i128, String); 2] {
     let exchange = forge(orders);
     let held: Vec<_> = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).collect();
-    let by_desk = reckon(&exchange.charter, Stamp::at(exchange.now), &[], &BTreeMap::new(), held.iter());
+    let by_desk = reckon(&exchange.charter, true, &[], &BTreeMap::new(), held.iter().map(|it| (it, true)));
     let by_disks = exchange.audit();
     [(by_disks.balances, by_disks.findings), (by_desk.balances, by_desk.findings)]
         .map(|(balances, findings)| (balances.values().sum(), findings.join("\n")))
+}
+
+/// The desk's first pass may meet a payment and miss the one before it, whatever their batches' dates.
+#[test]
+fn the_desk_holds_a_gap_against_a_member_only_once_it_has_gathered_all_that_could_fill_it() {
+    let exchange = forge(&[order(ANN, 1, BEN, 300)]);
+    let held: Vec<_> = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).collect();
+    let findings = |(is_complete, is_judged)| {
+        let held = held.iter().map(|it| (it, is_judged));
+        reckon(&exchange.charter, is_complete, &[], &BTreeMap::new(), held).findings.len()
+    };
+    assert_eq!([(true, true), (true, false), (false, true)].map(findings), [1, 0, 0]);
 }
 
 #[test]

@@ -9,16 +9,19 @@ const VERDICTS = {
   waiting: () => badge("quiet", "To be asked"),
   silent: () => badge("waiting", "No answer"),
   agrees: () => badge("good", "Agrees"),
+  behind: () => badge("waiting", "Catching up"),
   disagrees: () => badge("bad", "Disagrees"),
 };
 
-function headline({ finished, in_order, payments, sum, as_of_s }) {
+function headline({ finished, complete, in_order, payments, sum, as_of_s }) {
   if (!finished) return h("p.note.waiting", {}, `Gathering certificates: ${plural(payments, "payment")} so far. This uses only spare airtime.`);
+  if (!complete) return h("p.note.waiting", {}, h("strong", {}, "The audit is incomplete. "),
+    "Five witnesses of each ward must agree, so the balances below may be wrong. Audit again once the relays are back.");
   const figures = `As of ${when(as_of_s, desk.clock)}, ${plural(payments, "payment")} were verified, and the balances sum to ${money(sum)}.`;
   return in_order ? h("p.note.good", {}, h("strong", {}, "The books are in order. "), figures,
-    " No payment number has two certificates or none, no limit is passed, and the witnesses agree.")
+    " No payment number has two certificates or none, no limit is passed, and five witnesses of each ward agree.")
     : h("p.note.bad", {}, h("strong", {}, "Something needs a look. "), figures,
-      " A relay that has been off differs innocently, so audit again in a few hours. docs/steward.md says what each check means.");
+      " docs/steward.md says what each check means.");
 }
 
 const witnessRow = ({ ward, relay, verdict, claims, proven }) =>

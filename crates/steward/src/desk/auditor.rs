@@ -1,14 +1,18 @@
 //! Gathering the evidence. The desk compares its own pile of certificates with each witness's in turn, and
 //! fetches and verifies what it lacks. So a certificate crosses the hills once, however many audits count it.
 //! Where a ward has closed its books, the desk copies the totals, and drops the same certificates.
+//!
+//! No finding rests on a date, since the desk's may be wrong and a clerk's false. Every witness is asked for all that it
+//! holds. Trade goes on meanwhile, so a payment may be gathered without what it rested on. Whatever looks wrong is
+//! therefore reported only after a second pass, which is held against what the first had gathered.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, MemberId, RelayId, SEATS, WardId};
-use harrow_ledger::message::{LOG_END, Position};
+use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
+use harrow_ledger::message::Position;
 use harrow_ledger::papers::{
     Certificate, ClosedBooks, Closing, Copying, Record, RecordKey, Seat, Stamp, Wire,
 };
@@ -26,8 +30,6 @@ const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
 const SETTLING: Duration = Duration::from_secs(30);
 /// A stretch in which the desk holds more than this is halved rather than listed.
 const LIST_MAX: usize = 12;
-/// Trade goes on, so only this many questions go on what is later than the audit's moment.
-const LATER_QUESTIONS_MAX: u32 = 6;
 /// A liar could otherwise have the desk halve the whole log, stretch by stretch.
 const FRUITLESS_MAX: u32 = 64;
 /// A page takes up to 100 s to cross an idle valley. Asking again after 30 had most pages sent twice.
@@ -43,19 +45,26 @@ const RECHECKS: u32 = 2;
 
 type Stretch = (Position, Position);
 
+/// What a witness said of its books as of the audit's moment.
+#[derive(Clone, Copy)]
+enum Said {
+    Settled(Summary),
+    /// It has yet to take up the ward's last closing.
+    OlderClosing,
+}
+
 /// The comparison with one seat of a ward.
 struct Visit {
     seat: Seat,
     /// How many times the desk has been round the ward before.
     round: u32,
-    has_answered: bool,
+    said: Option<Said>,
     /// The next is last.
     stretches: Vec<Stretch>,
     /// The serial of the first question about the next stretch, and whether it listed what the desk holds.
     asked: Option<(u64, bool)>,
     due: Time,
     tries: u32,
-    later_questions: u32,
     fruitless: u32,
     /// While this seat has a later closing than the desk.
     copying: Option<Copying>,
@@ -63,10 +72,9 @@ struct Visit {
 
 impl Visit {
     fn new(seat: Seat, moment: Position, due: Time) -> Self {
-        let stretches = [(moment, LOG_END), (0, moment)].into();
-        let (round, has_answered, tries, later_questions, fruitless) = Default::default();
-        let (asked, copying) = (None, None);
-        Self { seat, round, has_answered, stretches, asked, due, tries, later_questions, fruitless, copying }
+        let (stretches, (round, said, asked, tries, fruitless, copying)) =
+            ([(0, moment)].into(), Default::default());
+        Self { seat, round, said, stretches, asked, due, tries, fruitless, copying }
     }
 
     fn ask(&mut self, turn: &mut Turn, asker: &mut Asker, ward: WardId, question: Question) {
@@ -81,13 +89,15 @@ impl Visit {
 pub struct Auditor {
     pile: BTreeMap<(WardId, RecordKey), Certificate>,
     closed: BTreeMap<WardId, ClosedBooks>,
-    /// The audit is of all that was stamped before this.
+    /// The witnesses are compared on what was stamped before this.
     moment: Option<Stamp>,
     /// Those who had left when it began.
     had_left: Vec<MemberId>,
     visits: BTreeMap<WardId, Visit>,
-    /// What each witness said of its books as of that moment.
-    summaries: BTreeMap<(WardId, Seat), Summary>,
+    /// By each witness whose visit has ended, with whether it had shown all that it holds.
+    summaries: BTreeMap<(WardId, Seat), (Said, bool)>,
+    /// What the second pass has added to the pile, once that has begun.
+    second_pass: Option<BTreeSet<(WardId, RecordKey)>>,
 }
 
 impl Auditor {
@@ -99,19 +109,25 @@ impl Auditor {
             had_left: Vec::new(),
             visits: BTreeMap::new(),
             summaries: BTreeMap::new(),
+            second_pass: None,
         })
     }
 
     /// Does nothing while an audit is under way.
     pub fn begin(&mut self, turn: &Turn) {
         if self.visits.is_empty() {
-            self.moment = Some(Stamp::at(turn.date() - SETTLING));
+            self.moment = Some(Stamp::at(turn.date() - SETTLING).max(Stamp(1)));
             self.had_left =
                 turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
-            self.summaries.clear();
-            let first = |ward| (WardId::at(ward), Visit::new(0, self.moment(), turn.now));
-            self.visits = (0..turn.charter.wards.len()).map(first).collect();
+            self.second_pass = None;
+            self.begin_pass(turn);
         }
+    }
+
+    fn begin_pass(&mut self, turn: &Turn) {
+        self.summaries.clear();
+        let first = |ward| (WardId::at(ward), Visit::new(0, self.moment(), turn.now));
+        self.visits = (0..turn.charter.wards.len()).map(first).collect();
     }
 
     fn moment(&self) -> Position {
@@ -131,25 +147,47 @@ impl Auditor {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
+        let was_at_work = !due.is_empty();
         for (ward, mut visit) in due {
-            let is_over = visit.tries >= if visit.has_answered { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
-                || visit.round > 0 && visit.has_answered
-                || visit.later_questions >= LATER_QUESTIONS_MAX
+            let is_over = visit.tries >= if visit.said.is_some() { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
                 || visit.fruitless >= FRUITLESS_MAX;
             match self.next_question(ward, &visit).filter(|_| !is_over) {
                 Some(question) => visit.ask(turn, asker, ward, question),
                 None => {
+                    let has_shown_all = visit.stretches.is_empty() && visit.copying.is_none();
+                    self.summaries.extend(visit.said.map(|said| ((ward, visit.seat), (said, has_shown_all))));
                     let Some(next) = self.next_visit(turn.now, ward, &visit) else { continue };
                     visit = next;
                 }
             }
             self.visits.insert(ward, visit);
         }
+        let is_suspect = |audit: Audit| audit.is_complete && !audit.findings.is_empty();
+        if was_at_work
+            && self.visits.is_empty()
+            && self.second_pass.is_none()
+            && self.reckon(turn.charter).is_some_and(is_suspect)
+        {
+            self.second_pass = Some(BTreeSet::new());
+            self.begin_pass(turn);
+        }
+    }
+
+    fn verdict(&self, ward: WardId, seat: Seat, proven: Summary) -> Verdict {
+        match self.summaries.get(&(ward, seat)) {
+            None | Some((_, false)) => Verdict::Silent,
+            Some((Said::OlderClosing, _)) => Verdict::Behind,
+            Some(&(Said::Settled(said), _)) if said == proven => Verdict::Agrees,
+            Some((Said::Settled(said), _)) if said.count < proven.count => Verdict::Behind,
+            Some((Said::Settled(said), _)) => Verdict::Disagrees { claims: said.count, proven: proven.count },
+        }
     }
 
     fn next_visit(&self, now: Time, ward: WardId, last: &Visit) -> Option<Visit> {
         let proven = self.settled(ward, self.moment());
-        let differs = |&seat: &Seat| self.summaries.get(&(ward, seat)).is_some_and(|&said| said != proven);
+        let differs = |&seat: &Seat| {
+            matches!(self.verdict(ward, seat, proven), Verdict::Behind | Verdict::Disagrees { .. })
+        };
         if let Some(seat) = (last.seat + 1..SEATS).find(|seat| last.round == 0 || differs(seat)) {
             return Some(Visit { round: last.round, ..Visit::new(seat, self.moment(), now) });
         }
@@ -167,7 +205,7 @@ impl Auditor {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
-        let Page { ward, summary, settled, ref certificates, ref closing } = *page;
+        let Page { ward, summary, settled, ref certificates, end, ref closing } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
@@ -175,8 +213,9 @@ impl Auditor {
         };
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
-        if !core::mem::replace(&mut visit.has_answered, true) {
-            self.summaries.insert((ward, visit.seat), settled.unwrap_or(summary));
+        if visit.said.is_none() {
+            visit.said = Some(Said::Settled(settled.unwrap_or(summary)));
+            visit.stretches.extend(end.filter(|&end| end > until).map(|end| (until, end)));
         }
         let closed_until = self.closed.get(&ward).map(|closed| closed.closing.until);
         if from == 0 && closing.as_ref().map(|closing| closing.until) != closed_until {
@@ -185,6 +224,7 @@ impl Auditor {
                 it.ward == ward && Some(it.until) > closed_until && it.is_proof(turn.charter, turn.verifier)
             };
             visit.copying = closing.as_ref().filter(is_later).cloned().map(Copying::new);
+            visit.said = Some(Said::OlderClosing);
             (visit.stretches, visit.due, visit.tries) = (Vec::new(), turn.now, 0);
             return;
         }
@@ -202,10 +242,8 @@ impl Auditor {
                 reached.filter(|reached| (from..until).contains(reached)).map(|reached| (reached, until)),
             );
         }
-        let is_later = from >= self.moment();
         let Some(visit) = self.visits.get_mut(&ward) else { return };
         visit.stretches.extend(next);
-        visit.later_questions += u32::from(is_later);
         visit.fruitless = if reached.is_some() { 0 } else { visit.fruitless + 1 };
         (visit.due, visit.tries) = (turn.now, 0);
     }
@@ -247,6 +285,7 @@ impl Auditor {
             || {
                 PILE.put(turn.writes(), &key, &certificate);
                 self.pile.insert(key, certificate);
+                self.second_pass.iter_mut().for_each(|added| _ = added.insert(key));
                 position(&key.1)
             },
         )
@@ -257,20 +296,20 @@ impl Auditor {
     }
 
     pub fn reckon(&self, charter: &Charter) -> Option<Audit> {
-        let mut audit = reckon(charter, self.moment?, &self.had_left, &self.closed, self.pile.values());
-        audit.is_finished = self.visits.is_empty();
+        let (as_of, is_finished, mut witnesses) = (self.moment?.time(), self.visits.is_empty(), Vec::new());
+        let mut is_complete = is_finished;
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
             let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));
-            for (seat, relay) in seats.into_iter().enumerate() {
-                let verdict = match self.summaries.get(&(ward, seat)) {
-                    _ if visit.is_some_and(|it| it.round == 0 && it.seat <= seat) => Verdict::Waiting,
-                    None => Verdict::Silent,
-                    Some(&said) if said == proven => Verdict::Agrees,
-                    Some(said) => Verdict::Disagrees { claims: said.count, proven: proven.count },
-                };
-                audit.witnesses.push((ward, relay, verdict));
-            }
+            let verdicts: [_; SEATS] = core::array::from_fn(|seat| match visit {
+                Some(visit) if visit.round == 0 && visit.seat <= seat => Verdict::Waiting,
+                _ => self.verdict(ward, seat, proven),
+            });
+            is_complete &= verdicts.iter().filter(|&&it| it == Verdict::Agrees).count() >= QUORUM;
+            witnesses.extend(seats.into_iter().zip(verdicts).map(|(relay, verdict)| (ward, relay, verdict)));
         }
-        Some(audit)
+        let is_judged = |key| self.second_pass.as_ref().is_none_or(|added| !added.contains(key));
+        let certificates = self.pile.iter().map(|(key, certificate)| (certificate, is_judged(key)));
+        let sums = reckon(charter, is_complete, &self.had_left, &self.closed, certificates);
+        Some(Audit { as_of, is_finished, witnesses, ..sums })
     }
 }

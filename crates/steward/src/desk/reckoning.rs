@@ -6,17 +6,20 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Amount, Charter, MemberId, QUORUM, RelayId, WardId};
+use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
 use harrow_ledger::audit::{bring_forward, carried, credit_rivals};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::Seq;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Audit {
-    /// The witnesses' books are compared as they stood then. A few later payments may be counted too.
+    /// The witnesses' books are compared as they stood then. Whatever else they held when asked is counted too.
     pub as_of: Time,
     /// Until it is, the figures are only of what has come so far.
     pub is_finished: bool,
+    /// It is finished, and five witnesses of each ward have shown all that they hold, and agree. Otherwise it neither
+    /// clears the books, nor finds anything that a missing certificate would explain.
+    pub is_complete: bool,
     /// What the payments come to that the wards have closed their books on.
     pub brought_forward: BTreeMap<MemberId, i128>,
     /// The rest, oldest first.
@@ -40,9 +43,12 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Waiting,
+    /// It did not answer, or stopped before it had shown all that it holds.
     Silent,
     Agrees,
-    /// It has not settled the same orders as the ward's seven could prove between them. These are the counts.
+    /// It lacks some of what the others proved, as does any sound witness that has been off.
+    Behind,
+    /// It says that it has settled orders which the ward's seven could not prove between them. These are the counts.
     Disagrees {
         claims: u32,
         proven: u32,
@@ -50,24 +56,21 @@ pub enum Verdict {
 }
 
 impl Audit {
-    /// Whether it is finished, found nothing, and has five witnesses of each ward that agree and none that do not.
+    /// Whether it is complete, found nothing, and has no witness that disagrees.
     pub fn is_in_order(&self) -> bool {
-        let agreeing =
-            |ward| self.witnesses.iter().filter(|it| (it.0, it.2) == (ward, Verdict::Agrees)).count();
-        let is_sound = |&(ward, _, verdict): &(WardId, RelayId, Verdict)| {
-            !matches!(verdict, Verdict::Disagrees { .. }) && agreeing(ward) >= QUORUM
-        };
-        self.is_finished && self.findings.is_empty() && self.witnesses.iter().all(is_sound)
+        let disagrees = |(.., verdict): &(_, _, Verdict)| matches!(verdict, Verdict::Disagrees { .. });
+        self.is_complete && self.findings.is_empty() && !self.witnesses.iter().any(disagrees)
     }
 }
 
-/// The closed books and the certificates must have been verified.
+/// The closed books and the certificates must have been verified. Each certificate comes with whether all that it
+/// rested on has been gathered. If not, it is counted, but held against nobody. `is_complete` says the same of the books.
 pub fn reckon<'a>(
     charter: &Charter,
-    moment: Stamp,
+    is_complete: bool,
     had_left: &[MemberId],
     closed: &BTreeMap<WardId, ClosedBooks>,
-    certificates: impl Iterator<Item = &'a Certificate>,
+    certificates: impl Iterator<Item = (&'a Certificate, bool)>,
 ) -> Audit {
     let name = |member| &charter.member(member).name;
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
@@ -76,8 +79,13 @@ pub fn reckon<'a>(
         closed.values().filter_map(|books| bring_forward(books, &mut brought_forward)).collect();
     let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();
     let mut rivals = BTreeSet::new();
-    for certificate in certificates {
+    let mut judged_until: BTreeMap<MemberId, Seq> = BTreeMap::new();
+    for (certificate, is_judged) in certificates {
         for (_, &order) in certificate.certified().filter(|(_, it)| it.seq >= carried(it.payer).open_from) {
+            if is_judged {
+                let end = judged_until.entry(order.payer).or_default();
+                *end = (order.seq + 1).max(*end);
+            }
             let account = accounts.entry(order.payer).or_default();
             if account.entry(order.seq).or_insert((order, certificate.batch.stamp)).0 != order {
                 rivals.insert(order);
@@ -104,14 +112,8 @@ pub fn reckon<'a>(
     }
     findings.extend(credit_rivals(&rivals, &mut balances));
 
-    // What came after the moment was gathered only in part, so it is held against nobody.
-    for (&member, account) in &accounts {
-        let end = account
-            .values()
-            .filter(|(_, stamp)| *stamp < moment)
-            .map(|(order, _)| order.seq + 1)
-            .max()
-            .unwrap_or(0);
+    for (&member, account) in accounts.iter().filter(|_| is_complete) {
+        let end = judged_until.get(&member).copied().unwrap_or(0);
         if let Some(missing) = (carried(member).open_from..end).find(|seq| !account.contains_key(seq)) {
             findings.push(format!("no witness has shown {}'s number {missing}", name(member)));
         }
@@ -128,12 +130,15 @@ pub fn reckon<'a>(
         }
     }
     // An audit that began before they left may lack their last payments.
-    let gone = balances.iter().filter(|&(member, &balance)| balance != 0 && had_left.contains(member));
+    let gone = balances
+        .iter()
+        .filter(|&(member, &balance)| is_complete && balance != 0 && had_left.contains(member));
     findings
         .extend(gone.map(|(&member, _)| format!("{} has left with a balance: let them stay", name(member))));
     Audit {
-        as_of: moment.time(),
+        as_of: Time::ZERO,
         is_finished: false,
+        is_complete,
         brought_forward,
         payments,
         balances,

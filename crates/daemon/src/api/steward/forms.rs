@@ -285,7 +285,9 @@ impl Relay {
 pub struct Audit {
     pub as_of_s: f64,
     pub finished: bool,
-    /// Finished, with no finding, no witness that disagrees, and five of each ward that agree.
+    /// Finished, with five witnesses of each ward that agree. If not, the balances may be wrong, and nobody is cleared.
+    pub complete: bool,
+    /// Complete, with no finding and no witness that disagrees.
     pub in_order: bool,
     pub payments: usize,
     pub sum: i128,
@@ -298,7 +300,7 @@ pub struct Audit {
 pub struct Witness {
     pub ward: u16,
     pub relay: String,
-    /// `waiting`, `silent`, `agrees` or `disagrees`.
+    /// `waiting`, `silent`, `agrees`, `behind` or `disagrees`.
     pub verdict: String,
     /// Where it disagrees: how many settled orders it says that it holds, and how many were proven.
     pub claims: Option<u32>,
@@ -312,6 +314,7 @@ impl Audit {
                 Verdict::Waiting => ("waiting", None, None),
                 Verdict::Silent => ("silent", None, None),
                 Verdict::Agrees => ("agrees", None, None),
+                Verdict::Behind => ("behind", None, None),
                 Verdict::Disagrees { claims, proven } => ("disagrees", Some(claims), Some(proven)),
             };
             Witness {
@@ -326,6 +329,7 @@ impl Audit {
         Self {
             as_of_s: audit.as_of.as_secs_f64(),
             finished: audit.is_finished,
+            complete: audit.is_complete,
             in_order: audit.is_in_order(),
             payments: audit.payments.len(),
             sum: audit.balances.values().sum(),
