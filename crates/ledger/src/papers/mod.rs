@@ -26,7 +26,7 @@ pub use order::{Deed, Mark, Order, Reason, SignedOrder};
 pub use record::{Record, RecordKey};
 pub use sale_link::{Memo, NOTE_BYTES_MAX, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
-pub use statement::{Figures, Statement};
+pub use statement::{Figures, Scope, Statement};
 pub use unlocking::{Grounds, Opening, Reports};
 
 /// A thing with a form on the air. `parse` accepts only members and wards that the charter lists.

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, MemberId, WardId};
+use harrow_charter::{Charter, MemberId, QUORUM, SEATS, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::{Endorsement, Seat, Stamp, Wire, witness_heading};
@@ -30,6 +30,37 @@ pub struct Figures {
     pub spent: i128,
     /// The same for the number before which every signer has closed the books. Zeros if they differ.
     pub closed: (Seq, i128),
+}
+
+/// What the asker wants done about open votes. A payer who abandons a payment leaves them open for good, and then no
+/// ordinary statement is ever exact. The scope is the top two bits of the challenge, and so is signed with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scope {
+    /// `most` counts them.
+    #[default]
+    Votes,
+    /// Only witnesses that have none for the member sign, and four are enough. Any certificate has two of its
+    /// signers among them, so it takes two liars to leave one out. It is no evidence of takings.
+    NonVoters,
+    /// `most` counts only certificates. It bounds what the signers can prove, and not what was paid.
+    Certificates,
+}
+
+impl Scope {
+    const SHIFT: u32 = u32::BITS - 2;
+
+    pub fn of(challenge: u32) -> Self {
+        match challenge >> Self::SHIFT {
+            1 => Self::NonVoters,
+            2 => Self::Certificates,
+            _ => Self::Votes,
+        }
+    }
+
+    /// The challenge that asks for this scope.
+    pub fn put_in(self, challenge: u32) -> u32 {
+        challenge % (1 << Self::SHIFT) + ((self as u32) << Self::SHIFT)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +110,16 @@ impl Statement {
 
     pub fn has_quorum(&self) -> bool {
         self.endorsement.has_quorum()
+    }
+
+    pub fn scope(&self) -> Scope {
+        Scope::of(self.challenge)
+    }
+
+    /// How many more must sign before it answers its question.
+    pub fn signers_wanted(&self) -> usize {
+        let enough = if self.scope() == Scope::NonVoters { SEATS - QUORUM + 2 } else { QUORUM };
+        enough.saturating_sub(self.endorsement.count())
     }
 }
 

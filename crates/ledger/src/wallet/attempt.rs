@@ -254,7 +254,7 @@ impl Purse {
         let doubters =
             votes.filter(|(_, objections)| objections.get(&(place as u8)) == Some(&Objection::Funds));
         if let Some((&seat, _)) = doubters.choose(turn.dice) {
-            self.evidence.doubt(turn, turn.charter.ward(self.ward).seats[seat]);
+            self.evidence.doubt(turn, &self.till, self.ward, turn.charter.ward(self.ward).seats[seat]);
             self.prove_funds(turn);
         }
         // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
@@ -327,7 +327,7 @@ impl Purse {
             Step::Submit(submission) => {
                 (attempt.began, attempt.answered_at) = (Some(turn.now), turn.now);
                 if submission.batch.orders[0] != wish {
-                    self.note_finishing(turn);
+                    self.note_finishing(turn, submission.batch.orders[0]);
                 }
                 self.handover = Some(Handover::Ballot(submission));
             }

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::Archive;
 use super::client::Taking;
+use super::open_votes::OpenVotes;
 use super::sales::Tick;
-use crate::papers::{Stamp, Statement};
+use crate::papers::{Scope, Stamp, Statement};
 use crate::rules::Seq;
 use crate::turn::Turn;
 
@@ -40,12 +41,15 @@ pub struct Drawer {
     pub statement: Option<Statement>,
     /// The most that can have been forgotten. `None` until a statement has come since the start.
     pub ceiling: Option<i128>,
-    /// Summaries have said that nothing was forgotten. It stands in for a ceiling while there is no question.
+    /// Four witnesses have said that nothing more was forgotten. It stands in for a ceiling while there is no question.
     pub seems_current: bool,
     pub question: Option<Question>,
     /// Statements that have come in a row without ending the doubt.
     pub inexact: u32,
     pub answered_at: Time,
+    /// How many questions have been sent since the start.
+    pub asks: usize,
+    pub open_votes: OpenVotes,
 }
 
 pub struct Question {
@@ -77,8 +81,14 @@ impl Drawer {
     }
 
     pub fn at_most(&self) -> Option<i128> {
-        let by_hearsay = || (self.seems_current && self.question.is_none()).then(|| self.at_least());
-        self.ceiling.map(|ceiling| self.sum(|_| true) + ceiling).or_else(by_hearsay)
+        let by_hearsay = (self.seems_current && self.question.is_none()).then_some(0);
+        by_hearsay.or(self.ceiling).map(|ceiling| self.held_with(ceiling))
+    }
+
+    /// What is held and so much more. A later statement may have shown more still: payments whose certificates never
+    /// came were never forgotten.
+    pub fn held_with(&self, unseen: i128) -> i128 {
+        (self.sum(|_| true) + unseen).max(self.at_least())
     }
 
     /// The most that the ward has paid and the till does not hold, if that is known.
@@ -88,7 +98,7 @@ impl Drawer {
 
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
         self.question.get_or_insert_with(|| Question {
-            challenge: turn.dice.random(),
+            challenge: Scope::Votes.put_in(turn.dice.random()),
             held: None,
             disturbed: None,
             due: turn.after_about(wait),

@@ -3,6 +3,7 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::Time;
 use harrow_charter::{Address, MemberId, RelayId, Urgency, WardId};
@@ -16,6 +17,9 @@ use crate::turn::{Backoff, Turn};
 
 /// Where more records than this are needed, it is cheaper to have a statement drawn up.
 const RECORDS_MAX: usize = 4;
+/// But a ward that has been asked for one so often in vain may be down. Its certificates are then shown after all, that
+/// many at a time.
+const VAIN_ASKS: u32 = 6;
 /// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
 /// again for this long.
 const IN_TRANSIT: Backoff = Backoff::secs(30, 240);
@@ -72,6 +76,8 @@ pub struct Evidence {
     /// How far the ward could have closed its books when anything was last shown.
     closed_until: Stamp,
     shown_at: Time,
+    /// The last showing was only a part of what is needed.
+    has_more: bool,
     /// How often something has been shown again since a payment last went through.
     doubts: u32,
     /// A witness that has since said that it has not seen the money.
@@ -88,9 +94,10 @@ impl Evidence {
         self.forget_closed(Closing::latest_at(turn.date()));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
-        let (mut shown, mut records) = (self.shown.clone(), Vec::new());
+        let (mut shown, mut steps) = (self.shown.clone(), Vec::new());
         let total = |shown: &BTreeMap<WardId, Shown>| shown.values().map(Shown::total).sum::<i128>();
-        while total(&shown) < needed {
+        let mut certificates = 0;
+        while total(&shown) < needed && certificates <= RECORDS_MAX {
             let step = |ward: WardId| {
                 let now = shown.get(&ward).cloned().unwrap_or_default();
                 let (after, record) = now.best_step(&till.drawers[ward.index()], turn)?;
@@ -100,30 +107,59 @@ impl Evidence {
             else {
                 break;
             };
-            shown.insert(ward, after);
-            records.push(record);
+            certificates += usize::from(matches!(record, Record::Certificate(_)));
+            shown.insert(ward, after.clone());
+            steps.push((ward, after, record));
         }
 
-        let certificates = records.iter().filter(|record| matches!(record, Record::Certificate(_))).count();
-        if total(&shown) < needed || certificates > RECORDS_MAX {
+        let is_whole = total(&shown) >= needed && certificates <= RECORDS_MAX;
+        self.has_more &= certificates > RECORDS_MAX;
+        if !is_whole {
             let is_understated = |ward: &WardId| {
                 let drawer = &till.drawers[ward.index()];
                 drawer.at_least() > drawer.statement.as_ref().map_or(0, |statement| statement.figures.least)
             };
             let understated: Vec<_> = others().filter(is_understated).collect();
-            understated.into_iter().for_each(|ward| till.hurry(turn, ward));
-            return false;
+            understated.iter().for_each(|&ward| till.hurry(turn, ward));
+            let is_vain = |ward: &WardId| {
+                let drawer = &till.drawers[ward.index()];
+                drawer.inexact + drawer.question.as_ref().map_or(0, |it| it.tries) >= VAIN_ASKS
+            };
+            // Behind queues the statement is most likely on its way.
+            let is_ripe = !turn.is_queueing() && turn.now.since(self.shown_at) >= IN_TRANSIT.first;
+            if certificates <= RECORDS_MAX || !is_ripe || !understated.iter().any(is_vain) {
+                return false;
+            }
+            steps.pop();
+            self.has_more = true;
         }
-        if !records.is_empty() {
-            self.before = core::mem::replace(&mut self.shown, shown);
-            self.shown_at = turn.now;
+        if !steps.is_empty() {
+            (self.before, self.shown_at) = (self.shown.clone(), turn.now);
         }
+        for (ward, after, record) in steps {
+            self.shown.insert(ward, after);
+            self.show(turn, home, record);
+        }
+        is_whole
+    }
+
+    fn show(&self, turn: &mut Turn, home: WardId, record: Record) {
         // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
         let to = self.doubter.map_or(Address::Ward(home), Address::Relay);
-        for record in records {
-            turn.send(to, Urgency::Payment, &Message::Show { record });
+        turn.send(to, Urgency::Payment, &Message::Show { record });
+    }
+
+    /// The one witness that saw the fifth vote for a payment within the ward may have died since. Had its payer
+    /// gone on, the others would have been shown it, so only each payer's latest can be missing. The newest go first.
+    fn show_own_wards(&self, turn: &mut Turn, drawer: &Drawer, home: WardId, place: usize) {
+        let latest: BTreeMap<_, _> = drawer.held.iter().map(|(&(payer, _), held)| (payer, held)).collect();
+        let mut latest = Vec::from_iter(latest.into_values());
+        latest.sort_by_key(|held| Reverse(held.stamp));
+        let held = latest.iter().cycle().nth(place);
+        if let Some(Ok(it)) = held.map(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter))
+        {
+            self.show(turn, home, Record::Certificate(it));
         }
-        true
     }
 
     /// Once the ward has closed its books on a certificate, it adds no new one to it.
@@ -138,18 +174,24 @@ impl Evidence {
     }
 
     /// The witnesses have not seen the money. First the last showing is taken back, and in the end all of them.
-    pub fn doubt(&mut self, turn: &Turn, doubter: RelayId) {
+    pub fn doubt(&mut self, turn: &mut Turn, till: &Till, home: WardId, doubter: RelayId) {
         self.doubter = Some(doubter);
-        if turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts)) {
+        if !self.has_more
+            && turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts))
+        {
             let before = core::mem::take(&mut self.before);
             self.shown =
                 if self.doubts % DOUBTS_OF_ALL == DOUBTS_OF_ALL - 1 { BTreeMap::new() } else { before };
+            // The first time, the witnesses will have asked each other.
+            if let Some(place) = self.doubts.checked_sub(1) {
+                self.show_own_wards(turn, &till.drawers[home.index()], home, place as usize);
+            }
             self.doubts += 1;
         }
     }
 
     /// The witnesses have voted for a payment.
     pub fn trust(&mut self) {
-        (self.doubts, self.doubter) = (0, None);
+        (self.doubts, self.doubter, self.has_more) = (0, None, false);
     }
 }

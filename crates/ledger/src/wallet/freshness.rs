@@ -1,10 +1,10 @@
 //! Whether the disk that a handset started from is current. It may be an old backup, and cannot tell.
 //!
 //! Proof takes a fence and a statement from every ward, which is far too dear to fetch after every start. So the
-//! handset asks three of its witnesses for a short summary, and fetches proof at once only of what differs.
+//! handset asks four of its witnesses for a short summary, and fetches proof at once only of what differs.
 //!
 //! A summary is unsigned hearsay, and no rule of safety rests on it: orders stay marked until one is settled, and only
-//! proven takings are spent. Three that agree are enough to refuse a payment that the disk cannot cover, which moves no
+//! proven takings are spent. Four that agree are enough to refuse a payment that the disk cannot cover, which moves no
 //! money. A witness may lie, so proof is fetched in the end all the same, as a scrub reads a disk with no errors.
 //!
 //! This file only decides. `purse/checking.rs` says when.
@@ -16,12 +16,14 @@ use harrow_charter::{QUORUM, SEATS, WardId};
 use crate::message::Summary;
 use crate::papers::{Seat, Seats};
 
-/// Any so many include a signer of every certificate, so witnesses that only lag cannot pass an old disk as current.
-const OPINIONS: usize = SEATS - QUORUM + 1;
+/// Any so many include two signers of every certificate, so a liar and those that lag cannot pass an old disk as current.
+const OPINIONS: usize = SEATS - QUORUM + 2;
 
 pub struct Freshness {
     /// For each ward, the seats whose summaries have covered it.
     heard: Vec<Seats>,
+    /// For each ward, how many summaries have left it out.
+    omissions: Vec<usize>,
     /// The seat that is next to be asked comes first.
     turns: Vec<Seat>,
 }
@@ -31,14 +33,14 @@ pub struct Freshness {
 pub struct Doubts {
     /// The witness knows of an order beyond all that this device has signed.
     pub is_account_behind: bool,
-    /// The wards whose payments to the member add up to something else.
+    /// The wards whose payments to the member add up to something else, or that summaries cannot cover.
     pub takings: Vec<WardId>,
 }
 
 impl Freshness {
     /// The seats are asked in the order given, and then round again.
     pub fn new(wards: usize, turns: Vec<Seat>) -> Self {
-        Self { heard: alloc::vec![Seats::default(); wards], turns }
+        Self { heard: alloc::vec![Seats::default(); wards], omissions: alloc::vec![0; wards], turns }
     }
 
     pub fn has_heard_enough(&self) -> bool {
@@ -67,6 +69,13 @@ impl Freshness {
             if paid.is_some() {
                 *heard = heard.with(seat);
                 takings.extend((own.paid.get(ward) != Some(paid)).then_some(WardId::at(ward)));
+            } else if heard.count() < OPINIONS {
+                // A seat hears only from the one with its number. Two dead in each of two wards can leave three pairs.
+                self.omissions[ward] += 1;
+                if heard.count() == OPINIONS - 1 && self.omissions[ward] >= OPINIONS {
+                    *heard = Seats::default().others();
+                    takings.push(WardId::at(ward));
+                }
             }
         }
         Doubts { is_account_behind: theirs.used > own.used, takings }

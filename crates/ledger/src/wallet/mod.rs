@@ -16,6 +16,7 @@ mod lane;
 mod line;
 mod links;
 mod narrow;
+mod open_votes;
 mod pace;
 mod payments;
 mod proposer;
@@ -245,7 +246,10 @@ impl Wallet {
 
     /// The charter has changed, and with it perhaps a payee's key or a member's limit.
     pub fn handle_amendment(&mut self, turn: &mut Turn) {
-        self.purses.iter_mut().for_each(|purse| purse.deliveries.rekey(turn, &purse.secret));
+        for purse in &mut self.purses {
+            purse.deliveries.rekey(turn, &purse.secret);
+            purse.review_key(turn);
+        }
         self.handle_timeout(turn);
     }
 

@@ -18,12 +18,13 @@ use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
+use super::open_votes::OpenVotes;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::{SaleOpening, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, SaleLink, Statement, Wire};
+use crate::papers::{Certificate, Order, SaleLink, Scope, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -113,8 +114,8 @@ impl Till {
         self.drawers.iter().map(Drawer::at_least).sum()
     }
 
-    pub fn at_most(&self) -> Option<i128> {
-        self.drawers.iter().map(Drawer::at_most).sum()
+    pub fn spendable_at_most(&self) -> Option<i128> {
+        self.drawers.iter().map(Drawer::spendable_at_most).sum()
     }
 
     pub fn is_certain(&self) -> bool {
@@ -125,9 +126,12 @@ impl Till {
         self.paid_at.is_some_and(|at| now.since(at) < TRADING_MEMORY)
     }
 
-    /// Certificates go to the member's own handset, so a guest's upper bound is good for one request only.
+    /// Certificates may have gone to another device. They never go to a guest, whose upper bound is good for one request only.
     pub fn forget_ceilings(&mut self) {
-        self.drawers.iter_mut().for_each(|drawer| (drawer.ceiling, drawer.question) = (None, None));
+        for drawer in &mut self.drawers {
+            (drawer.ceiling, drawer.seems_current, drawer.question) = (None, false, None);
+            drawer.open_votes = OpenVotes::default();
+        }
     }
 
     /// Asks for this ward's statement at leisure, unless one has come since the start.
@@ -135,6 +139,10 @@ impl Till {
         if let Some(drawer) = self.drawers.get_mut(ward.index()).filter(|drawer| drawer.ceiling.is_none()) {
             drawer.doubt(turn, FIRST_ASK);
         }
+    }
+
+    pub fn prove_all(&mut self, turn: &mut Turn) {
+        (0..self.drawers.len()).for_each(|ward| self.prove(turn, WardId::at(ward)));
     }
 
     /// A payment is waiting for this ward's statement.
@@ -151,7 +159,7 @@ impl Till {
     pub fn hurry_uncertain(&mut self, turn: &mut Turn) {
         for ward in (0..self.drawers.len()).map(WardId::at) {
             let drawer = &self.drawers[ward.index()];
-            if drawer.at_most().is_none_or(|at_most| at_most > drawer.at_least()) {
+            if drawer.spendable_at_most().is_none_or(|at_most| at_most > drawer.at_least()) {
                 self.hurry(turn, ward);
             }
         }
@@ -306,35 +314,56 @@ impl Till {
         }
     }
 
-    /// Says whether the statement answers a question of this till's.
+    /// Says whether five witnesses have answered a question of this till's.
     pub fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) -> bool {
         let drawer = &mut self.drawers[statement.ward.index()];
+        let scope = statement.scope();
         let is_answer = |question: &mut Question| {
-            question.challenge == statement.challenge
-                && statement.has_quorum()
+            scope.put_in(question.challenge) == statement.challenge
+                && statement.signers_wanted() == 0
                 && statement.is_genuine(turn.charter, turn.verifier)
         };
         let Some(Question { held: Some(held), disturbed, .. }) = drawer.question.take_if(is_answer) else {
             return false;
         };
-        if drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref()) {
+        if statement.has_quorum()
+            && drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref())
+        {
             STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
             drawer.statement = Some(statement.clone());
         }
-        if self.suspicion.hear_statement(statement, held, turn.charter) {
+        if scope == Scope::Votes && self.suspicion.hear_statement(statement, held, turn.charter) {
             self.suspicion.save(self.member, turn.writes());
         }
         let figures = statement.figures;
-        let ceiling = (figures.most - held).max(0).min(drawer.ceiling.unwrap_or(i128::MAX));
-        let is_exact = ceiling == 0
-            || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until);
-        (drawer.ceiling, drawer.answered_at) = (Some(ceiling), turn.now);
+        let (unseen, forgotten) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
+        let is_exact = match scope {
+            Scope::Votes => {
+                let ceiling = unseen.min(drawer.ceiling.unwrap_or(i128::MAX));
+                drawer.ceiling = Some(ceiling);
+                drawer.open_votes.note_gap(&figures);
+                ceiling <= forgotten
+                    || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until)
+            }
+            Scope::NonVoters => {
+                drawer.seems_current |= unseen <= forgotten;
+                unseen <= forgotten
+            }
+            Scope::Certificates => {
+                drawer.open_votes.note_provable(unseen);
+                false
+            }
+        };
+        if is_exact {
+            drawer.open_votes = OpenVotes::default();
+        }
+        drawer.answered_at = turn.now;
         drawer.inexact = if is_exact && figures.least >= held { 0 } else { drawer.inexact + 1 };
         if !is_exact && !self.is_guest {
             let wait = ASK_AGAIN.after(drawer.inexact - 1);
             drawer.doubt(turn, wait);
         }
-        true
+        statement.has_quorum()
     }
 
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
@@ -357,9 +386,11 @@ impl Till {
             }
             question.held.get_or_insert_with(|| drawer.sum(|_| true));
             let Question { challenge, is_urgent, tries, .. } = question;
-            // The nearest seat may be the trouble, so later tries go to one picked by chance.
-            let any_seat = turn.charter.ward(ward).seats[turn.dice.random_range(0..SEATS)];
-            let to = if is_first { Address::Ward(ward) } else { Address::Relay(any_seat) };
+            let challenge = drawer.next_scope(is_urgent).put_in(challenge);
+            // The nearest seat may be the trouble, so later tries go to each in turn.
+            let next_seat = turn.charter.ward(ward).seats[(drawer.asks + self.member.index()) % SEATS];
+            let to = if is_first { Address::Ward(ward) } else { Address::Relay(next_seat) };
+            drawer.asks += 1;
             let again = if is_urgent { ASK_AGAIN_URGENTLY } else { ASK_AGAIN };
             // A draft that travels as a text can wait for hours on a dead seat. An urgent one is sent round it.
             let is_urgent = is_urgent || tries >= PATIENT_TRIES && !turn.is_queueing();

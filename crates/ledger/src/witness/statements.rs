@@ -7,7 +7,7 @@ use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{Message, Trip};
-use crate::papers::{Figures, Record, Reference, Seats, Statement};
+use crate::papers::{Figures, Record, Reference, Scope, Seats, Statement};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
@@ -37,7 +37,7 @@ impl Witness {
         is_urgent: bool,
     ) {
         let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
-        let mut figures = self.figures(member);
+        let mut figures = self.figures(member, Scope::of(challenge));
         if self.is_lying() {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
         }
@@ -45,12 +45,13 @@ impl Witness {
         self.review_statement(turn, Statement::unsigned(self.ward, member, challenge, figures), errand);
     }
 
-    fn figures(&self, member: MemberId) -> Figures {
+    fn figures(&self, member: MemberId, scope: Scope) -> Figures {
         let (takings, resume_at) = (self.books.paid_to(member), self.books.account(member).resume_at);
         let carried = self.books.carried(member);
+        let voted = if scope == Scope::Certificates { 0 } else { self.locks.voted_to(member) };
         Figures {
             least: takings.certified,
-            most: takings.certified + self.locks.voted_to(member),
+            most: takings.certified + voted,
             until: takings.until,
             resume_at,
             spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
@@ -59,8 +60,8 @@ impl Witness {
     }
 
     /// The least change to `drafted` that this witness can put its name to.
-    fn widened(&self, member: MemberId, drafted: Figures) -> Figures {
-        let own = self.figures(member);
+    fn widened(&self, member: MemberId, scope: Scope, drafted: Figures) -> Figures {
+        let own = self.figures(member, scope);
         let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent);
         let Figures { resume_at, spent, .. } = if agrees { drafted } else { own };
         Figures {
@@ -76,13 +77,15 @@ impl Witness {
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
         let Statement { member, challenge, figures: drafted, .. } = statement;
         self.lobby.hear_of_aside(turn.now, Aside::Draft);
-        if self.is_awake() || self.is_lying() {
+        let scope = statement.scope();
+        let stands_aside = scope == Scope::NonVoters && self.locks.voted_to(member) > 0;
+        if self.is_awake() && !stands_aside || self.is_lying() {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);
             let figures = match (self.is_lying(), is_signed) {
                 (true, _) => drafted,
-                (false, true) => self.widened(member, drafted),
-                (false, false) => self.figures(member),
+                (false, true) => self.widened(member, scope, drafted),
+                (false, false) => self.figures(member, scope),
             };
             if figures != drafted || !is_signed {
                 if statement.endorsement.count() > 0 {
@@ -96,13 +99,13 @@ impl Witness {
             statement.sign(self.seat, &self.secret, turn.charter);
         }
         errand.trip = errand.trip.past(self.seat);
-        let [a, b, c, _] = (challenge ^ member.0).to_le_bytes();
+        let [a, b, c, d] = (challenge ^ member.0).to_le_bytes();
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
         // Errands that were asked an hour apart can leave their queue together. They count as one lap.
         let spell = if turn.is_backlogged() { BACKLOG_SPELL } else { ERRAND_SPELL };
         let spell = (turn.date().as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
         let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
-        if self.trips.is_ahead(turn.now, Reference([a, b, c]), trip, signatures) {
+        if self.trips.is_ahead(turn.now, Reference([a, b, c ^ d]), trip, signatures) {
             self.pass_statement(turn, statement, errand);
         }
     }
@@ -110,9 +113,9 @@ impl Witness {
     pub(super) fn pass_statement(&mut self, turn: &mut Turn, statement: Statement, errand: Errand) {
         let Errand { asker, trip, redrafts, is_urgent } = errand;
         let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
-        let stops = QUORUM.saturating_sub(statement.endorsement.count());
+        let stops = statement.signers_wanted();
         let may_finish = redrafts <= REDRAFTS_MAX && stops <= self.stops_left(turn, trip.visited);
-        if statement.has_quorum() {
+        if stops == 0 {
             turn.send(asker, urgency, &Message::Show { record: Record::Statement(statement) });
         } else if let Some(&next) = self.next_stops(turn, trip.visited, stops).first().filter(|_| may_finish)
         {

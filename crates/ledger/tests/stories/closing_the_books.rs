@@ -1,15 +1,16 @@
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::audit::{certificates, closed_books};
+use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission};
-use harrow_ledger::wallet::Outcome::{Completed, Refused};
+use harrow_ledger::wallet::Outcome::{self, Completed, Refused};
 use harrow_ledger::wallet::Waiting;
 
 use crate::exchange::*;
 
-const WEEK_S: u64 = 7 * 86_400;
+const DAY_S: u64 = 86_400;
+const WEEK_S: u64 = 7 * DAY_S;
 
 /// Thirty payments of 10, each in a batch of its own.
 fn trade(exchange: &mut Exchange, payer: MemberId, payee: MemberId) {
@@ -318,4 +319,45 @@ fn a_batch_that_is_stamped_days_ahead_gets_no_vote() {
         exchange.wait_s(60);
         assert_eq!(exchange.audit().payments, payments);
     }
+}
+
+/// The vendor is paid on two days, and spends it all. That payment has four votes when the handset is lost. A blank one
+/// is started so many days later, with every relay well. Says what Cat has been paid three hours on, and how a
+/// payment out of new takings then ends.
+fn recovered_after(days: u64) -> (i128, Option<Outcome>) {
+    let mut exchange = Exchange::new();
+    // A ward closes its books only if there is enough to drop.
+    for _ in 0..30 {
+        exchange.pay(VENDOR, CAT, 0);
+        exchange.wait_s(100);
+    }
+    exchange.pay(ANN, VENDOR, 100);
+    exchange.wait_s(3 * DAY_S);
+    exchange.pay(BEN, VENDOR, 50);
+    exchange.wait_s(60);
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.pay(VENDOR, CAT, 150);
+    exchange.wait_s(5);
+    exchange.switch_off(handset(VENDOR));
+    exchange.wait_s(3600);
+    exchange.heal();
+    let disks = exchange.witnesses(VENDOR).map(|witness| &exchange.disks[&witness]);
+    assert!((3..=7).contains(&disks.iter().filter(|disk| !open_votes(disk).unwrap().is_empty()).count()));
+
+    exchange.wait_s(days * DAY_S);
+    let first = exchange.witnesses(VENDOR)[0];
+    assert_eq!(closed_books(&exchange.disks[&first]).unwrap().len(), usize::from(days > 3));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(3 * 3600);
+    let paid = exchange.audit().balances[&CAT];
+    exchange.pay(DAN, VENDOR, 500);
+    exchange.wait_s(600);
+    let next = exchange.pay(VENDOR, BEN, 500);
+    exchange.wait_s(3 * 3600);
+    (paid, exchange.outcome(next))
+}
+
+#[test]
+fn a_blank_handset_finishes_a_half_done_payment_whose_evidence_a_closing_has_cut_in_two() {
+    assert_eq!([1, 4].map(recovered_after), [(150, Some(Completed)); 2]);
 }

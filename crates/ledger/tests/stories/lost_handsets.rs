@@ -317,3 +317,42 @@ fn a_payment_that_is_keyed_in_after_another_handset_was_used_goes_ahead() {
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
+
+#[test]
+fn a_replacement_learns_what_the_lost_handset_has_since_paid_and_been_paid() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 1000);
+    exchange.wait_s(300);
+    let lost_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    let (replacement, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+
+    exchange.restart_from(handset(ANN), lost_disk);
+    exchange.pay(ANN, BEN, 2000);
+    exchange.pay(CAT, ANN, 50);
+    exchange.settle();
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(replacement);
+    exchange.settle();
+    assert_eq!(exchange.balance(ANN), -2950);
+}
+
+#[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 1000);
+    exchange.wait_s(300);
+    let lost = exchange.pause(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    let replacement = exchange.pause(handset(ANN));
+    exchange.resume(lost);
+    exchange.pay(CAT, ANN, 50);
+    exchange.wait_s(300);
+    exchange.resume(replacement);
+    exchange.wait_s(86_400);
+    let is_stale = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != -950;
+    assert!(!is_stale, "a stale balance is called checked");
+}

@@ -41,18 +41,18 @@ fn after_trade() -> Exchange {
 }
 
 #[test]
-fn a_restart_with_a_current_disk_costs_three_summaries_and_no_proof() {
+fn a_restart_with_a_current_disk_costs_four_summaries_and_no_proof() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
     exchange.wait_s(SUMMARIES_S);
     let questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskSummary { .. }));
-    assert_eq!((questions.count(), proofs(&exchange)), (3, 0));
+    assert_eq!((questions.count(), proofs(&exchange)), (4, 0));
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
 #[test]
-fn a_payment_beyond_the_disks_funds_is_refused_on_three_summaries_and_until_then_only_on_proof() {
+fn a_payment_beyond_the_disks_funds_is_refused_on_four_summaries_and_until_then_only_on_proof() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     exchange.wait_s(SUMMARIES_S);
@@ -87,7 +87,7 @@ fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_starte
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_on(handset(member)));
     exchange.wait_s(SUMMARIES_S);
     assert!([ANN, BEN].into_iter().all(|member| exchange.is_balance_checked(handset(member), member)));
-    assert_eq!(refreshes(&exchange), 3);
+    assert_eq!(refreshes(&exchange), 4);
 
     for (payer, payee) in [(CAT, VENDOR), (VENDOR, ANN)] {
         exchange.pay(payer, payee, 5);
@@ -267,4 +267,73 @@ fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_fenc
     exchange.wait_s(SUMMARIES_S);
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
     assert_eq!(exchange.balance(ANN), -20);
+}
+
+fn checked_balance(exchange: &mut Exchange) -> Option<i128> {
+    exchange.is_balance_checked(handset(ANN), ANN).then(|| exchange.balance(ANN))
+}
+
+#[test]
+fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_new_payment() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Open { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let new = exchange.pay(ANN, BEN, 5);
+    exchange.wait_s(SUMMARIES_S);
+    let shown = checked_balance(&mut exchange);
+    assert!(matches!(shown, None | Some(-20)), "{shown:?} is called checked, and the balance is -20");
+
+    exchange.heal();
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!((exchange.outcome(new), checked_balance(&mut exchange)), (Some(Completed), Some(-25)));
+}
+
+/// One faulty witness and a partition are both within the fault envelope.
+#[test]
+fn one_liar_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    for is_lying in [false, true] {
+        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        let witnesses = exchange.witnesses(ANN);
+        let is_cut = move |from, to| {
+            witnesses.contains(&from)
+                && witnesses.contains(&to)
+                && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
+        };
+        exchange.lose(move |from, to, _| is_cut(from, to));
+        let taking = exchange.pay(BEN, ANN, 50);
+        exchange.wait_s(300);
+        assert_eq!(exchange.outcome(taking), Some(Completed));
+
+        if is_lying {
+            exchange.start_lying(witnesses[4]);
+        }
+        exchange.lose(move |from, to, _| {
+            is_cut(from, to) || from == handset(ANN) && witnesses[..4].contains(&to)
+        });
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.wait_s(4 * SUMMARIES_S);
+        let shown = checked_balance(&mut exchange);
+        let affordable = exchange.pay(ANN, CAT, LIMIT + 50);
+        let is_refused = exchange.outcome(affordable) == Some(Refused);
+        assert!(
+            matches!(shown, None | Some(50)) && !is_refused,
+            "{shown:?} is called checked, and the balance is 50. Refused: {is_refused}. A liar: {is_lying}"
+        );
+    }
+}
+
+/// A seat asks only the seat with its own number in the other ward, and just three such pairs are left.
+#[test]
+fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    for (member, seats) in [(ANN, [0, 1]), (VENDOR, [2, 3])] {
+        let dead = seats.map(|seat| Address::Relay(exchange.charter.witnesses(member)[seat]));
+        dead.into_iter().for_each(|relay| exchange.switch_off(relay));
+    }
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(6 * SUMMARIES_S);
+    assert_eq!(checked_balance(&mut exchange), Some(0));
+    assert!(batches(&exchange).is_empty(), "it took a scrub");
 }

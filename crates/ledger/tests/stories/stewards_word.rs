@@ -317,3 +317,12 @@ fn a_wiped_witness_takes_up_a_curbed_payment_that_three_peers_voted_for() {
         );
     }
 }
+
+#[test]
+fn a_handset_whose_key_has_been_moved_no_longer_vouches_for_the_balance() {
+    let mut exchange = exchange();
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    let proof = Move::sign(ANN, 1, &WORDS, &exchange.charter);
+    amend(&mut exchange, Change::Move(proof), &[]);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+}

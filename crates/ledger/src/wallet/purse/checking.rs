@@ -10,13 +10,12 @@ use rand::Rng;
 
 use super::{FENCE_DELAY, Purse};
 use crate::message::{Checksum, Message, Nonce, Summary};
-use crate::papers::{Deed, Reason};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::freshness::Freshness;
 
 /// For each member of the ward. Summaries are asked for at a random moment within the sum.
-const ASK_SPREAD: Duration = Duration::from_secs(15);
+pub(super) const ASK_SPREAD: Duration = Duration::from_secs(15);
 /// For each member of the ward, times the square of the number of wards: a proof takes a statement from each, and more
 /// of them lie further away. Proof that nothing has prompted is fetched within the sum.
 const SCRUB_SPREAD: Duration = Duration::from_secs(600);
@@ -49,7 +48,7 @@ pub(super) fn is_idle(turn: &Turn) -> bool {
     !turn.carrier.is_in_crowd() && turn.carrier.scarcity() < IDLE_SCARCITY_MAX
 }
 
-fn spread(turn: &Turn, ward: WardId, each: Duration) -> Duration {
+pub(super) fn spread(turn: &Turn, ward: WardId, each: Duration) -> Duration {
     each * turn.charter.ward(ward).members.len() as u32
 }
 
@@ -64,7 +63,7 @@ impl Check {
         // A payment beyond the credit that is left needs the answer, so a member with less than most asks sooner.
         let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
         let leisure = (credit_left as f64 * members.len() as f64 / limits.max(1) as f64).clamp(0.0, 1.0);
-        // Any three will do, so the nearest are asked first.
+        // Any four will do, so the nearest are asked first.
         let (charter, mut turns) = (turn.charter, Vec::from_iter(0..SEATS));
         let home = charter.handset(charter.member(member).handset).home;
         let km = |seat: usize| charter.survey.km(home, charter.ward(ward).seats[seat].into());
@@ -157,15 +156,11 @@ impl Purse {
         } else if check.scrub_at <= turn.now {
             self.check = None;
             self.fence_at = self.fence_at.or(self.is_unfenced.then_some(turn.now));
-            (0..turn.charter.wards.len()).for_each(|ward| self.till.prove(turn, WardId::at(ward)));
+            self.till.prove_all(turn);
         } else {
             check.ask_at = turn.after_about(ANSWER_WAIT + spread / 4);
             self.ask_summaries(turn, false);
         }
-    }
-
-    fn awaits_fence(&self) -> bool {
-        self.is_unfenced && self.account.signed.is_some_and(|order| order.deed == Deed::Void(Reason::Fence))
     }
 
     pub(super) fn hear_summary(&mut self, turn: &mut Turn, from: Address, nonce: Nonce, summary: &Summary) {
@@ -177,12 +172,12 @@ impl Purse {
         let own = Summary { used: self.account.next.saturating_add(signed), paid };
         let doubts = check.freshness.weigh(seat, summary, &own);
         for (ward, drawer) in self.till.drawers.iter_mut().enumerate() {
-            drawer.seems_current = check.freshness.has_heard_of(WardId::at(ward));
+            drawer.seems_current |= check.freshness.has_heard_of(WardId::at(ward));
         }
         if doubts.is_account_behind && self.is_unfenced {
             (self.fence_at, self.account.must_read_first) = (Some(turn.now), true);
-        } else if summary.used > self.account.next && self.awaits_fence() {
-            // The order that the witness knows of may be this fence, or a forgotten payment at the same number.
+        } else if summary.used > self.account.next && self.is_unfenced {
+            // The order that the witness knows of may be this device's own, or a forgotten payment at the same number.
             self.fence_at = Some(turn.now);
         }
         doubts.takings.into_iter().for_each(|ward| self.till.prove(turn, ward));

@@ -111,7 +111,13 @@ pub struct Purse {
     /// The next chance to share one with the neighbours, until a marked order is settled.
     pub(super) appointment: Option<Appointment>,
     fence_mark: u32,
-    dated: rivals::Dated,
+    rivals: rivals::Rivals,
+    /// When to ask next whether another handset has used the account, and how often that has been done.
+    lookout: Option<(Time, usize)>,
+    /// Another device's order, which this one has had to put forward.
+    finishing: Option<Order>,
+    /// The account has been moved to a key that this device does not have.
+    is_retired: bool,
     nudged_at: Option<Time>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
@@ -139,10 +145,10 @@ impl Purse {
         // The disk is blank, or was marked as restored, or has met an order that it did not know.
         let is_known_stale = is_restart && !is_guest && account.must_read_first;
         if is_known_stale {
-            (0..turn.charter.wards.len()).for_each(|ward| till.prove(turn, WardId::at(ward)));
+            till.prove_all(turn);
         }
         let credit_left = i128::from(turn.charter.member(member).credit_limit) - account.spent;
-        Ok(Self {
+        let mut purse = Self {
             member,
             ward,
             is_guest,
@@ -164,12 +170,25 @@ impl Purse {
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
             fence_mark: turn.dice.random(),
-            dated: rivals::load_dated(member, disk)?,
+            rivals: rivals::Rivals::load(member, disk)?,
+            lookout: None,
+            finishing: None,
+            is_retired: false,
             nudged_at: None,
             telling: telling::Telling::default(),
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
-        })
+        };
+        if is_known_stale {
+            purse.expect_rival(turn);
+        }
+        purse.review_key(turn);
+        Ok(purse)
+    }
+
+    pub(super) fn review_key(&mut self, turn: &Turn) {
+        self.is_retired = turn.charter.moves(self.member) > 0
+            && self.secret.enrol().key != turn.charter.member(self.member).key;
     }
 
     pub fn balance(&self) -> i128 {
@@ -183,7 +202,7 @@ impl Purse {
 
     pub(super) fn is_surely_refused(&self, turn: &Turn, payee: MemberId, amount: i128) -> bool {
         turn.charter.bars(self.member, payee)
-            || self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
+            || self.till.spendable_at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
     }
 
     pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
@@ -227,6 +246,7 @@ impl Purse {
             self.sign_next(turn);
         }
         self.tend_check(turn);
+        self.tend_lookout(turn);
         self.refuse_if_curbed(turn);
         if self.hold.is_none() {
             self.tend_attempt(turn, bustle);
@@ -245,6 +265,7 @@ impl Purse {
             self.fence_at.filter(|_| is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.check.as_ref().map(Check::due),
+            self.lookout.map(|(due, _)| due),
             attempt,
             self.telling.due(),
             self.deliveries.due(),
@@ -254,7 +275,7 @@ impl Purse {
 
     /// Takings go to the member's own handset, so a guest's balance never is.
     pub fn is_checked(&self) -> bool {
-        !self.is_guest && !self.is_blank && !self.is_in_doubt()
+        !self.is_guest && !self.is_blank && !self.is_retired && !self.is_in_doubt()
     }
 
     fn is_in_doubt(&self) -> bool {

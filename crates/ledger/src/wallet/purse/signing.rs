@@ -107,9 +107,16 @@ impl Purse {
         }
     }
 
-    /// Shows the ward what it needs to see before it can vote for the signed order.
+    /// Shows the ward what it needs to see before it can vote for the signed order, or for the one that is being
+    /// finished in its place. A closing may have dropped some of what that was first voted for on.
     pub(in crate::wallet) fn prove_funds(&mut self, turn: &mut Turn) {
-        let from_takings = (self.signed_cost(turn) - self.credit_left(turn)).min(self.till.at_least());
+        let finishing = self.finishing.filter(|order| order.seq == self.account.next);
+        let [own, other] = [self.signed_cost(turn), finishing.map_or(0, |order| self.cost_of(turn, order))]
+            .map(|cost| cost - self.credit_left(turn));
+        if other > self.till.at_least() {
+            self.till.hurry_uncertain(turn);
+        }
+        let from_takings = own.max(other).min(self.till.at_least());
         self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
     }
 

@@ -1,0 +1,188 @@
+//! What a member can spend of their takings, when payers have gone or witnesses are down.
+
+use harrow_base::disk::Disk;
+use harrow_charter::Address;
+use harrow_ledger::audit::{certificates, open_votes};
+use harrow_ledger::message::Message;
+use harrow_ledger::wallet::Outcome::{Completed, Refused};
+
+use crate::exchange::*;
+
+const DAY_S: u64 = 86_400;
+
+#[test]
+fn a_payment_that_the_checked_balance_covers_is_not_refused() {
+    for payer_dies in [false, true] {
+        let mut exchange = Exchange::new();
+        // The vendor's handset is no founder. It has started, and had its statements.
+        exchange.switch_on(handset(VENDOR));
+        exchange.wait_s(6 * 3600);
+        for _ in 0..6 {
+            exchange.pay(BEN, VENDOR, 100);
+            exchange.wait_s(300);
+        }
+        exchange.pay(ANN, VENDOR, 900);
+        if payer_dies {
+            exchange.switch_off(handset(ANN));
+        }
+        exchange.wait_s(600);
+
+        // This takes more certificates than are shown singly, so a statement is fetched. It counts Ann's payment too.
+        exchange.pay(VENDOR, CAT, if payer_dies { 600 } else { 1400 });
+        exchange.wait_s(3600);
+        assert!(exchange.is_balance_checked(handset(VENDOR), VENDOR));
+        let balance = exchange.balance(VENDOR);
+        assert_eq!(balance, exchange.audit().balances[&VENDOR]);
+
+        let request = exchange.pay(VENDOR, DAN, 100);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), Some(Completed), "100 out of a checked balance of {balance}");
+    }
+}
+
+#[test]
+fn takings_can_be_spent_while_three_witnesses_of_the_ward_that_paid_them_are_down() {
+    for sales in [4, 5, 14] {
+        let mut exchange = Exchange::new();
+        for _ in 0..sales {
+            exchange.pay(ANN, VENDOR, 100);
+            exchange.wait_s(300);
+        }
+        exchange.witnesses(ANN)[4..].iter().for_each(|&witness| exchange.switch_off(witness));
+        let requests = [exchange.pay(VENDOR, BEN, 100 * sales - 1), exchange.pay(VENDOR, CAT, 1)];
+        exchange.wait_s(DAY_S);
+        assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed); 2], "from {sales} sales");
+    }
+}
+
+/// The fifth voter dies just after its seal has reached the payer, and the payer's handset once it has the receipt.
+#[test]
+fn a_taking_from_ones_own_ward_can_be_spent_though_no_living_witness_has_its_certificate() {
+    for is_overheard in [true, false] {
+        let mut exchange = Exchange::new();
+        let witnesses = exchange.witnesses(ANN);
+        exchange.lose(move |_, to, message| {
+            let is_certificate = matches!(message, Message::Seal { .. } | Message::Show { .. });
+            witnesses[5..].contains(&to) || !is_overheard && is_certificate && witnesses.contains(&to)
+        });
+        let taking = exchange.pay(ANN, BEN, 450);
+        exchange.wait_s(5);
+        assert_eq!(exchange.outcome(taking), Some(Completed));
+        [witnesses[4], handset(ANN)].into_iter().for_each(|node| exchange.switch_off(node));
+        exchange.wait_s(600);
+        exchange.heal();
+        let holds_it = |it: &&Address| !certificates(&exchange.disks[it]).unwrap().is_empty();
+        assert_eq!(witnesses.iter().filter(holds_it).count(), if is_overheard { 5 } else { 1 });
+
+        let request = exchange.pay(BEN, CAT, LIMIT + 450);
+        exchange.wait_s(DAY_S);
+        assert_eq!(exchange.outcome(request), Some(Completed), "the seal was overheard: {is_overheard}");
+    }
+}
+
+/// The vendor has taken 400. Ann's handset is lost, with so many votes for a payment to the vendor.
+/// Then the vendor's is restarted, with its own disk or blank.
+fn stall(voters: usize, is_blank: bool) -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.pay(BEN, VENDOR, 400);
+    exchange.wait_s(300);
+    let deaf = exchange.witnesses(ANN)[voters..].to_vec();
+    exchange.lose(move |_, to, _| deaf.contains(&to));
+    exchange.pay(ANN, VENDOR, 900);
+    exchange.wait_s(30);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(600);
+    exchange.heal();
+    assert_eq!(exchange.disks.values().filter(|disk| !open_votes(disk).unwrap().is_empty()).count(), voters);
+    let disk = if is_blank { Disk::new() } else { exchange.disks[&handset(VENDOR)].clone() };
+    exchange.restart_from(handset(VENDOR), disk);
+    exchange
+}
+
+fn checked_balance(exchange: &mut Exchange) -> Option<i128> {
+    exchange.is_balance_checked(handset(VENDOR), VENDOR).then(|| exchange.balance(VENDOR))
+}
+
+#[test]
+fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_half_done() {
+    for (voters, is_blank) in [(0, false), (1, false), (3, false), (3, true)] {
+        let mut exchange = stall(voters, is_blank);
+        exchange.wait_s(DAY_S / 2);
+        assert_eq!(checked_balance(&mut exchange), Some(400), "with {voters} votes");
+    }
+}
+
+/// One of the other three could be a liar that cast the fifth.
+#[test]
+#[should_panic(expected = "it is not checked")]
+fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_with_four_votes() {
+    let mut exchange = stall(4, false);
+    exchange.wait_s(DAY_S / 2);
+    assert!(checked_balance(&mut exchange).is_some(), "it is not checked");
+}
+
+#[test]
+fn a_payees_own_payments_do_not_wait_for_a_payment_that_its_payer_has_left_half_done() {
+    for (voters, dead) in [(0, 0), (3, 0), (3, 2), (4, 0)] {
+        let mut exchange = stall(voters, false);
+        exchange.witnesses(ANN)[7 - dead..].iter().for_each(|&witness| exchange.switch_off(witness));
+        let requests = [exchange.pay(VENDOR, CAT, 401), exchange.pay(VENDOR, DAN, 100)];
+        exchange.wait_s(DAY_S / 4);
+        let outcomes = requests.map(|it| exchange.outcome(it));
+        assert_eq!(outcomes, [Some(Refused), Some(Completed)], "with {voters} votes");
+    }
+}
+
+#[test]
+fn whichever_witness_lies_an_abandoned_payment_neither_hides_a_taking_nor_adds_one() {
+    for liar in 0..7 {
+        let mut exchange = stall(3, true);
+        exchange.start_lying(exchange.witnesses(ANN)[liar]);
+        for _ in 0..36 {
+            exchange.wait_s(600);
+            assert!(matches!(checked_balance(&mut exchange), None | Some(400)), "{liar}");
+        }
+        let request = exchange.pay(VENDOR, DAN, 400);
+        exchange.wait_s(DAY_S / 4);
+        assert_eq!(exchange.outcome(request), Some(Completed), "{liar}");
+    }
+}
+
+/// Its four other voters look just like those of an abandoned payment.
+#[test]
+fn a_forgotten_taking_that_only_a_dead_witness_holds_keeps_the_balance_unchecked() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, message| {
+        let is_certificate = matches!(message, Message::Seal { .. } | Message::Show { .. });
+        witnesses[5..].contains(&to) || is_certificate && witnesses.contains(&to)
+    });
+    let taking = exchange.pay(ANN, VENDOR, 450);
+    exchange.wait_s(5);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+    [witnesses[4], handset(ANN)].into_iter().for_each(|node| exchange.switch_off(node));
+    exchange.wait_s(600);
+    exchange.heal();
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(DAY_S);
+    assert_eq!(checked_balance(&mut exchange), None);
+    exchange.switch_on(witnesses[4]);
+    exchange.wait_s(DAY_S / 2);
+    assert_eq!(checked_balance(&mut exchange), Some(450));
+}
+
+#[test]
+fn a_till_asks_each_seat_in_turn_so_that_one_which_spoils_statements_is_not_asked_again_and_again() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, message| matches!(message, Message::AskStatement { .. }));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(DAY_S / 2);
+    let seats = exchange.witnesses(ANN);
+    let asked = exchange
+        .said
+        .iter()
+        .filter(|(_, to, it)| matches!(it, Message::AskStatement { .. }) && seats.contains(to));
+    let mut asked: Vec<_> = asked.map(|(_, to, _)| *to).take(7).collect();
+    asked.sort();
+    assert_eq!(asked, seats);
+}
