@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 /// Everything that was saved.
 pub type Disk = BTreeMap<Vec<u8>, Vec<u8>>;
 
-/// A row on the disk cannot be read. The driver treats the whole disk as empty.
+/// A row on the disk cannot be read, or names a member whom the charter lacks. No machine can start from that disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a row of table {table} is damaged")]
 pub struct Damaged {

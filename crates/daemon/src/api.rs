@@ -4,6 +4,7 @@
 //! in [`forms`], and fail with a [`Problem`].
 
 pub mod account;
+pub mod backups;
 pub mod blank;
 mod code;
 pub mod forms;

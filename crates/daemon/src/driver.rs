@@ -32,6 +32,7 @@ pub struct Halted(pub String);
 pub struct Turn<'a, N> {
     pub node: &'a mut N,
     pub store: &'a Store,
+    pub folder: &'a Folder,
     pub now: Time,
     pub is_radio_answering: bool,
     pub lag: Lag,
@@ -41,7 +42,8 @@ pub struct Turn<'a, N> {
 
 impl<N: Node> Turn<'_, N> {
     pub fn troubles(&self) -> Vec<String> {
-        self.node.troubles(self.now).iter().map(ToString::to_string).collect()
+        let present = self.node.troubles(self.now);
+        self.folder.loss().into_iter().chain(present.iter().map(ToString::to_string)).collect()
     }
 }
 
@@ -84,10 +86,13 @@ impl<N> Handle<N> {
         self.put(question, false).await
     }
 
-    /// Has the machine built afresh, as after a power cut, and answers once it is up.
-    pub async fn restart(&self) -> Result<(), Halted> {
-        self.put(|_| (), true).await?;
-        self.ask(|_| ()).await
+    /// Runs `question`, has the machine built afresh from its disk as after a power cut, and answers once it is up.
+    pub async fn restart_after<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(Turn<N>) -> T + Send + 'static,
+    ) -> Result<T, Halted> {
+        let answer = self.put(question, true).await?;
+        self.ask(|_| ()).await.map(|()| answer)
     }
 
     async fn put<T: Send + 'static>(
@@ -209,24 +214,11 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     }
 
     fn start(&mut self) -> Result<(N, Store), StoreError> {
-        let path = self.folder.database();
-        let mut start = self.folder.take_start()?;
-        let mut boot = |driver: &mut Self| {
-            let start = std::mem::replace(&mut start, Start::Restart);
-            let store = Store::open(&path)?;
-            store.dedicate(driver.exchange)?;
-            let now = driver.tick();
-            let node = (driver.boot)(&store.disk()?, start, now);
-            Ok((node.map_err(|damaged| StoreError::Damaged(damaged.to_string()))?, store))
-        };
-        match boot(self) {
-            Err(error @ StoreError::Damaged(_)) => {
-                say(&format!("{}: {error}; it is set aside, and the node starts empty", path.display()));
-                Store::set_aside(&path)?;
-                boot(self)
-            }
-            started => started,
-        }
+        let (start, loss) = (self.folder.take_start()?, self.folder.loss());
+        let try_out = |rows: &Disk| (self.boot)(rows, Start::Restart, self.now).map(drop);
+        let store = Store::open_or_salvage::<N>(&self.folder, self.exchange, try_out)?;
+        let (start, now) = (if self.folder.loss() == loss { start } else { Start::Restart }, self.tick());
+        Ok(((self.boot)(&store.disk()?, start, now).map_err(StoreError::Unusable)?, store))
     }
 
     fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
@@ -251,7 +243,15 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                 Some(Input::Signal(signal)) => self.pass_to_radio(now, signal),
                 Some(Input::Question(Question { ask, is_restart, saved })) => {
                     let (is_radio_answering, lag, start) = (self.radio.is_answering(), self.lag, self.start);
-                    ask(Turn { node: &mut node, store: &store, now, is_radio_answering, lag, start });
+                    ask(Turn {
+                        node: &mut node,
+                        store: &store,
+                        folder: &self.folder,
+                        now,
+                        is_radio_answering,
+                        lag,
+                        start,
+                    });
                     if is_restart {
                         return Ok(Ending::Restart(saved));
                     }

@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use harrow_base::Start;
 use harrow_base::disk::Writes;
-use harrow_charter::Charter;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Amendment;
+use harrow_charter::{Charter, MemberId};
 use harrow_node::open_seats;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ const STEWARD_KEY: &str = "steward.key";
 const LATER_CHARTER: &str = "later-charter.bin";
 const TOKEN: &str = "token";
 const ADDRESS: &str = "address";
+/// Says what a damaged disk has lost, or what a backup could not bring back, until its owner has read it.
+const LOSS: &str = "loss";
 /// Made with the keys, and removed before they are first used.
 const UNUSED: &str = "keys-unused";
 
@@ -52,14 +54,29 @@ impl Keys {
         self.0.values().map(|seed| seed.0)
     }
 
-    pub fn only(mut self, is_kept: impl Fn(&str) -> bool) -> Self {
-        self.0.retain(|name, _| is_kept(name));
-        self
+    /// The first name whose key the charter does not list.
+    pub(crate) fn stranger(&self, charter: &Charter) -> Option<&str> {
+        self.0
+            .iter()
+            .find(|(name, seed)| listed(charter, name, &seed.0).is_none())
+            .map(|(name, _)| name.as_str())
+    }
+
+    /// Those that are of members whom the charter lists.
+    pub(crate) fn by_member(&self, charter: &Charter) -> BTreeMap<MemberId, [u8; 32]> {
+        self.0.iter().filter_map(|(name, seed)| Some((listed(charter, name, &seed.0)?, seed.0))).collect()
     }
 
     pub fn secrets(&self) -> impl Iterator<Item = (&str, Secret)> {
         self.0.iter().map(|(name, seed)| (name.as_str(), Secret::from_seed(&seed.0)))
     }
+}
+
+/// The member whose key this seed makes or, if their account has been moved since, once made.
+fn listed(charter: &Charter, name: &str, seed: &[u8; 32]) -> Option<MemberId> {
+    let key = Secret::from_seed(seed).enrol().key;
+    let found = charter.members.iter().position(|member| member.key == key).map(MemberId::at);
+    found.or_else(|| charter.named(name).filter(|&member| charter.moves(member) > 0))
 }
 
 #[derive(Clone, Debug)]
@@ -138,7 +155,7 @@ impl Folder {
         write_durably(&self.0.join(KEYS), toml::to_string(keys)?.as_bytes())
     }
 
-    /// For a member who has joined the household.
+    /// For a member who has joined the household, or whose account has been moved to a new key.
     pub(crate) fn add_key(&self, name: &str, seed: [u8; 32]) -> Result<()> {
         let mut keys = self.keys()?;
         keys.0.insert(name.into(), Seed(seed));
@@ -234,6 +251,18 @@ impl Folder {
         }
     }
 
+    pub(crate) fn loss(&self) -> Option<String> {
+        fs::read(self.0.join(LOSS)).ok().map(|bytes| String::from_utf8_lossy(&bytes).into())
+    }
+
+    pub(crate) fn note_loss(&self, sentences: &str) -> io::Result<()> {
+        replace(&self.0.join(LOSS), sentences.as_bytes())
+    }
+
+    pub(crate) fn forget_loss(&self) -> io::Result<()> {
+        if self.loss().is_some() { fs::remove_file(self.0.join(LOSS)) } else { Ok(()) }
+    }
+
     /// What a client must show to use the API. It is made when it is first asked for.
     pub(crate) fn token(&self) -> Result<String> {
         let path = self.0.join(TOKEN);
@@ -287,13 +316,14 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 
 /// Replaces a private file, so that a power cut leaves either the old one or the whole new one.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
-    let write = || {
-        let draft = path.with_added_extension("new");
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        sync_parent(path)
-    };
-    write().writing(path)
+    replace(path, bytes).writing(path)
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    sync_parent(path)
 }

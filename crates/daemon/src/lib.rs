@@ -19,6 +19,7 @@ pub mod money;
 pub mod phones;
 pub mod pins;
 mod radio_watch;
+mod restore;
 mod run;
 mod server;
 pub mod settings;
@@ -38,7 +39,7 @@ pub use clock::{Clock, Lag};
 pub use cure::FileError;
 pub use folder::{Folder, Keys, entropy, read_charter, sync_parent, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};
-pub use store::{Dated, Snapshot, Store, StoreError};
+pub use store::{Dated, Remains, Snapshot, Store, StoreError};
 
 /// Takes a lock, even if a request panicked while it held it.
 pub fn hold<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -10,7 +10,6 @@ use harrow_base::disk::Disk;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
 use harrow_radio::Region;
@@ -104,6 +103,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
                     first.clone()
                 });
             let mut handset = Handset::new(boot(&Arc::new(Atlas::new(charter)), disk, start, now), owner)?;
+            handset.keep_amendments(now, disk)?;
             steward.into_iter().try_for_each(|secret| handset.open_desk(now, secret, disk, start))?;
             Ok(handset)
         },
@@ -181,7 +181,7 @@ fn patience(settings: &Settings) -> Duration {
     RADIO_PATIENCE.mul_f64(settings.clock.speed)
 }
 
-fn boot<'a>(atlas: &Arc<Atlas>, disk: &'a Disk, start: Start, now: Time) -> Boot<'a> {
+pub(crate) fn boot<'a>(atlas: &Arc<Atlas>, disk: &'a Disk, start: Start, now: Time) -> Boot<'a> {
     Boot { atlas: atlas.clone(), verifier: Arc::new(Pairings), disk, start, entropy: entropy(), now }
 }
 
@@ -200,17 +200,14 @@ pub fn relay_of(folder: &Folder, charter: &Charter) -> Result<(RelayId, Secret)>
 }
 
 fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secret)>> {
-    let (mut members, place) = (Vec::new(), folder.path().display());
-    for (name, secret) in folder.keys()?.secrets() {
-        let key = secret.enrol().key;
-        let found = charter.members.iter().position(|member| member.key == key);
-        let cure = || {
-            format!(
-                "{place}: no member in the charter has the key of {name}: if they have just joined, copy today's charter over charter.bin. If their account was moved to a new key, recover it on a blank handset"
-            )
-        };
-        members.push((MemberId::at(found.with_context(cure)?), secret));
+    let (keys, place) = (folder.keys()?, folder.path().display());
+    if let Some(name) = keys.stranger(charter) {
+        bail!(
+            "{place}: no member in the charter has the key of {name}: if they have just joined, copy today's charter over charter.bin"
+        );
     }
+    let secret = |(member, seed)| (member, Secret::from_seed(&seed));
+    let mut members: Vec<_> = keys.by_member(charter).into_iter().map(secret).collect();
     let household = |member| &charter.handset(charter.member(member).handset).members;
     members.sort_by_key(|&(member, _)| household(member).iter().position(|&other| other == member));
     Ok(members)
@@ -222,21 +219,13 @@ fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &C
         ensure!(members.len() == 1, "a guest handset holds one key: remove the others");
         return Ok(Owner::Guest(first, secret));
     }
-    // Someone who has joined the household may have yet to enter their words.
-    let (handset, is_held) = (charter.member(first).handset, |own| members.iter().any(|it| it.0 == own));
-    let has_joined = |own| {
-        charter
-            .amendments()
-            .iter()
-            .any(|it| matches!(it.change, Change::Join { member, .. } if member == own))
-    };
-    if members.iter().any(|&(member, _)| charter.member(member).handset != handset)
-        || charter.residents(handset).any(|own| !is_held(own) && !has_joined(own))
-    {
+    // Some of the household may have yet to enter their words.
+    let handset = charter.member(first).handset;
+    if members.iter().any(|&(member, _)| charter.member(member).handset != handset) {
         let names: Vec<_> =
             charter.residents(handset).map(|member| charter.member(member).name.as_str()).collect();
         bail!(
-            "this handset needs the keys of {} and no others: move this file away, and have each of them enter their recovery words",
+            "this handset can hold the keys of {} and no others: move this file away, and have each of them enter their recovery words",
             names.join(", ")
         );
     }

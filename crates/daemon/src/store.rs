@@ -1,19 +1,24 @@
 //! A node's database: the state machine's rows, and the feed of what it has shown.
 
+mod pages;
+mod salvage;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io, panic};
 
 use harrow_base::Time;
-use harrow_base::disk::{Disk, Writes};
+use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_node::{InboxEntry, Notice, Text};
 use redb::backends::InMemoryBackend;
 use redb::{
     Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
 };
 
+pub use self::pages::Remains;
 use crate::format::{self, FormatError, Step};
 use crate::{Clock, sync_parent};
 
@@ -35,6 +40,10 @@ const SNAPSHOT_TRIES: usize = 200;
 pub enum StoreError {
     #[error("the database is damaged ({0})")]
     Damaged(String),
+    #[error(
+        "the database is sound and is left as it is, but it names members whom the charter lacks or cannot be read ({0}): copy today's charter over charter.bin or, to start empty, move node.redb away"
+    )]
+    Unusable(Damaged),
     #[error("the database is left as it is, and the node will not start: {0}")]
     Format(FormatError),
     #[error(
@@ -59,6 +68,8 @@ impl<E: Into<redb::Error>> From<E> for StoreError {
         match error.into() {
             Error::DatabaseAlreadyOpen => Self::InUse,
             Error::Corrupted(how) => Self::Damaged(how),
+            // No version of Harrow has written an older kind of file.
+            error @ Error::UpgradeRequired(_) => Self::Damaged(error.to_string()),
             Error::Io(error) => match error.kind() {
                 ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Self::Damaged(error.to_string()),
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => Self::Full,
@@ -88,6 +99,14 @@ pub struct Store {
 impl Store {
     /// Checks every page, upgrades an older format, and makes an empty database if there is none.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let mut header = [0; pages::HEADER_BYTES];
+        if let Ok(file) = fs::File::options().read(true).write(true).open(path)
+            && file.try_lock().is_ok()
+            && file.read_exact_at(&mut header, 0).is_ok()
+            && pages::prefer_the_later_commit(&mut header)
+        {
+            file.write_all_at(&header, 0)?;
+        }
         let store = Self::open_with(|builder| builder.create(path), format::STEPS)?;
         sync_parent(path)?;
         Ok(store)
@@ -111,7 +130,7 @@ impl Store {
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let database = panic::catch_unwind(panic::AssertUnwindSafe(|| open(&builder)))
             .map_err(|_| StoreError::Damaged("it cannot be opened".into()))??;
-        let transaction = database.begin_write()?;
+        let transaction = begin(&database)?;
         upgrade(&transaction, steps)?;
         let last_notice = transaction.open_table(FEED)?.last()?.map_or(0, |(number, _)| number.value());
         transaction.commit()?;
@@ -121,7 +140,7 @@ impl Store {
     /// Ties the database to the first exchange that it is used in. A node trusts its own rows, so after a second
     /// founding it would take the old exchange's balances for the new one's.
     pub fn dedicate(&self, exchange: [u8; 16]) -> Result<(), StoreError> {
-        let transaction = self.database.begin_write()?;
+        let transaction = begin(&self.database)?;
         let earlier = transaction.open_table(EXCHANGE)?.insert((), exchange)?.map(|id| id.value());
         match earlier {
             None => Ok(transaction.commit()?),
@@ -130,9 +149,10 @@ impl Store {
         }
     }
 
-    /// Moves a damaged database out of the way, and keeps it for whoever wants to know what happened.
-    pub fn set_aside(path: &Path) -> io::Result<()> {
-        fs::rename(path, path.with_added_extension(format!("damaged-{}", Clock::unix_now().as_millis())))
+    /// Gives a database that is about to be replaced a second name, which says `why`.
+    pub(crate) fn keep_copy(path: &Path, why: &str) -> io::Result<()> {
+        let copy = path.with_added_extension(format!("{why}-{}", Clock::unix_now().as_millis()));
+        fs::hard_link(path, &copy).or_else(|_| fs::copy(path, &copy).map(drop))
     }
 
     pub fn disk(&self) -> Result<Disk, StoreError> {
@@ -163,6 +183,12 @@ impl Store {
         self.noting(self.commit(writes, Time::ZERO, &[]))
     }
 
+    /// Saves the difference between the rows that it has and those that it is to have. No machine may go on from the old.
+    pub(crate) fn change(&self, old: &Disk, new: &Disk) -> Result<(), StoreError> {
+        let changed = old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key));
+        self.keep(&Writes(changed.map(|key| (key.clone(), new.get(key).cloned())).collect()))
+    }
+
     /// Whether a write has failed since the last check. The database then takes no other until it is opened again.
     pub fn check(&self) -> Result<(), StoreError> {
         self.failure.take().map_or(Ok(()), Err)
@@ -173,7 +199,7 @@ impl Store {
     }
 
     fn commit(&self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {
-        let transaction = self.database.begin_write()?;
+        let transaction = begin(&self.database)?;
         {
             let (mut rows, mut feed) = (transaction.open_table(ROWS)?, transaction.open_table(FEED)?);
             for (key, value) in &writes.0 {
@@ -198,7 +224,7 @@ impl Store {
     fn blank(&self, texts: &[InboxEntry]) -> Result<(), StoreError> {
         let gist = |at: Time, text: &Text| (at, text.sender, text.recipient, text.body.clone());
         let texts: BTreeSet<_> = texts.iter().map(|entry| gist(entry.stored_at, &entry.text)).collect();
-        let transaction = self.database.begin_write()?;
+        let transaction = begin(&self.database)?;
         let mut feed = transaction.open_table(FEED)?;
         for Dated { number, at, notice } in self.notices_after(0, usize::MAX)? {
             if let Notice::Stored(text) = notice
@@ -227,6 +253,13 @@ impl Store {
         })
         .collect()
     }
+}
+
+/// With one phase, redb would take damage to the last commit for a commit that was cut short, and undo it unnoticed.
+fn begin(database: &Database) -> Result<WriteTransaction, StoreError> {
+    let mut transaction = database.begin_write()?;
+    transaction.set_two_phase_commit(true);
+    Ok(transaction)
 }
 
 fn encode(at: Time, notice: &Notice) -> Vec<u8> {
@@ -281,8 +314,9 @@ impl Snapshot {
 
     /// A private copy in memory, recovered as the node would recover it.
     pub fn open(&self) -> Result<Store, StoreError> {
-        let backend = InMemoryBackend::new();
-        let copied = backend.set_len(self.0.len() as u64).and_then(|()| backend.write(0, &self.0));
+        let (backend, mut file) = (InMemoryBackend::new(), self.0.clone());
+        pages::prefer_the_later_commit(&mut file);
+        let copied = backend.set_len(file.len() as u64).and_then(|()| backend.write(0, &file));
         copied.map_err(|error| StoreError::Failed(error.to_string()))?;
         Store::open_on(backend)
     }

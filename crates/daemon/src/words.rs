@@ -36,11 +36,27 @@ pub fn read(typed: &str) -> Result<Words, WordsError> {
 
 /// Whose words they are, and the seed of that member's everyday key.
 pub fn holder(words: &Words, charter: &Charter) -> Option<(MemberId, [u8; 32])> {
-    let (first_key, fingerprint) = (Secret::from_seed(&words.seed(0)).enrol().key, words.fingerprint());
-    let (member, _) = charter.directory().find(|(id, member)| {
-        member.key == first_key || charter.stewardship.recovery.get(id) == Some(&fingerprint)
-    })?;
+    let (member, fingerprint) =
+        (listed(words, charter).find(|&id| !charter.has_left(id))?, words.fingerprint());
     // A charter that lets other words move the account is not one to join.
     let is_safe = charter.stewardship.recovery.get(&member).is_none_or(|listed| *listed == fingerprint);
     Some((member, charter.seed_from(member, words).filter(|_| is_safe)?))
+}
+
+/// The member who has left the exchange, if they are that member's words.
+pub(crate) fn leaver(words: &Words, charter: &Charter) -> Option<MemberId> {
+    listed(words, charter).find(|&member| charter.has_left(member))
+}
+
+/// The seeds of every key that the member has had, the first first.
+pub(crate) fn seeds(words: &Words, member: MemberId, charter: &Charter) -> Vec<[u8; 32]> {
+    (0..=charter.generation(member)).map(|generation| words.seed(generation)).collect()
+}
+
+fn listed(words: &Words, charter: &Charter) -> impl Iterator<Item = MemberId> {
+    let (first_key, fingerprint) = (Secret::from_seed(&words.seed(0)).enrol().key, words.fingerprint());
+    let accounts = charter.accounts().filter(move |(id, member)| {
+        member.key == first_key || charter.stewardship.recovery.get(id) == Some(&fingerprint)
+    });
+    accounts.map(|(id, _)| id)
 }

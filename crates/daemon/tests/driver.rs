@@ -13,7 +13,7 @@ use harrow_base::{RequestId, Start, Time};
 use harrow_daemon::driver::{Driver, Handle};
 use harrow_daemon::settings::Settings;
 use harrow_daemon::timekeeper::{Reading, Timekeeper};
-use harrow_daemon::{Clock, Folder, Keys, Snapshot};
+use harrow_daemon::{Clock, Folder, Keys, Snapshot, Store};
 use harrow_node::{Node, Notice, Output};
 use harrow_radio::{Event, Plan, Radio};
 
@@ -180,6 +180,8 @@ async fn a_damaged_database_is_set_aside_and_the_node_starts_empty() {
         fs::write(folder.database(), bytes).unwrap();
 
         assert_eq!(Running::start(&folder).stop().await, (Start::Restart, 0), "damage {number}");
+        let troubles = Running::start(&folder).handle.ask(|turn| turn.troubles()).await.unwrap();
+        assert!(troubles.concat().contains("found damage"), "damage {number}");
         let names = fs::read_dir(scratch.path()).unwrap().map(|entry| entry.unwrap().file_name());
         assert_eq!(
             names.filter(|name| name.to_string_lossy().contains("damaged")).count(),
@@ -187,6 +189,16 @@ async fn a_damaged_database_is_set_aside_and_the_node_starts_empty() {
             "damage {number}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_sound_database_that_the_machine_cannot_use_is_left_as_it_is() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (folder, row) = (new_folder(scratch.path()), vec![0x50]);
+    Store::open(&folder.database()).unwrap().keep(&Writes([(row.clone(), Some(vec![1]))].into())).unwrap();
+    let halted = Running::start(&folder).handle.ask(|_| ()).await.unwrap_err();
+    assert!(halted.0.contains("is sound and is left as it is"), "{halted}");
+    assert!(Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap().contains_key(&row));
 }
 
 /// A node on clocks that the test winds.

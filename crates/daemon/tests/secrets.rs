@@ -3,10 +3,10 @@
 use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
 use harrow_charter::keys::Words;
+use harrow_daemon::Folder;
 use harrow_daemon::backup::{self, BackupError};
 use harrow_daemon::pins::{PinError, Pins};
 use harrow_daemon::words::{self, WordsError};
-use harrow_daemon::{Folder, Keys};
 
 const CLEO: MemberId = MemberId(1);
 const DAN: MemberId = MemberId(2);
@@ -56,16 +56,50 @@ fn recovery_words_are_those_of_bip_39_and_a_slip_is_named() {
     assert_eq!(read(&written.replace("art", "arm")), Err(WordsError::Checksum));
 }
 
+const EXCHANGE: [u8; 16] = [1; 16];
+
+/// A row of the inbox, as the post lays it out: a number; then the recipient, the sender, a time, a folder and a body.
+fn text_for(member: MemberId) -> (Vec<u8>, Vec<u8>) {
+    let row = postcard::to_allocvec(&(member, MemberId(0), 0_u64, 0_u8, "a secret")).unwrap();
+    (vec![0x32, member.0 as u8], row)
+}
+
+fn backup_of_cleo_and_dan() -> (Disk, Vec<u8>) {
+    let disk = Disk::from([text_for(CLEO), text_for(DAN), (vec![0x60], b"a secret sale".to_vec())]);
+    let file = backup::seal(&disk, EXCHANGE, &[(CLEO, [1; 32]), (DAN, [2; 32])].into()).unwrap();
+    (disk, file)
+}
+
+/// Each member's seeds are given by their bytes.
+fn open(file: &[u8], seeds: &[&[u8]]) -> Result<(Disk, bool), BackupError> {
+    let seeds: Vec<_> = seeds.iter().map(|own| own.iter().map(|&byte| [byte; 32]).collect()).collect();
+    backup::open(file, EXCHANGE, &seeds).map(|opened| (opened.rows, opened.is_whole))
+}
+
 #[test]
-fn a_backup_opens_only_for_the_whole_household_and_only_undamaged() {
-    let keys = |seeds: &[u8]| seeds.iter().map(|&seed| (seed.to_string(), [seed; 32])).collect::<Keys>();
-    let disk = Disk::from([(vec![1], b"a text for Cleo".to_vec())]);
-    let file = backup::seal(&disk, &keys(&[1, 2]));
-    assert!(!file.windows(4).any(|bytes| bytes == b"Cleo"));
-    assert_eq!(backup::open(&file, &keys(&[2, 1])), Ok(disk));
-    assert_eq!(backup::open(&file, &keys(&[2])), Err(BackupError::NotOurs));
-    assert_eq!(backup::open(&file[..file.len() - 1], &keys(&[1, 2])), Err(BackupError::NotOurs));
-    let newer = backup::open(b"harrow backup 999\n", &keys(&[1, 2]));
+fn a_backup_opens_only_for_the_whole_household_but_for_each_members_own_texts_and_only_undamaged() {
+    let (disk, file) = backup_of_cleo_and_dan();
+    assert!(!file.windows(6).any(|bytes| bytes == b"secret"));
+    assert_eq!(open(&file, &[&[2], &[1]]), Ok((disk, true)));
+    assert_eq!(open(&file, &[&[2]]), Ok(([text_for(DAN)].into(), false)));
+    assert_eq!(open(&file, &[&[3]]), Err(BackupError::NotOurs));
+    assert_eq!(open(&file[..file.len() - 1], &[&[1], &[2]]), Err(BackupError::NotOurs));
+    let newer = open(b"harrow backup in parts 999\n", &[&[1]]);
     assert_eq!(newer, Err(BackupError::Format(harrow_daemon::format::FormatError::Newer(999))));
-    assert_eq!(backup::open(b"a photo", &keys(&[1, 2])), Err(BackupError::NotABackup));
+    assert_eq!(open(b"a photo", &[&[1]]), Err(BackupError::NotABackup));
+}
+
+#[test]
+fn a_backup_opens_after_a_move_and_for_a_household_that_has_grown() {
+    let (disk, file) = backup_of_cleo_and_dan();
+    assert_eq!(open(&file, &[&[3], &[1, 4], &[5, 2, 6]]), Ok((disk, true)));
+}
+
+#[test]
+fn a_backup_does_not_open_in_another_exchange_with_the_same_words() {
+    let ((_, mut file), seeds) = (backup_of_cleo_and_dan(), [vec![[1; 32]], vec![[2; 32]]]);
+    assert_eq!(backup::open(&file, [2; 16], &seeds), Err(BackupError::Foreign));
+    let id = file.windows(16).position(|bytes| bytes == EXCHANGE).unwrap();
+    file[id..id + 16].fill(2);
+    assert_eq!(backup::open(&file, [2; 16], &seeds), Err(BackupError::NotOurs));
 }

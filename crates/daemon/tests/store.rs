@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_daemon::format::{FormatError, Step};
-use harrow_daemon::{Snapshot, Store, StoreError};
+use harrow_daemon::{Remains, Snapshot, Store, StoreError};
 use harrow_node::Notice;
 use redb::{BackendError, StorageBackend};
 
@@ -136,4 +136,55 @@ fn an_upgrade_that_fails_leaves_the_database_to_the_older_version() {
     assert!(matches!(failing, Err(StoreError::Format(FormatError::Damaged(_)))));
     let store = Store::open_as(drive, &[MOVE_ROWS]).unwrap();
     assert_eq!((contents(&store), store.disk().unwrap().contains_key(&[1][..])), ((20, 20), true));
+}
+
+/// With thirty promises, as a node leaves it. No node closes its database: it is killed, or loses power.
+fn file_in_use() -> (Vec<u8>, Disk) {
+    let drive = Drive::default();
+    let mut store = Store::open_on(drive.clone()).unwrap();
+    store.dedicate([7; 16]).unwrap();
+    (1..=30).for_each(|number| promise(&mut store, number).unwrap());
+    (drive.0.lock().unwrap().synced.clone(), store.disk().unwrap())
+}
+
+#[test]
+fn a_flipped_bit_loses_nothing_and_never_takes_the_last_promise_back() {
+    let (file, rows) = file_in_use();
+    // All of the header, and then the head of each page and some of its body.
+    let in_pages =
+        (4096..file.len()).filter(|place| (place % 4096 < 8 || place % 997 == 0) && file[*place] != 0);
+    for place in (0..320).chain(in_pages) {
+        let mut rotten = Snapshot(file.clone());
+        rotten.0[place] ^= 1;
+        match rotten.open().and_then(|store| store.disk()) {
+            Ok(disk) => assert!(disk == rows, "at {place}, it opens as sound with {} rows", disk.len()),
+            Err(StoreError::Damaged(_)) => {
+                let remains = Remains::of(&rotten.0);
+                assert!(remains.is_whole && remains.rows == rows, "at {place}");
+                assert_eq!(
+                    (remains.format, remains.exchange),
+                    (Some(harrow_daemon::format::FORMAT), Some([7; 16]))
+                );
+            }
+            Err(error) => panic!("at {place}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn a_ruined_page_loses_only_its_own_rows_and_each_loss_is_known() {
+    let ((file, rows), mut partial) = (file_in_use(), 0);
+    for page in (0..file.len()).step_by(4096).filter(|&page| file[page] != 0) {
+        let mut ruined = file.clone();
+        ruined[page..page + 4096].fill(0x55);
+        let remains = Remains::of(&ruined);
+        assert!(remains.rows.iter().all(|(key, value)| rows[key] == *value));
+        let lost: Vec<_> =
+            rows.keys().filter(|key| !remains.rows.contains_key(*key)).map(|key| key[0]).collect();
+        assert!(lost.is_empty() || !remains.is_whole);
+        // Or it is the commit before the last, or nothing.
+        assert!(lost.iter().all(|table| remains.broken.contains(table)) || lost == [30] || lost.len() == 30);
+        partial += usize::from((1..=4).contains(&lost.len()));
+    }
+    assert!(partial >= 7);
 }

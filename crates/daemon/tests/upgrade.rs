@@ -9,8 +9,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Writes};
+use harrow_charter::keys::Secret;
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
-use harrow_daemon::{Client, Clock, Folder, Snapshot, run_handset, run_relay};
+use harrow_daemon::{Client, ClientError, Clock, Folder, Snapshot, run_handset, run_relay, write_charter};
 use redb::TableDefinition;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -127,4 +128,76 @@ fn a_newer_database_is_refused_and_left_as_it_is() {
     );
     stamp(FORMAT);
     assert!(!before.is_empty() && rows() == before);
+}
+
+/// A handset with no database, and what it answers to the backup that an earlier version made of it.
+async fn restore_old_backup(folder: Folder, name: &str) -> (Client, Result<Value, ClientError>) {
+    fs::remove_file(folder.database()).unwrap();
+    let client = start(folder, run_handset).await;
+    let file = fs::read(format!("{FORMATS}/../backups/{name}.harrow")).unwrap();
+    let answer = client.visit().upload("/v1/backup", file).await;
+    (client, answer)
+}
+
+#[tokio::test]
+async fn a_backup_of_one_part_still_opens() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (payee, answer) = restore_old_backup(folder(&valley, "payee"), "payee").await;
+    assert!(answer.unwrap()["loss"].is_null());
+    assert_eq!(get(&payee, "/v1/inbox").await[0]["body"], "Any cheddar left?");
+    assert_eq!(get(&payee, "/v1/takings").await[0]["amount"], 320);
+    assert_eq!(get(&payee, "/v1/till").await["waiting"][0]["note"], "a whole cheese");
+}
+
+/// The same members, with another id and other relays' keys.
+fn founded_again() -> TempDir {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let mut charter = folder(&valley, "payee").charter().unwrap();
+    charter.id[0] ^= 1;
+    (0..)
+        .zip(&mut charter.relays)
+        .for_each(|(seed, relay)| relay.key = Secret::from_seed(&[seed; 32]).enrol().key);
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    valley
+}
+
+#[tokio::test]
+async fn a_backup_of_one_part_is_refused_in_another_exchange_for_its_certificates() {
+    let valley = founded_again();
+    for name in ["payee", "payer"] {
+        let (_, answer) = restore_old_backup(folder(&valley, name), name).await;
+        assert!(answer.unwrap_err().to_string().contains("another exchange"), "{name}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was taken")]
+async fn a_backup_of_one_part_with_no_certificate_is_refused_in_another_exchange() {
+    let valley = founded_again();
+    assert!(
+        restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await.1.is_err(),
+        "it was taken"
+    );
+}
+
+#[tokio::test]
+async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment_is_lost() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let folder = folder(&valley, "payee");
+    // How many texts member 900 has acknowledged, from each of the founding members.
+    let acked = (0..9).map(|own| (vec![0x31, own, 0x84, 0x07], Some(vec![0])));
+    harrow_daemon::Store::open(&folder.database()).unwrap().keep(&Writes(acked.collect())).unwrap();
+    let mut file = fs::read(folder.database()).unwrap();
+    file[0] ^= 1;
+    fs::write(folder.database(), file).unwrap();
+
+    let client = Client(folder.clone());
+    thread::spawn(move || run_handset(&folder));
+    while let Err(error) = client.status().await {
+        assert!(matches!(error, ClientError::Unreachable(_)), "{error}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(client.status().await.unwrap().troubles.concat().contains("may be lost"));
+    assert_eq!(get(&client, "/v1/inbox").await[0]["body"], "Any cheddar left?");
+    assert_eq!(get(&client, "/v1/takings").await[0]["amount"], 320);
 }

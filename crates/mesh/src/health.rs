@@ -31,6 +31,10 @@ pub enum Trouble {
         heard: usize,
         forgetful: usize,
     },
+    /// The handset holds a key from before this member's account was moved.
+    KeyRetired {
+        name: String,
+    },
 }
 
 impl Trouble {
@@ -42,6 +46,7 @@ impl Trouble {
             Self::NeighbourDown { name } => ["relay ", name].concat(),
             Self::OutOfAirtime => "airtime".into(),
             Self::NotVoting { .. } => "voting".into(),
+            Self::KeyRetired { name } => ["key ", name].concat(),
         }
     }
 }
@@ -74,6 +79,11 @@ impl fmt::Display for Trouble {
                 out,
                 "This relay does not vote yet: it has caught up with {heard} of the six other witnesses, of which \
                  {forgetful} have lost their records. Bring back any that are off or out of reach, and wipe none."
+            ),
+            Self::KeyRetired { name } => write!(
+                out,
+                "The account of {name} has been moved to a new key, so it can neither pay nor receive here. \
+                 Enter its recovery words again, under More or with `harrow recover`."
             ),
             Self::OutOfAirtime => {
                 write!(out, "This relay's airtime is spent, and payments are waiting for it.")

@@ -5,13 +5,13 @@ mod stewardship;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use harrow_base::disk::Damaged;
+use harrow_base::disk::{Damaged, Disk};
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Dice, RequestId, Time};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::Wire;
+use harrow_ledger::papers::{Certificate, Wire};
 use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, OutboxEntry, Post, Text, TextError};
@@ -33,6 +33,7 @@ pub enum Owner {
 pub struct Handset {
     chassis: Chassis,
     wallet: Wallet,
+    keys: Vec<(MemberId, PublicKey)>,
     /// A guest has none.
     post: Option<Post>,
 
@@ -64,7 +65,19 @@ impl Handset {
         let reader =
             chassis.with_turn(boot.now, |turn| Reader::new(turn, members[0].0, boot.disk, boot.start))?;
         chassis.met = reader.as_ref().is_some_and(Reader::minds_peers).then(Vec::new);
-        let mut handset = Self { chassis, wallet, post: post.transpose()?, reader, desk: None };
+        // Only the keys that have been moved are worked out, since that is slow.
+        let key = |(member, secret): &(MemberId, Secret)| {
+            (
+                *member,
+                if charter.moves(*member) == 0 {
+                    charter.member(*member).key.clone()
+                } else {
+                    secret.enrol().key
+                },
+            )
+        };
+        let keys = members.iter().map(key).collect();
+        let mut handset = Self { chassis, wallet, keys, post: post.transpose()?, reader, desk: None };
         handset.with_post(boot.now, |_| ());
         Ok(handset)
     }
@@ -89,6 +102,14 @@ impl Handset {
             }
         }
         Ok(())
+    }
+
+    /// Whether it holds certificates, and none is of this exchange.
+    pub fn has_only_foreign_certificates(&self) -> bool {
+        let (charter, takings) = (self.charter(), self.takings());
+        let taken = takings.iter().map(|taking| Certificate::from_bytes(&taking.certificate, charter).ok());
+        let held = Vec::from_iter(taken.chain(self.wallet.last_certificates().cloned().map(Some)));
+        !held.is_empty() && !held.iter().flatten().any(|it| it.is_genuine(charter, &self.chassis.verifier))
     }
 
     /// For fault tests: from now on, sign without first reading the witnesses' locks.
@@ -260,8 +281,17 @@ impl Node for Handset {
             .min()
     }
 
+    fn salvage(mut rows: Disk, broken: &BTreeSet<u8>) -> Disk {
+        crate::rows::salvage(&mut rows, broken).map_or(Disk::new(), |()| rows)
+    }
+
     fn troubles(&self, now: Time) -> Vec<Trouble> {
-        self.chassis.mesh.troubles(now)
+        let listed = self.keys.iter().map(|(member, key)| (self.charter().member(*member), key));
+        let moved = listed.filter(|(member, key)| member.key != **key);
+        let mut troubles =
+            Vec::from_iter(moved.map(|(member, _)| Trouble::KeyRetired { name: member.name.clone() }));
+        troubles.extend(self.chassis.mesh.troubles(now));
+        troubles
     }
 
     fn is_settled(&self) -> bool {

@@ -11,7 +11,9 @@ mod chassis;
 mod client;
 mod handset;
 mod relay;
+pub mod rows;
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -64,6 +66,14 @@ pub trait Node {
     fn poll_timeout(&self) -> Option<Time>;
     /// Whether the node has no unfinished business of its own.
     fn is_settled(&self) -> bool;
+    /// The rows to start from, out of those that are left of a damaged disk. Each of the `broken` tables may lack some.
+    /// A relay keeps none, since a witness with part of its past would vouch for the whole.
+    fn salvage(_rows: Disk, _broken: &BTreeSet<u8>) -> Disk
+    where
+        Self: Sized,
+    {
+        Disk::new()
+    }
     /// What its keeper should know of.
     fn troubles(&self, _now: Time) -> Vec<Trouble> {
         Vec::new()

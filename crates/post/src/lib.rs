@@ -15,6 +15,7 @@ mod lineage;
 mod outgoing;
 mod pace;
 mod post;
+pub mod rows;
 mod seal;
 mod store;
 mod strangers;

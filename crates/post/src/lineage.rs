@@ -114,6 +114,16 @@ impl Reached {
             || is_old && lineage.runs().all(|run| run.life != latest.life)
     }
 
+    /// Notes all that `other` has stored, too. What only `other` knows is taken to be the later.
+    pub fn add(&mut self, other: &Self) {
+        for run in &other.0 {
+            if !self.0.iter().any(|known| known.life == run.life && run.end <= known.end) {
+                self.0.retain(|known| known.life != run.life);
+                self.0.push(*run);
+            }
+        }
+    }
+
     /// The first position of `lineage`, from `next` on, whose text is not known to have been stored.
     pub fn first_new(&self, lineage: &Lineage, mut next: u64) -> u64 {
         while let Some(run) = lineage.run_at(next)

@@ -66,9 +66,9 @@ impl Post {
     }
 
     fn load(&mut self, disk: &Disk) -> Result<(), Damaged> {
-        // A backup may hold the texts of a member who has left, and whose key is no longer here.
-        let (charter, held) = (self.charter.clone(), Vec::from_iter(self.household.keys().copied()));
-        let is_kept = |pair: &Pair| held.contains(&pair.own) || !charter.has_left(pair.own);
+        // The texts of a member whose key is not here stay on the disk, for the start at which it is.
+        let held = Vec::from_iter(self.household.keys().copied());
+        let is_kept = |pair: &Pair| held.contains(&pair.own);
         let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
         let outbox = OUTBOX.load::<BTreeMap<_, _>>(disk)?.into_iter();
         for ((pair, position), written) in outbox.filter(|((pair, _), _)| is_kept(pair)) {

@@ -131,8 +131,8 @@ impl Crier {
         None
     }
 
-    /// A handset that does not know this relay's new key cannot get a parcel taken by it, so what it asks
-    /// in vain is answered all the same.
+    /// A handset that does not know this relay's new key, or that its own is retired, cannot get a parcel taken.
+    /// So what it asks in vain is answered all the same.
     pub fn handle_overheard(&mut self, turn: &mut Turn, from: Address, message: &Message) {
         let edition = match *message {
             Message::Edition { edition, is_question: true } => edition,
@@ -140,8 +140,12 @@ impl Crier {
             _ => return,
         };
         let mut unknown = turn.charter.amendments().iter().skip(edition as usize);
-        let is_own = |change: &Change| matches!(*change, Change::Replace { relay, .. } if relay == self.id);
-        if is_device(from) && unknown.any(|amendment| is_own(&amendment.change)) {
+        let shuts_out = |change: &Change| match change {
+            Change::Replace { relay, .. } => *relay == self.id,
+            Change::Move(moved) => from.handset() == Some(turn.charter.member(moved.member).handset),
+            _ => false,
+        };
+        if is_device(from) && unknown.any(|amendment| shuts_out(&amendment.change)) {
             if let Message::Want { number } = *message {
                 self.gossip.hear_want(turn, from, number);
             } else {

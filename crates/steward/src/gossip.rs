@@ -43,6 +43,15 @@ pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Resul
     Ok(restored)
 }
 
+/// Saves the amendments that came in a charter's file, so that the disk can be read under any older charter.
+pub fn keep_amendments(turn: &mut Turn, disk: &Disk) -> Result<(), Damaged> {
+    let (kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
+    for amendment in charter.amendments().iter().filter(|it| !kept.contains_key(&it.number)) {
+        AMENDMENTS.put(turn.writes(), &amendment.number, amendment);
+    }
+    Ok(())
+}
+
 /// Checks and saves an amendment. The node must take up the charter that comes back.
 pub fn accept(turn: &mut Turn, amendment: &Amendment) -> Result<Charter, AmendmentError> {
     let charter = turn.charter.amended(amendment, turn.verifier)?;

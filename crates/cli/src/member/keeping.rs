@@ -4,10 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use harrow_daemon::api::backups::Loss;
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
+use harrow_daemon::api::lodger::Lodged;
 use harrow_daemon::{FileError, write_durably};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::handset::{Handset, secret};
 
@@ -26,13 +28,15 @@ pub enum Command {
         #[command(flatten)]
         handset: Handset,
     },
-    /// Save the household's texts and payments in a file that only all their recovery words together open
+    /// Save the household's texts and payments in a file that only their recovery words open
     Backup {
         file: PathBuf,
         #[command(flatten)]
         handset: Handset,
     },
     /// Put a lost handset's account on a blank one. Each of the household does so, with their recovery words
+    ///
+    /// On a handset that is in use, it adds a housemate's account, a moved account's new key, or a backup's contents
     Recover {
         /// A backup to start from. The last of the household gives it
         #[arg(long, value_name = "FILE")]
@@ -40,6 +44,9 @@ pub enum Command {
         /// This is the household's first handset, so there is nothing to recover. The last of them says so
         #[arg(long, conflicts_with = "backup")]
         first: bool,
+        /// Do not wait for the rest of the household, who can add their words later
+        #[arg(long)]
+        alone: bool,
         /// Today's charter, for a member who has just been admitted or moved to a new key
         #[arg(long, value_name = "FILE")]
         charter: Option<PathBuf>,
@@ -70,24 +77,35 @@ pub async fn run(command: Command) -> Result<()> {
             write_durably(&file, &handset.visit(async |visit| visit.download("/v1/backup").await).await?)?;
             handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
-        Command::Recover { backup, first, charter, handset } => {
+        Command::Recover { backup, first, alone, charter, handset } => {
             let read = |file: PathBuf| std::fs::read(&file).reading(&file, "check its name");
-            let (backup, visit) = (backup.map(read).transpose()?, handset.door());
+            let (backup, mut visit) = (backup.map(read).transpose()?, handset.door());
             let mut door: Door = visit.get("/v1/household").await?;
-            anyhow::ensure!(
-                door.blank,
-                "this handset is in use: recover onto a blank one, or use `harrow keys enter` if you have joined its household"
-            );
+            let stage = if door.blank { "recovery" } else { "household" };
             if let Some(charter) = charter {
-                visit.upload::<Door>("/v1/recovery/charter", read(charter)?).await?;
+                visit.upload::<Value>(&format!("/v1/{stage}/charter"), read(charter)?).await?;
             }
-            door = visit.post("/v1/recovery/words", &Claim { words: words()?, new_pin: new_pin()? }).await?;
-            if door.members.iter().all(|own| own.has_pin) {
+            let claim = Claim { words: words()?, new_pin: new_pin()? };
+            if !door.blank {
+                let Lodged { member } = visit.post("/v1/household/words", &claim).await?;
+                let Some(backup) = backup else {
+                    return handset
+                        .print(&json!({ "member": member }), |_| format!("{member} is on this handset now"));
+                };
+                let knock = Knock { member: Some(member), pin: claim.new_pin };
+                visit.session = Some(visit.post::<Session>("/v1/unlock", &knock).await?.session);
+                let restored = visit.upload::<Loss>("/v1/backup", backup).await;
+                let _ = visit.post::<()>("/v1/lock", &()).await;
+                return handset
+                    .print(&restored?, |it| it.loss.clone().unwrap_or("the backup is restored".into()));
+            }
+            door = visit.post("/v1/recovery/words", &claim).await?;
+            if !door.members.is_empty() && (alone || door.members.iter().all(|own| own.has_pin)) {
                 let path = format!("/v1/recovery/finish?first={first}");
                 door = visit.upload(&path, backup.unwrap_or_default()).await?;
                 // The blank handset's pages give way to the member's, and only those can serve the next command.
                 for _ in 0..START_POLLS {
-                    match visit.get::<serde_json::Value>("/v1/status").await {
+                    match visit.get::<Value>("/v1/status").await {
                         Ok(_) => break,
                         Err(_) => tokio::time::sleep(START_POLL_GAP).await,
                     }
@@ -101,10 +119,16 @@ pub async fn run(command: Command) -> Result<()> {
 fn progress(door: &Door) -> String {
     let missing: Vec<_> =
         door.members.iter().filter(|own| !own.has_pin).map(|own| own.member.as_str()).collect();
-    match missing.as_slice() {
-        [] => {
+    match (door.blank, missing.join(" and ")) {
+        (false, _) => {
             "the handset is finding the balance and ending any half-done payment: see `harrow account`".into()
         }
-        names => format!("now the same for {}", names.join(" and ")),
+        (true, _) if door.members.is_empty() => format!(
+            "{} has left the exchange, so those words serve only to open a backup: now the same for a member",
+            door.leavers.join(" and ")
+        ),
+        (true, names) => {
+            format!("now the same for {names}, or the same again with --alone to go on without them")
+        }
     }
 }

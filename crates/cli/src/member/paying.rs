@@ -174,7 +174,9 @@ fn account(account: &Account) -> String {
         (false, true) => ", which is close to the limit",
         (false, false) => "",
     };
-    format!("{}: {balance}{doubt}, {pending} pending, {room} left to spend{warning}", account.member)
+    let standing =
+        format!("{}: {balance}{doubt}, {pending} pending, {room} left to spend{warning}", account.member);
+    [&[standing], account.troubles.as_slice()].concat().join("\n")
 }
 
 fn line(line @ Line { with, note, .. }: &Line) -> String {

@@ -44,6 +44,8 @@ pub struct Account {
     pub usual_wait_s: Option<f64>,
     pub radio_answering: bool,
     pub troubles: Vec<String>,
+    /// The one among the troubles that lasts until it is dismissed.
+    pub loss: Option<String>,
     pub now_s: f64,
     pub last_notice: u64,
 }
@@ -77,6 +79,7 @@ async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>
             usual_wait_s: usual_wait_s(&turn, &payments)?,
             radio_answering: turn.is_radio_answering,
             troubles: turn.troubles(),
+            loss: turn.folder.loss(),
             now_s: turn.now.as_secs_f64(),
             last_notice: turn.store.last_notice(),
         })

@@ -1,8 +1,7 @@
 //! A handset with no keys, taking the place of a lost one. It gathers the household's recovery words and
 //! perhaps a backup. The wallet does the rest by itself, as it does after any restart.
 //!
-//! Only a blank handset takes a backup. On one in use, that would let a member throw away texts that
-//! another has received.
+//! One member's words are enough. The others can enter theirs later, as a newcomer to the household does.
 
 mod joining;
 
@@ -18,19 +17,19 @@ use harrow_base::disk::Writes;
 use harrow_charter::keys::Words;
 use harrow_charter::stewardship::{Move, Slip};
 use harrow_charter::{Charter, MemberId};
-use harrow_node::open_account;
+use harrow_node::{Handset, open_account, rows};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
+use super::backups::BACKUP_BYTES_MAX;
 use super::locks::{Door, Resident, pin_problem, read_words};
 use super::{Problem, Reply};
 use crate::pins::Pins;
-use crate::{Clock, Folder, Keys, Store, backup, entropy, hold, words};
+use crate::restore::restore;
+use crate::{Clock, Folder, Keys, Store, StoreError, backup, entropy, hold, words};
 
-/// Ten years at the busiest stall.
-const BACKUP_BYTES_MAX: usize = 512 << 20;
-const CHARTER_BYTES_MAX: usize = 64 << 20;
+pub(super) const CHARTER_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,6 +58,8 @@ struct Blank {
     clock: Clock,
     pins: Pins,
     seeds: BTreeMap<MemberId, [u8; 32]>,
+    /// All that a backup may be sealed with: each key that a member has had, and those of members who have left.
+    past_seeds: BTreeMap<MemberId, Vec<[u8; 32]>>,
     finished: Arc<Notify>,
 }
 
@@ -89,6 +90,7 @@ pub fn routes(
             clock,
             pins,
             seeds: BTreeMap::new(),
+            past_seeds: BTreeMap::new(),
             finished,
         })))
         .merge(harrow_pages::routes("member"))
@@ -101,10 +103,25 @@ impl Blank {
         handset.into_iter().flat_map(|handset| self.charter.residents(handset)).collect()
     }
 
-    /// The keys of the first so many of the household.
-    fn keys(&self, count: usize) -> Keys {
-        let key = |member| Some((self.name(member), *self.seeds.get(&member)?));
-        self.household().into_iter().take(count).filter_map(key).collect()
+    fn keys(&self) -> Keys {
+        self.seeds.iter().map(|(&member, &seed)| (self.name(member), seed)).collect()
+    }
+
+    /// The folder's database, if it has one that this household has used. Any other is set aside.
+    fn own_store(&self) -> Result<Store, StoreError> {
+        let open = || Store::open_or_salvage::<Handset>(&self.folder, self.charter.id, |_| Ok(()));
+        match open().and_then(|store| Ok((store.disk()?, store))) {
+            Ok((disk, store))
+                if disk.is_empty() || self.household().iter().any(|&own| rows::knows(&disk, own)) =>
+            {
+                return Ok(store);
+            }
+            Ok(_) | Err(StoreError::Foreign) => {}
+            Err(error) => return Err(error),
+        }
+        Store::keep_copy(&self.folder.database(), "earlier")?;
+        std::fs::remove_file(self.folder.database())?;
+        open()
     }
 
     fn name(&self, member: MemberId) -> String {
@@ -128,7 +145,9 @@ impl Blank {
     fn door(&self) -> Door {
         let resident = |own| Resident { member: self.name(own), has_pin: self.seeds.contains_key(&own) };
         let members = self.household().into_iter().map(resident).collect();
-        Door { exchange: self.charter.name.clone(), blank: true, members, clock: self.clock }
+        let leavers = self.past_seeds.keys().filter(|&&own| self.charter.has_left(own));
+        let leavers = leavers.map(|&own| self.name(own)).collect();
+        Door { exchange: self.charter.name.clone(), blank: true, members, leavers, clock: self.clock }
     }
 }
 
@@ -156,7 +175,12 @@ async fn take_charter(blank: Shared, file: Result<Bytes, BytesRejection>) -> Rep
 
 async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply<Door> {
     let (Json(Claim { words, new_pin }), mut blank) = (form?, hold(&blank));
-    let (member, seed) = blank.holder(&read_words(&words)?)?;
+    let (words, charter) = (read_words(&words)?, blank.charter.clone());
+    if let (None, Some(leaver)) = (words::holder(&words, &charter), words::leaver(&words, &charter)) {
+        blank.past_seeds.insert(leaver, words::seeds(&words, leaver, &charter));
+        return Ok(Json(blank.door()));
+    }
+    let (member, seed) = blank.holder(&words)?;
     if !blank.seeds.is_empty() && !blank.household().contains(&member) {
         let name = blank.name(member);
         return Err(Problem::invalid(format!(
@@ -165,6 +189,7 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
     }
     blank.pins.set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     blank.seeds.insert(member, seed);
+    blank.past_seeds.insert(member, words::seeds(&words, member, &charter));
     Ok(Json(blank.door()))
 }
 
@@ -174,33 +199,23 @@ async fn finish(
     file: Result<Bytes, BytesRejection>,
 ) -> Reply<Door> {
     let (Query(Finish { first }), file, blank) = (form?, file?, hold(&blank));
-    if blank.seeds.is_empty() || blank.seeds.len() < blank.household().len() {
-        return Err(Problem::invalid(
-            "everyone who shared the handset must enter their recovery words first",
-        ));
+    if blank.seeds.is_empty() {
+        return Err(Problem::invalid("enter your recovery words first"));
     }
-    let keys = blank.keys(blank.seeds.len());
-    let mut rows = Writes::default();
     if !file.is_empty() {
-        // It may be from before the last of them joined.
-        let earlier =
-            || (1..blank.seeds.len()).find_map(|count| backup::open(&file, &blank.keys(count)).ok());
-        let disk = backup::open(&file, &keys).or_else(|error| earlier().ok_or(error));
-        let mut disk = disk.map_err(|error| Problem::invalid(format!("backup: {error}")))?;
-        harrow_node::mark_as_restored(&mut disk)
-            .map_err(|error| Problem::invalid(format!("backup: {error}")))?;
-        rows = Writes(disk.into_iter().map(|(key, value)| (key, Some(value))).collect());
+        let opened =
+            backup::open(&file, blank.charter.id, &Vec::from_iter(blank.past_seeds.values().cloned()))?;
+        let store = blank.own_store()?;
+        let disk = store.disk()?;
+        restore(&disk, opened, &blank.charter, &blank.seeds)?.save(&disk, &store, &blank.folder)?;
     } else if first {
-        blank.seeds.keys().for_each(|&member| open_account(member, &mut rows));
-    }
-    if first || !file.is_empty() {
-        let path = blank.folder.database();
-        if path.exists() {
-            Store::set_aside(&path).map_err(anyhow::Error::from)?;
+        let (store, mut accounts) = (blank.own_store()?, Writes::default());
+        if store.disk()?.is_empty() {
+            blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));
+            store.keep(&accounts)?;
         }
-        Store::open(&path)?.keep(&rows)?;
     }
-    blank.folder.recover(&keys)?;
+    blank.folder.recover(&blank.keys())?;
     joining::forget_applicant(&blank.folder);
     blank.finished.notify_one();
     Ok(Json(Door { blank: false, ..blank.door() }))

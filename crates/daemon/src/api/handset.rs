@@ -42,6 +42,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .route("/v1/feed", get(feed))
         .merge(account::routes())
         .merge(super::recent::routes())
+        .merge(super::backups::routes())
         .merge(locks::routes())
         .merge(super::lodger::routes())
         .merge(phones::routes(pairing).route_layer(unlocked))

@@ -1,4 +1,4 @@
-//! PINs, sessions and backups.
+//! PINs and sessions.
 
 use std::sync::Arc;
 
@@ -11,9 +11,9 @@ use harrow_charter::MemberId;
 use harrow_charter::keys::Words;
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Household, Problem, Reply, SESSION_HEADER};
+use super::{Household, Problem, Reply, SESSION_HEADER};
 use crate::pins::PinError;
-use crate::{Clock, backup, words};
+use crate::{Clock, words};
 
 /// All that a locked handset shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Door {
     /// It is waiting for recovery words.
     pub blank: bool,
     pub members: Vec<Resident>,
+    /// On a blank handset, those who have left the exchange and have given their words to open a backup.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leavers: Vec<String>,
     pub clock: Clock,
 }
 
@@ -62,13 +65,12 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/unlock", post(unlock))
         .route("/v1/lock", post(lock))
         .route("/v1/pin", post(set_pin))
-        .route("/v1/backup", get(back_up))
 }
 
 async fn door(State(home): Home) -> Json<Door> {
     let resident = |&own| Resident { member: home.name(own), has_pin: home.pins().has(own) };
     let (exchange, members) = (home.charter().name.clone(), home.members().iter().map(resident).collect());
-    Json(Door { exchange, blank: false, members, clock: home.clock })
+    Json(Door { exchange, blank: false, members, leavers: Vec::new(), clock: home.clock })
 }
 
 async fn unlock(State(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Session> {
@@ -99,15 +101,6 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
     };
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     Ok(open_session(&home, member))
-}
-
-async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
-    let disk = caller.handle.ask(|turn| turn.store.disk()).await??;
-    // A member who has left has taken their words with them.
-    let charter = caller.charter();
-    let is_needed = |name: &str| charter.named(name).is_none_or(|member| !charter.has_left(member));
-    let (all, needed) = (caller.folder.keys()?, caller.folder.keys()?.only(is_needed));
-    Ok(backup::seal(&disk, if needed.seeds().next().is_some() { &needed } else { &all }))
 }
 
 fn admit(home: &Household, knock: &Knock) -> Result<MemberId, Problem> {

@@ -1,16 +1,18 @@
-//! A newcomer who shares a handset that is in use: they make their words on it, and enter them once admitted.
+//! Recovery words on a handset that is in use. A newcomer makes theirs on it, and enters them once admitted. So does
+//! a housemate who was away when it was recovered, and a member whose account has been moved to a new key.
 
 use std::sync::Arc;
 
-use axum::extract::State;
-use axum::extract::rejection::JsonRejection;
+use axum::body::Bytes;
+use axum::extract::rejection::{BytesRejection, JsonRejection};
+use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::post;
 use axum::{Json, Router};
 use harrow_charter::keys::Words;
 use harrow_charter::stewardship::Slip;
 use serde::{Deserialize, Serialize};
 
-use super::blank::Claim;
+use super::blank::{CHARTER_BYTES_MAX, Claim};
 use super::code::code;
 use super::forms::Code;
 use super::locks::{pin_problem, read_words};
@@ -36,7 +38,10 @@ struct Applicant {
 }
 
 pub fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/household/application", post(apply)).route("/v1/household/words", post(enter))
+    Router::new()
+        .route("/v1/household/application", post(apply))
+        .route("/v1/household/words", post(enter))
+        .route("/v1/household/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
 }
 
 /// The words are not kept.
@@ -64,21 +69,34 @@ async fn enter(
         ));
     };
     let (name, members) = (charter.member(member).name.clone(), home.members());
-    if home.is_guest || charter.member(member).handset != charter.member(members[0]).handset {
+    if home.is_guest && !members.contains(&member)
+        || charter.member(member).handset != charter.member(members[0]).handset
+    {
         return Err(Problem::invalid(format!(
             "words: {name} is of another household, and needs another handset"
         )));
-    } else if members.contains(&member) {
-        return Err(Problem::invalid(format!(
-            "words: {name} is on this handset already: unlock it with their PIN"
-        )));
     }
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
-    // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
-    home.folder.amend_charter(&charter.to_file())?;
-    home.folder.add_key(&name, seed)?;
-    home.handle.restart().await?;
+    if !home.folder.keys()?.seeds().any(|own| own == seed) {
+        // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
+        home.folder.amend_charter(&charter.to_file())?;
+        home.folder.add_key(&name, seed)?;
+        home.handle.restart_after(|_| ()).await?;
+    }
     *hold(&home.charter) = charter;
-    hold(&home.members).push(member);
+    let mut members = hold(&home.members);
+    if !members.contains(&member) {
+        members.push(member);
+    }
     Ok(Json(Lodged { member: name }))
+}
+
+/// For a handset that cannot hear of a move by radio. Only what the steward has signed is taken, so it needs no PIN.
+async fn take_charter(State(home): State<Arc<Household>>, file: Result<Bytes, BytesRejection>) -> Reply<()> {
+    let amended =
+        home.folder.amend_charter(&file?).map_err(|error| Problem::invalid(format!("charter: {error}")))?;
+    if amended.edition() > home.charter().edition() {
+        home.handle.restart_after(|_| ()).await?;
+    }
+    Ok(Json(()))
 }

@@ -6,6 +6,7 @@ use axum::{Json, Router};
 
 use super::forms::Refusal;
 use crate::StoreError;
+use crate::backup::BackupError;
 use crate::driver::Halted;
 
 /// Why a request was turned down, as a sentence that names the place and the cure.
@@ -32,6 +33,12 @@ impl IntoResponse for Problem {
 impl From<Halted> for Problem {
     fn from(halted: Halted) -> Self {
         Self(StatusCode::INSUFFICIENT_STORAGE, halted.0)
+    }
+}
+
+impl From<BackupError> for Problem {
+    fn from(error: BackupError) -> Self {
+        Self::invalid(format!("backup: {error}"))
     }
 }
 

@@ -301,6 +301,11 @@ impl Wallet {
         held.into_iter().map(|held| held.taking.clone()).collect()
     }
 
+    /// That of each account's latest order, where it is known.
+    pub fn last_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.purses.iter().filter_map(|purse| purse.account.last.as_ref())
+    }
+
     /// The orders that payers have told of by a sale link, certified or not.
     pub fn linked_orders(&self, payee: MemberId) -> Vec<LinkedOrder> {
         let own = self.purses.iter().filter(|purse| purse.member == payee);

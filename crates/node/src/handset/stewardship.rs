@@ -32,6 +32,11 @@ impl Handset {
         }
     }
 
+    /// Straight after the start, where the charter's file may one day be an older one.
+    pub fn keep_amendments(&mut self, now: Time, disk: &Disk) -> Result<(), Damaged> {
+        self.chassis.with_turn(now, |turn| harrow_steward::keep_amendments(turn, disk))
+    }
+
     /// Straight after the start, for each key that is the steward's or has been offered as that.
     pub fn open_desk(&mut self, now: Time, secret: Secret, disk: &Disk, start: Start) -> Result<(), Damaged> {
         let (Some(Address::Handset(own)), Some(reader)) = (self.chassis.own_address, &self.reader) else {

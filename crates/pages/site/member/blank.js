@@ -61,13 +61,14 @@ function askCharter(slip) {
     back());
 }
 
-function askWords(members) {
+function askWords(members, leavers = []) {
   const missing = members.filter((own) => !own.has_pin).map((own) => own.member);
   const submit = async (typed) => carryOn(await post("/v1/recovery/words", withOnePin(typed)));
   turnTo("Put your account on this handset",
-    members.length && h("p.note", {}, "Thank you. Now ", theirs(missing.join(" and ")), ", who shared the handset, must do the same."),
+    leavers.length && h("p.note", {}, theirs(leavers.join(" and ")), " has left the exchange, so those words serve only to open a backup."),
+    missing.length && h("p.note", {}, "Thank you. Now ", theirs(missing.join(" and ")), ", who shared the handset, can do the same, here or later under More."),
     form(submit, wordsField("Recovery words"), newPinFields(), h("button", {}, "Continue")),
-    !members.length && back());
+    members.length ? choice("Go on without them", () => askBackup(members)) : back());
 }
 
 async function boot(backup, first = false) {
@@ -91,14 +92,15 @@ async function startAsNewcomer(door, pin) {
 
 function askBackup(members) {
   turnTo("Do you have a backup?",
-    h("p", {}, "Welcome, ", theirs(members.map((own) => own.member).join(" and ")), ". Your money does not depend on one. It brings back old texts, notes and receipts."),
+    h("p", {}, "Welcome, ", theirs(members.filter((own) => own.has_pin).map((own) => own.member).join(" and ")), ". Your money does not depend on one. It brings back old texts, notes and receipts."),
     form(({ backup }) => start(chosen("backup", backup)),
       field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "An old one is safe to use."), h("button", {}, "Restore it")),
     action("Go on without a backup", () => start(new Blob()), ".plain"),
-    action("This is my first handset", () => start(new Blob(), true), ".plain"));
+    action("This is my first handset", () => start(new Blob(), true), ".plain"),
+    choice("Add someone else’s words", () => askWords(members)));
 }
 
-const carryOn = ({ members }) => (members.length && members.every((own) => own.has_pin) ? askBackup : askWords)(members);
+const carryOn = ({ members, leavers }) => (members.length && members.every((own) => own.has_pin) ? askBackup : askWords)(members, leavers);
 
 async function resume(household) {
   const applied = await get("/v1/joining");

@@ -1,6 +1,6 @@
 // The balance, and the statement behind it.
 
-import { download, get } from "../shared/api.js";
+import { download, get, post } from "../shared/api.js";
 import { action, field, h, show, showEach, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
@@ -18,7 +18,7 @@ function line({ at_s, with: name, amount, state, note, id, seq }) {
   return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, stateBadge(state));
 }
 
-function standing({ balance, currency, checked, credit_limit, frozen, pending, room, near_limit, radio_answering, troubles }) {
+function standing({ balance, currency, checked, credit_limit, frozen, pending, room, near_limit, radio_answering, troubles, loss }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
     h("section.card", { "aria-label": "Balance" },
@@ -27,7 +27,9 @@ function standing({ balance, currency, checked, credit_limit, frozen, pending, r
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
       h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", pending > 0 && ` ${money(pending)} is set aside for pending payments.`)),
     !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check."),
-    ...(radio_answering ? troubles : []).map((words) => h("p.note.waiting", {}, words)),
+    loss && h("div.stack", {}, h("p.note.bad", {}, loss),
+      h("a.button.plain", { href: link("restore") }, "Restore a backup"), action("I have read this", () => post("/v1/loss/dismiss"), ".plain")),
+    ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, words)),
     !checked && h("p.note", {}, "Each time the handset starts, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
     frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
     checked && near_limit && !frozen && h("p.note.waiting", {}, warning),

@@ -1,14 +1,33 @@
-// A newcomer who will share this handset, and a member who will be the steward.
+// What is added to a handset in use: a newcomer, a housemate's words or a backup. And a member who will be the steward.
 
 import { get, post } from "../shared/api.js";
 import { largeCode } from "../shared/code.js";
-import { action, form, h } from "../shared/dom.js";
+import { action, field, form, h } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
 import { teachWords, wordsField } from "../shared/words.js";
 import { lock, newPinFields, withOnePin } from "./door.js";
 import { me } from "./me.js";
 
 const MORE = { back: link("more"), tab: "more" };
+
+const wordsForm = () =>
+  form((typed) => post("/v1/household/words", withOnePin(typed)).then(lock), wordsField("Recovery words"), newPinFields(), h("button", {}, "Start"));
+
+const words = () => ({
+  title: "Enter recovery words",
+  ...MORE,
+  body: [h("p", {}, "This puts a housemate’s account on this handset, or gives a moved account its new key."), wordsForm()],
+});
+
+function restore() {
+  async function submit({ backup }) {
+    await post("/v1/backup", backup);
+    history.replaceState(null, "", link("home"));
+    location.reload();
+  }
+  const file = field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "It adds to what is here, and removes nothing.");
+  return { title: "Restore a backup", ...MORE, body: form(submit, file, h("button", {}, "Restore it")) };
+}
 
 function share() {
   const step = h("div.stack");
@@ -18,8 +37,7 @@ function share() {
     const { words, code } = await post("/v1/household/application", { household: me.name });
     teachWords(words, turnTo, () => turnTo("Show this code to the steward", largeCode(code, "Your code"), admitted()));
   }
-  const enterWords = () => turnTo("Enter your words",
-    form((typed) => post("/v1/household/words", withOnePin(typed)).then(lock), wordsField("Recovery words"), newPinFields(), h("button", {}, "Start")));
+  const enterWords = () => turnTo("Enter your words", wordsForm());
   turnTo("Hand the phone to the newcomer",
     h("p", {}, "You will have an account and a PIN of your own. The handset will make 24 secret words for you. Have pen and paper ready."),
     action("Make my words", apply), admitted());
@@ -50,4 +68,4 @@ const forSteward = (view) => async (shown) => {
   return { title: "A code for the steward", back: link("home"), tab: "home", body: h("p.note", {}, words) };
 };
 
-export const householdViews = { share, offer, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };
+export const householdViews = { words, restore, share, offer, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };

@@ -137,6 +137,9 @@ impl Purse {
         let ward = turn.charter.member(member).ward;
         let saved = ACCOUNTS.load::<Vec<_>>(disk)?.into_iter().find(|(of, _)| *of == member);
         let payments = Payments::load(member, disk)?;
+        if payments.oldest_first().iter().any(|(_, keyed)| !turn.charter.is_member(keyed.purchase.payee)) {
+            return Err(ACCOUNTS.damaged());
+        }
         let is_restart = start == Start::Restart || is_guest;
         let is_blank = is_restart && saved.is_none() && payments.first_in_line().is_none();
         let mut till = Till::load(turn, member, is_guest, disk, is_restart)?;

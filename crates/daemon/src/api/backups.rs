@@ -1,0 +1,59 @@
+//! Saving a backup, and restoring one on a handset that is in use.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::DefaultBodyLimit;
+use axum::extract::rejection::BytesRejection;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_node::Handset;
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::restore::restore;
+use crate::{StoreError, backup};
+
+/// Ten years at the busiest stall.
+pub(super) const BACKUP_BYTES_MAX: usize = 512 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    /// What a damaged disk has lost, or a backup could not bring back.
+    pub loss: Option<String>,
+}
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/backup", get(back_up).post(take_backup).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
+        .route("/v1/loss/dismiss", post(dismiss))
+}
+
+async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
+    let (disk, charter) = (caller.handle.ask(|turn| turn.store.disk()).await??, caller.charter());
+    let mut seeds = caller.folder.keys()?.by_member(&charter);
+    // A member who has left has taken their words with them.
+    if seeds.keys().any(|&member| !charter.has_left(member)) {
+        seeds.retain(|&member, _| !charter.has_left(member));
+    }
+    Ok(backup::seal(&disk, charter.id, &seeds).map_err(StoreError::Unusable)?)
+}
+
+async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Reply<Loss> {
+    let charter = caller.charter();
+    let seeds = caller.folder.keys()?.by_member(&charter);
+    let opened = backup::open(&file?, charter.id, &Vec::from_iter(seeds.values().map(|&seed| vec![seed])))?;
+    let add = move |turn: Turn<Handset>| {
+        let disk = turn.store.disk()?;
+        let restored = restore(&disk, opened, &charter, &seeds)?;
+        restored.save(&disk, turn.store, turn.folder)?;
+        Ok(Json(Loss { loss: restored.left_out }))
+    };
+    caller.handle.restart_after(add).await?
+}
+
+async fn dismiss(caller: Caller) -> Reply<Loss> {
+    caller.folder.forget_loss().map_err(StoreError::from)?;
+    Ok(Json(Loss { loss: None }))
+}

@@ -1,0 +1,83 @@
+//! Restoring a backup adds to a handset's database, and never takes from it.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use harrow_base::disk::Disk;
+use harrow_base::{Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Charter, MemberId};
+use harrow_node::{Atlas, Handset, Owner, rows};
+
+use crate::backup::{BackupError, Opened};
+use crate::{Folder, Store, StoreError, run, till};
+
+const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts. \
+    Restore it again once everyone who shared the handset has entered their recovery words.";
+const HAS_OWN_PAYMENTS: &str =
+    "This handset has payments or sales of its own, so it has kept those and not the backup's.";
+const HAS_OWN_TEXTS: &str = "Where this handset has written to someone since, the texts that the backup had sent to them were left out.";
+
+pub struct Restored {
+    pub rows: Disk,
+    /// What the backup could not bring back, in sentences.
+    pub left_out: Option<String>,
+}
+
+/// The rows of `disk` with those of the backup, for a handset that holds these seeds.
+pub fn restore(
+    disk: &Disk,
+    backup: Opened,
+    charter: &Arc<Charter>,
+    seeds: &BTreeMap<MemberId, [u8; 32]>,
+) -> Result<Restored, BackupError> {
+    // A trial machine, whose outputs are never carried out.
+    let atlas = Arc::new(Atlas::new(charter.clone()));
+    let try_out = |rows: &Disk| {
+        let members = seeds.iter().map(|(&member, seed)| (member, Secret::from_seed(seed))).collect();
+        let boot = run::boot(&atlas, rows, Start::Restart, Time::ZERO);
+        Handset::new(boot, Owner::Household { members, forwards: false }).ok().filter(knows_everyone)
+    };
+    if !backup.names_exchange {
+        // Another exchange's rows may name a ward or a seat that this one lacks, which no machine expects.
+        let is_foreign = || try_out(&backup.rows).map(|trial| trial.has_only_foreign_certificates());
+        if catch_unwind(AssertUnwindSafe(is_foreign)).unwrap_or(Some(true)).ok_or(BackupError::Unplaced)? {
+            return Err(BackupError::Foreign);
+        }
+    }
+    // Takings that were fetched from the witnesses will be fetched again.
+    let has_traded =
+        |own: Handset| !own.payments().is_empty() || own.takings().iter().any(|it| !own.is_recovered(it));
+    let has_own_past =
+        disk.keys().any(|key| key.starts_with(&[till::TABLE])) || try_out(disk).is_none_or(has_traded);
+
+    let (mut rows, Opened { rows: backed_up, is_whole, .. }) = (disk.clone(), backup);
+    let has_all_texts = rows::add_backup(&mut rows, backed_up, is_whole && !has_own_past);
+    let has_all_texts = has_all_texts.map_err(|_| BackupError::NotOurs)?;
+    try_out(&rows).ok_or(BackupError::Unplaced)?;
+    let reasons = [
+        (!is_whole, ONLY_TEXTS),
+        (is_whole && has_own_past, HAS_OWN_PAYMENTS),
+        (!has_all_texts, HAS_OWN_TEXTS),
+    ];
+    let reasons = Vec::from_iter(reasons.into_iter().filter_map(|(is_so, words)| is_so.then_some(words)));
+    Ok(Restored { rows, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })
+}
+
+/// A machine starts from rows that name a vacancy, but nothing could be shown of them.
+fn knows_everyone(handset: &Handset) -> bool {
+    let senders = handset.inbox().into_iter().map(|entry| entry.text.sender);
+    let recipients = handset.outbox().into_iter().map(|entry| entry.text.recipient);
+    let payers = handset.takings().into_iter().map(|taking| taking.payer);
+    senders.chain(recipients).chain(payers).all(|member| handset.charter().is_member(member))
+}
+
+impl Restored {
+    /// Takes the place of any notice of damage, since the backup was its cure.
+    pub fn save(&self, disk: &Disk, store: &Store, folder: &Folder) -> Result<(), StoreError> {
+        self.left_out.as_deref().map(|words| folder.note_loss(words)).transpose()?;
+        store.change(disk, &self.rows)?;
+        Ok(if self.left_out.is_none() { folder.forget_loss() } else { Ok(()) }?)
+    }
+}

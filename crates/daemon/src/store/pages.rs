@@ -1,0 +1,181 @@
+//! Reads a database file that redb will not open, by the layout in redb's `docs/design.md` (file format 3).
+//!
+//! The file is a Merkle tree: each link to a page holds that page's checksum. So a row that is found by following
+//! links is exactly as it was written, and each page that fails leaves a gap between two known keys.
+
+use std::collections::BTreeSet;
+
+use harrow_base::disk::Disk;
+use twox_hash::XxHash3_128;
+
+pub const HEADER_BYTES: usize = 320;
+/// The byte of the header that names the primary slot, which is the one with the latest commit.
+const FLAGS: usize = 9;
+const TWO_PHASE_FLAG: u8 = 4;
+const SLOTS: [usize; 2] = [64, 192];
+const SLOT_BYTES: usize = 128;
+const PAGE_BYTES: usize = 4096;
+const LEAF: u8 = 1;
+/// Finding a flipped bit takes a checksum for every bit, so no more than this much of a file is searched.
+const MENDED_BYTES_MAX: usize = 16 * PAGE_BYTES;
+
+/// What is left of a database.
+#[derive(Default)]
+pub struct Remains {
+    pub rows: Disk,
+    /// The first bytes of the keys that may be missing.
+    pub broken: BTreeSet<u8>,
+    /// Nothing of the latest commit is missing.
+    pub is_whole: bool,
+    pub format: Option<u32>,
+    pub exchange: Option<[u8; 16]>,
+}
+
+impl Remains {
+    /// Of the latest commit or, if none of its rows can be reached, of the one before.
+    pub fn of(file: &[u8]) -> Self {
+        let (mut reader, primary) = (Reader { file, mendable: MENDED_BYTES_MAX }, primary(file));
+        let mut read =
+            |slot: usize| reader.commit(SLOTS[slot]).filter(|it| it.is_whole || !it.rows.is_empty());
+        read(primary).or_else(|| Some(Self { is_whole: false, ..read(1 - primary)? })).unwrap_or_default()
+    }
+}
+
+/// No checksum covers the bit that names the primary slot, and after a two-phase commit redb trusts that bit.
+/// If the other slot is later, this has redb take it instead, provided that all its pages are sound.
+/// Returns whether the header was changed.
+pub fn prefer_the_later_commit(header: &mut [u8]) -> bool {
+    let commit = |slot: usize| number::<8>(header.get(SLOTS[slot]..).filter(|it| is_sound_slot(it))?, 104);
+    let is_behind = matches!((commit(primary(header)), commit(1 - primary(header))), (Some(one), Some(other)) if one < other);
+    if is_behind {
+        header[FLAGS] &= !TWO_PHASE_FLAG;
+    }
+    is_behind
+}
+
+fn primary(file: &[u8]) -> usize {
+    file.get(FLAGS).map_or(0, |flags| usize::from(flags & 1))
+}
+
+fn is_sound_slot(slot: &[u8]) -> bool {
+    number::<16>(slot, SLOT_BYTES - 16)
+        .is_some_and(|sum| sum == XxHash3_128::oneshot(&slot[..SLOT_BYTES - 16]))
+}
+
+/// A page's number and its checksum.
+#[derive(Clone, Copy)]
+struct Link(u128, u128);
+
+impl Link {
+    fn at(bytes: &[u8], offset: usize) -> Option<Self> {
+        Some(Self(number::<8>(bytes, offset)?, number::<16>(bytes, offset + 8)?))
+    }
+}
+
+/// A key and its value, or `None` for a gap.
+type Entry = Option<(Vec<u8>, Vec<u8>)>;
+
+struct Reader<'a> {
+    file: &'a [u8],
+    mendable: usize,
+}
+
+impl Reader<'_> {
+    fn commit(&mut self, offset: usize) -> Option<Remains> {
+        let slot = self.mend(offset, SLOT_BYTES, is_sound_slot)?;
+        let tables: Disk = self.entries(Link::at(&slot, 8)?).into_iter().flatten().collect();
+        // A table's definition says at byte 9 whether it has a root, and the link follows.
+        let root = |name: &str| tables.get(name.as_bytes()).map(|it| Link::at(it, 10).filter(|_| it[9] != 0));
+        let entries = root("rows")?.map_or(Vec::new(), |link| self.entries(link));
+
+        let (mut broken, mut last, mut is_after_gap) = (BTreeSet::new(), 0, false);
+        for entry in entries.iter().chain([&Some((vec![u8::MAX], Vec::new()))]) {
+            let table = entry.as_ref().and_then(|(key, _)| key.first().copied());
+            if let (Some(table), true) = (table, is_after_gap) {
+                broken.extend(last..=table);
+            }
+            (last, is_after_gap) = (table.unwrap_or(last), table.is_none());
+        }
+        Some(Remains {
+            rows: entries.into_iter().flatten().collect(),
+            is_whole: broken.is_empty(),
+            broken,
+            format: root("format").flatten().and_then(|link| self.sole_value(link)).map(u32::from_le_bytes),
+            exchange: root("exchange").flatten().and_then(|link| self.sole_value(link)),
+        })
+    }
+
+    /// In the order of their keys, from a tree whose keys and values are of any length.
+    fn entries(&mut self, link: Link) -> Vec<Entry> {
+        let Some((page, count)) =
+            self.page(link, used_bytes).and_then(|page| Some((page.clone(), count(&page)?)))
+        else {
+            return vec![None];
+        };
+        if page[0] == LEAF {
+            // The ends of the keys come first, then those of the values, and then all that they are the ends of.
+            let end = |place: usize| number::<4>(&page, 4 + 4 * place).map(|end| end as usize);
+            let part = |place: usize| {
+                let start = place.checked_sub(1).map_or(Some(4 + 8 * count), end)?;
+                Some(page.get(start..end(place)?)?.to_vec())
+            };
+            return (0..count).map(|place| part(place).zip(part(count + place))).collect();
+        }
+        // A branch has a checksum for each child, and then a number for each.
+        let child = |place: usize| {
+            Some(Link(
+                number::<8>(&page, 8 + 16 * (count + 1) + 8 * place)?,
+                number::<16>(&page, 8 + 16 * place)?,
+            ))
+        };
+        (0..=count).flat_map(|place| child(place).map_or(vec![None], |link| self.entries(link))).collect()
+    }
+
+    /// From a table with no key, and a value of fixed length.
+    fn sole_value<const N: usize>(&mut self, link: Link) -> Option<[u8; N]> {
+        self.page(link, |_| Some(4 + N))?[4..].first_chunk().copied()
+    }
+
+    /// A database that is over 4 GiB has pages in further regions. They fail their checksums here.
+    fn page(&mut self, Link(page, sum): Link, used: impl Fn(&[u8]) -> Option<usize>) -> Option<Vec<u8>> {
+        let order = (page >> 59) as usize;
+        let (length, index) = (PAGE_BYTES.checked_mul(1 << order)?, page as usize & (0xf_ffff >> order));
+        let is_sound =
+            |page: &[u8]| used(page).and_then(|end| page.get(..end)).map(XxHash3_128::oneshot) == Some(sum);
+        self.mend(PAGE_BYTES + index * length, length, is_sound)
+    }
+
+    /// These bytes of the file if they are sound, or can be made so by flipping one bit.
+    fn mend(&mut self, offset: usize, length: usize, is_sound: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+        let mut bytes = self.file.get(offset..)?.get(..length)?.to_vec();
+        if is_sound(&bytes) {
+            return Some(bytes);
+        }
+        self.mendable = self.mendable.checked_sub(length)?;
+        for (place, bit) in (0..length).flat_map(|place| (0..8).map(move |bit| (place, 1 << bit))) {
+            bytes[place] ^= bit;
+            if is_sound(&bytes) {
+                return Some(bytes);
+            }
+            bytes[place] ^= bit;
+        }
+        None
+    }
+}
+
+/// How many keys a page has.
+fn count(page: &[u8]) -> Option<usize> {
+    number::<2>(page, 2).map(|count| count as usize)
+}
+
+/// A checksum covers a page as far as the end of its last value or, in a branch, its last key.
+fn used_bytes(page: &[u8]) -> Option<usize> {
+    let count = count(page)?;
+    let last_end = if page[0] == LEAF { 8 * count } else { 4 + 24 * (count + 1) + 4 * count };
+    number::<4>(page, last_end).map(|end| end as usize)
+}
+
+fn number<const N: usize>(bytes: &[u8], offset: usize) -> Option<u128> {
+    let little_endian = bytes.get(offset..)?.first_chunk::<N>()?;
+    Some(little_endian.iter().rev().fold(0, |number, &byte| number << 8 | u128::from(byte)))
+}

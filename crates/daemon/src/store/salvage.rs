@@ -1,0 +1,68 @@
+//! From a damaged database to a sound one with what could be kept, and a notice for its owner.
+
+use std::fs;
+
+use harrow_base::disk::{Damaged, Disk};
+use harrow_node::Node;
+
+use super::pages::Remains;
+use super::{Store, StoreError};
+use crate::driver::say;
+use crate::format::{self, FORMAT};
+use crate::{Folder, sync_parent};
+
+const ALL_KEPT: &str = "This device found damage on its disk, and has mended it with nothing lost. \
+    The disk may be wearing out, so save a backup.";
+const SOME_LOST: &str = "This device found damage on its disk, and some texts, notes or receipts may be lost, \
+    with any payments or texts that were waiting to go. Balances are kept by the witnesses, and are safe. \
+    If you have a backup, restore it before you pay or write again.";
+const RELAY_EMPTIED: &str = "This relay found damage on its disk, so it has started empty and catches up from the others. \
+    The disk may be wearing out. Remove the file `loss` from its folder to end this notice.";
+
+impl Store {
+    /// Opens a node's database. A damaged one is kept beside it, and a new one with what `N` can use takes its place.
+    /// `try_out` says whether a machine can start from some rows, which may rest on amendments that were lost.
+    pub(crate) fn open_or_salvage<N: Node>(
+        folder: &Folder,
+        exchange: [u8; 16],
+        try_out: impl Fn(&Disk) -> Result<(), Damaged>,
+    ) -> Result<Self, StoreError> {
+        let path = folder.database();
+        let open = |path| Self::open(path).and_then(|store| store.dedicate(exchange).map(|()| store));
+        let error = match open(&path) {
+            Err(error @ StoreError::Damaged(_)) => error,
+            opened => return opened,
+        };
+        let Remains { rows, mut broken, mut is_whole, format, exchange: own } =
+            Remains::of(&fs::read(&path)?);
+        if own.is_some_and(|own| own != exchange) {
+            return Err(StoreError::Foreign);
+        }
+        let rows =
+            format::upgrade(rows, format.unwrap_or(FORMAT), format::STEPS).map_err(StoreError::Format)?;
+        let mut kept = N::salvage(rows, &broken);
+        while let Err(Damaged { table }) = try_out(&kept) {
+            if kept.extract_if(.., |key, _| key.starts_with(&[table])).count() == 0 {
+                return Err(StoreError::Unusable(Damaged { table }));
+            }
+            broken.insert(table);
+            (kept, is_whole) = (N::salvage(kept, &broken), false);
+        }
+        let notice = match folder.settings().is_ok_and(|settings| settings.relay.is_some()) {
+            true => RELAY_EMPTIED.into(),
+            // An earlier notice that nobody has seen yet is no better news.
+            false if is_whole && !kept.is_empty() => folder.loss().unwrap_or(ALL_KEPT.into()),
+            false => SOME_LOST.into(),
+        };
+
+        // Until the last step the damaged file is in place, so after a power cut all this is done again.
+        let draft = path.with_added_extension("new");
+        fs::File::create(&draft)?;
+        open(&draft)?.change(&Disk::new(), &kept)?;
+        folder.note_loss(&notice)?;
+        Self::keep_copy(&path, "damaged")?;
+        fs::rename(&draft, &path).and_then(|()| sync_parent(&path))?;
+        say(&format!("{}: {error}; it is set aside, and {} rows are kept", path.display(), kept.len()));
+        open(&path)
+    }
+}

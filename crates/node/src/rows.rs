@@ -1,0 +1,84 @@
+//! A handset's rows while it is not running: what can be kept of a damaged disk, and what a backup adds to a disk.
+//!
+//! A handset is safe on any disk that it once had, since it cannot tell an old one from the latest. It is not safe
+//! on a mixture. So the rows that rest on each other form a unit, which is taken whole from one disk or not at all.
+
+use alloc::collections::BTreeSet;
+
+use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_charter::MemberId;
+use harrow_ledger::wallet::open_account;
+use harrow_post::rows as post;
+
+use crate::mark_as_restored;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Unit {
+    /// The wallet, and the till's sales.
+    Money,
+    Desk,
+    /// They have rules of their own.
+    Texts,
+    /// Amendments and the steward's notices, each of which stands alone.
+    Signed,
+}
+
+impl Unit {
+    fn of(table: u8) -> Self {
+        match table {
+            0x30..=0x3f => Self::Texts,
+            0x70 | 0x71 => Self::Signed,
+            0x72.. => Self::Desk,
+            _ => Self::Money,
+        }
+    }
+
+    fn holds(self, key: &[u8]) -> bool {
+        key.first().is_some_and(|&table| Self::of(table) == self)
+    }
+}
+
+/// Leaves the rows that a handset can start from. Each of the `broken` tables may lack some.
+pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>) -> Result<(), Damaged> {
+    for unit in [Unit::Money, Unit::Desk] {
+        if broken.iter().any(|&table| Unit::of(table) == unit) {
+            disk.retain(|key, _| !unit.holds(key));
+        }
+    }
+    post::trim(disk, broken)?;
+    mark_as_restored(disk)
+}
+
+/// The rows that a member can have without their housemates: their own texts, and what the steward has signed.
+pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
+    let mut rows = post::of_member(disk, member)?;
+    rows.extend(disk.clone().into_iter().filter(|(key, _)| Unit::Signed.holds(key)));
+    Ok(rows)
+}
+
+/// Whether this member has used the disk.
+pub fn knows(disk: &Disk, member: MemberId) -> bool {
+    let mut account = Writes::default();
+    open_account(member, &mut account);
+    account.0.keys().any(|key| disk.contains_key(key))
+        || post::of_member(disk, member).is_ok_and(|rows| !rows.is_empty())
+}
+
+/// Adds a backup to a disk, which may be empty. The disk loses nothing, unless `takes_money` lets the backup's
+/// wallet and till replace its own. Returns whether there was a place for all the backup's texts.
+pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Result<bool, Damaged> {
+    mark_as_restored(&mut backup)?;
+    let has_all_texts = post::add_backup(disk, &backup)?;
+    let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
+    let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
+    disk.retain(|key, _| !(takes_money && Unit::Money.holds(key)));
+    for (key, value) in backup {
+        if Unit::Signed.holds(&key)
+            || takes_money && Unit::Money.holds(&key)
+            || takes_desk && Unit::Desk.holds(&key)
+        {
+            disk.entry(key).or_insert(value);
+        }
+    }
+    Ok(has_all_texts)
+}
