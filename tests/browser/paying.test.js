@@ -51,6 +51,8 @@ test("a second try on a handset that has lost the first is not taken for a new p
   await valley.mischief({ do: "start", node: name });
   await expect.poll(() => valley.api("Ada", "/v1/payments").then(({ body }) => body, () => null)).toEqual([]);
   const again = await valley.open("Ada", confirming);
+  // A real handset keeps its address, and so the browser's memory of it. Here it has a new port at each start.
+  await again.evaluate((tries) => (localStorage.tries = tries), await ada.evaluate(() => localStorage.tries));
   await press(again, "Pay 4.00");
   await expect(problem(again)).toContainText("cannot tell whether it was made");
   expect((await valley.api("Ada", "/v1/payments")).body).toEqual([]);
