@@ -5,6 +5,7 @@ mod fields;
 mod market;
 mod summary;
 mod touring;
+mod tracing;
 
 use alloc::vec::Vec;
 
@@ -18,6 +19,7 @@ pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
+pub use self::tracing::{Sought, Unmarked};
 use crate::papers::{
     Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder, Stamp,
     Statement, Submission, Tally, Wire,
@@ -100,6 +102,10 @@ messages! {
     21 WantReceipt Retries { payer: MemberId, seq: Seq, payee: MemberId }
     /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
+    /// A payer who has skipped closed numbers, to a payee: was this request paid? If so the answer is `Show`.
+    42 Trace Retries { sought: Sought }
+    /// The answer to `Trace`: it was not, or the payee cannot tell. `tag` authenticates it.
+    43 Traced Retries { payer: MemberId, is_unpaid: bool, tag: Nonce }
 
     // Unlocking a number.
 

@@ -14,8 +14,8 @@ use harrow_charter::{
     Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
-    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Spare, Step, Summary,
-    Ticket, Trip, Want,
+    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Sought, Spare, Step,
+    Summary, Ticket, Trip, Unmarked, Want,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
@@ -151,6 +151,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
+        Message::Trace { sought: Sought { order: order.order, unmarked: Unmarked::Anywhere } },
+        Message::Traced { payer, is_unpaid: true, tag },
         Message::Delayed { queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },
         Message::WantPaper { payer, seq, round: u16::MAX },

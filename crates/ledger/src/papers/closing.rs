@@ -93,11 +93,6 @@ impl Closing {
         date.max(clock).since(stamp.time()) > DAY || stamp.time().since(date) > DAY
     }
 
-    /// Whether an order that was signed at `then`, or later, can be in closed books by `now`.
-    pub fn may_reach(then: Time, now: Time) -> bool {
-        then < Self::latest_at(now).time() + DAY * 2
-    }
-
     pub fn unsigned(ward: WardId, until: Stamp, totals: &[u8]) -> Self {
         let (length, digest) = (totals.len() as u32, blake3::hash(totals).into());
         Self { ward, until, length, digest, endorsement: Endorsement::NONE }

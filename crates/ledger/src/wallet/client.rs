@@ -83,8 +83,8 @@ pub enum Waiting {
     Unlocking,
     /// It is final, and the payee has yet to say that they hold the certificate.
     Receipt,
-    /// Nothing. It came back with a backup older than the witnesses' records, so only the payee can say whether
-    /// it was paid. It will not be paid now.
+    /// The payee's word. It came back with a backup older than the witnesses' records, so only the payee can say
+    /// whether it was paid. It will not be paid now.
     Lapsed,
 }
 

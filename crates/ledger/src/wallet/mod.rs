@@ -6,7 +6,6 @@ mod attempt;
 mod bustle;
 mod clerk;
 mod client;
-mod closed;
 mod deliveries;
 mod drawer;
 mod evidence;
@@ -230,6 +229,7 @@ impl Wallet {
                     purse.lengthen_order(turn);
                 }
                 if let Some(handover) = purse.handover.take() {
+                    purse.has_ordered = true;
                     clerk.take(turn, handover, is_reluctant, &mut self.bustle);
                 } else if purse.attempt.is_none() || purse.hold.is_some() {
                     clerk.withdraw(purse.member);

@@ -10,7 +10,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::client::{Notice, Outcome, Purchase};
-use crate::papers::Closing;
+use crate::papers::{Deed, Order, Reason};
 use crate::turn::Turn;
 
 const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
@@ -21,8 +21,19 @@ pub enum Stage {
     /// Final, and not yet receipted.
     Certified,
     Done(Outcome),
-    /// The books were closed before this device learnt what became of it.
+    /// The books were closed before this device learnt what became of it. Its payee may yet tell.
     Lapsed,
+}
+
+impl Stage {
+    /// Of a request whose order has been certified.
+    pub fn after(order: &Order) -> Self {
+        match order.deed {
+            Deed::Pay { .. } => Self::Certified,
+            Deed::Void(Reason::Refused) => Self::Done(Outcome::Refused),
+            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => Self::Done(Outcome::Released),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +53,7 @@ pub struct Keyed {
 pub struct Payments {
     all: BTreeMap<RequestId, Keyed>,
     line: VecDeque<RequestId>,
-    /// How many were keyed in before this start, when the clock may have been another.
+    /// How many were keyed in before this start.
     loaded: usize,
 }
 
@@ -94,16 +105,6 @@ impl Payments {
     /// Whether it was keyed in since the start.
     pub fn is_fresh(&self, keyed: &Keyed) -> bool {
         keyed.place >= self.loaded
-    }
-
-    /// Whether an order for this request can be in closed books by now. Within one start its age is known. Across
-    /// a restart it counts as young only if this node's own clock and the radio's both say so.
-    pub fn may_be_closed(&self, turn: &Turn, keyed: &Keyed) -> bool {
-        let then = keyed.keyed_at;
-        if self.is_fresh(keyed) {
-            return Closing::may_reach(turn.date() - turn.now.since(then), turn.date());
-        }
-        then > turn.now || Closing::may_reach(then, turn.now.max(turn.date()))
     }
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {

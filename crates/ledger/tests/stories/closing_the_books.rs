@@ -1,10 +1,10 @@
-use harrow_base::Duration;
 use harrow_base::disk::Disk;
+use harrow_base::{Duration, RequestId};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
-use harrow_ledger::message::Message;
+use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission};
-use harrow_ledger::wallet::Outcome::{self, Completed, Refused};
+use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_ledger::wallet::Waiting;
 
 use crate::exchange::*;
@@ -247,10 +247,185 @@ fn a_request_in_a_backup_older_than_the_records_is_neither_paid_again_nor_called
     let new = exchange.pay(ANN, CAT, 500);
     exchange.wait_s(600);
     assert_eq!((exchange.outcome(old), exchange.outcome(new)), (None, Some(Completed)));
-    exchange.settle();
     exchange.switch_on(handset(ANN));
     assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
-    assert_eq!(exchange.balance(CAT), 1000);
+    exchange.settle();
+    assert_eq!((exchange.outcome(old), exchange.balance(CAT)), (Some(Completed), 1000));
+}
+
+/// Ann keys in 500 for Cat so many times, and they are pending when the backup is made.
+fn pay_and_back_up(exchange: &mut Exchange, times: usize) -> (Vec<RequestId>, Disk) {
+    let requests = (0..times).map(|_| exchange.pay(ANN, CAT, 500)).collect();
+    (requests, exchange.disks[&handset(ANN)].clone())
+}
+
+fn restore_and_settle(exchange: &mut Exchange, backup: Disk) {
+    exchange.notices.clear();
+    exchange.restart_from(handset(ANN), backup);
+    exchange.settle();
+}
+
+#[test]
+fn a_request_that_was_keyed_in_under_a_clock_days_ahead_is_not_paid_again() {
+    let (mut exchange, lag) = (Exchange::new(), Duration::from_secs(5 * 86_400));
+    exchange.set_all_back(lag);
+    exchange.clock_lags.remove(&handset(ANN));
+    exchange.switch_on(handset(ANN));
+    let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+
+    // The handset that takes its place has a true clock.
+    exchange.clock_lags.insert(handset(ANN), lag);
+    restore_and_settle(&mut exchange, backup);
+    assert_eq!((exchange.outcome(requests[0]), exchange.balance(CAT)), (Some(Completed), 500));
+}
+
+/// The witnesses' own clocks are six hours behind, and the handset's is true.
+#[test]
+fn a_request_is_not_paid_again_when_a_cheat_moves_the_date_by_radio_both_ways() {
+    let hours = |hours: u64| Duration::from_secs(hours * 3600);
+    let (mut exchange, lag, behind) = (Exchange::new(), hours(48), hours(6));
+    let wait_until = |exchange: &mut Exchange, day: u64, hour: u64| {
+        exchange.wait_s((day * 24 + hour) * 3600 - (exchange.now - lag).as_secs());
+    };
+    exchange.set_all_back(lag);
+    wait_until(&mut exchange, 10, 1);
+    exchange.clock_lags.extend(exchange.witnesses(ANN).map(|witness| (witness, lag + behind)));
+    exchange.wait_s(3600);
+
+    exchange.date_set_back = lag + behind + hours(23);
+    exchange.switch_on(handset(ANN));
+    let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+    exchange.wait_s(300);
+    trade(&mut exchange, ANN, BEN);
+    exchange.date_set_back = lag;
+
+    // As far ahead as they will close the books for.
+    wait_until(&mut exchange, 12, 12);
+    exchange.date_set_back = lag + behind - hours(11);
+    wait_until(&mut exchange, 13, 22);
+    exchange.date_set_back = lag;
+    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).is_some());
+
+    restore_and_settle(&mut exchange, backup);
+    assert_eq!((exchange.outcome(requests[0]), exchange.balance(CAT)), (Some(Completed), 500));
+}
+
+#[test]
+fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
+    for is_marked in [false, true] {
+        let mut exchange = Exchange::new();
+        if is_marked {
+            exchange.switch_on(handset(ANN));
+        }
+        let (requests, backup) = pay_and_back_up(&mut exchange, 3);
+        exchange.release(ANN, requests[2]);
+        // Of the same sum, and none of those in the backup.
+        exchange.pay(ANN, CAT, 500);
+        trade(&mut exchange, ANN, BEN);
+        let outcomes = |exchange: &Exchange| Vec::from_iter(requests.iter().map(|&it| exchange.outcome(it)));
+        assert_eq!(outcomes(&exchange), [Completed, Completed, Released].map(Some));
+        exchange.wait_s(WEEK_S);
+
+        restore_and_settle(&mut exchange, backup);
+        assert_eq!(outcomes(&exchange), [Completed, Completed, Released].map(Some), "marked: {is_marked}");
+        assert_eq!(exchange.balance(CAT), 1500);
+    }
+}
+
+/// Ann's request was paid, and lapses at a handset that hears nothing from Cat.
+fn lapse() -> (Exchange, RequestId) {
+    let mut exchange = Exchange::new();
+    let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.notices.clear();
+    exchange.lose(|from, to, _| (from, to) == (handset(CAT), handset(ANN)));
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    (exchange, requests[0])
+}
+
+#[test]
+fn only_its_payee_can_say_that_a_lapsed_request_was_not_paid() {
+    let (mut exchange, request) = lapse();
+    let asked = |(.., message): &(_, _, Message)| match message {
+        Message::Trace { sought } => Some(*sought),
+        _ => None,
+    };
+    let sought = exchange.said.iter().find_map(asked).unwrap();
+    let tag = |is_unpaid, member| sought.tag(is_unpaid, &secret(member), ANN, &exchange.charter);
+    for tag in [Nonce(0), tag(true, BEN), tag(false, CAT)] {
+        exchange.say(handset(BEN), handset(ANN), Message::Traced { payer: ANN, is_unpaid: true, tag });
+    }
+    exchange.wait_s(1);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_that_has_lost_its_disk_does_not_call_a_lapsed_request_unpaid() {
+    let (mut exchange, request) = lapse();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 500));
+    exchange.said.clear();
+    exchange.wait_s(86_400);
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Trace { .. })));
+}
+
+/// Neither the witnesses nor the payee remember it any more.
+#[test]
+#[should_panic(expected = "it has no outcome")]
+fn a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too() {
+    let (mut exchange, request) = lapse();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed), "it has no outcome");
+}
+
+#[test]
+fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_released() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.lose(|from, _, _| from == GUEST);
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 500);
+    exchange.wait_s(60);
+    exchange.switch_off(GUEST);
+    exchange.heal();
+    exchange.wait_s(4 * 86_400);
+
+    exchange.switch_on(GUEST);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 0));
+}
+
+/// By its own clock the guest's request is minutes old when the books are closed on it.
+#[test]
+fn a_request_that_was_paid_unheard_is_not_paid_again_when_the_valleys_date_leaps() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 5);
+    exchange.wait_s(600);
+    exchange.lose(|_, to, _| to == GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 500);
+    exchange.wait_s(60);
+    let guest = exchange.pause(GUEST);
+    exchange.switch_on(handset(ANN));
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 505));
+
+    exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
+    exchange.resume(guest);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 505));
 }
 
 #[test]
@@ -271,23 +446,26 @@ fn a_guest_that_was_last_used_before_the_closing_can_pay() {
     exchange.settle();
 }
 
+/// The backup cannot tell that it is young, so the request is never signed from it.
 #[test]
-fn a_young_request_on_an_old_backup_is_paid_once_whatever_restarts_follow() {
-    let mut exchange = Exchange::new();
-    trade(&mut exchange, ANN, BEN);
-    exchange.wait_s(WEEK_S);
-    exchange.restart_from(handset(ANN), Disk::new());
-    let request = exchange.pay(ANN, CAT, 500);
-    let backup = exchange.disks[&handset(ANN)].clone();
-    for _ in 0..2 {
-        exchange.notices.clear();
-        exchange.restart_from(handset(ANN), backup.clone());
-        exchange.settle();
-        assert_eq!(exchange.outcome(request), Some(Completed));
-        exchange.pay(ANN, BEN, 1);
-        exchange.settle();
+fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow() {
+    for (lived_s, outcome, paid) in [(0, Released, 0), (600, Completed, 500)] {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        exchange.restart_from(handset(ANN), Disk::new());
+        let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+        if lived_s > 0 {
+            exchange.wait_s(lived_s);
+        }
+        for _ in 0..2 {
+            restore_and_settle(&mut exchange, backup.clone());
+            assert_eq!(exchange.outcome(requests[0]), Some(outcome));
+            exchange.pay(ANN, BEN, 1);
+            exchange.settle();
+        }
+        assert_eq!(exchange.balance(CAT), paid);
     }
-    assert_eq!(exchange.balance(CAT), 500);
 }
 
 #[test]

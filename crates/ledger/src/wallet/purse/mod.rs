@@ -13,6 +13,7 @@
 //!   forgotten can be certified after that. With nothing to pay, it signs a *fence* once `freshness.rs` says so.
 
 mod checking;
+mod closed;
 mod refunds;
 pub(super) mod restoring;
 mod rivals;
@@ -21,6 +22,7 @@ mod shared_fence;
 mod signing;
 mod telling;
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -96,6 +98,10 @@ pub struct Purse {
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
     pub(super) handover: Option<Handover>,
+    /// Whether the clerk has taken anything since the start.
+    pub(super) has_ordered: bool,
+    /// The requests whose orders may be in closed books.
+    traces: BTreeMap<RequestId, closed::Trace>,
     telling: telling::Telling,
     pub(super) deliveries: Deliveries,
     pub till: Till,
@@ -161,6 +167,8 @@ impl Purse {
             payments,
             attempt: None,
             handover: None,
+            has_ordered: false,
+            traces: closed::load_traces(member, disk)?,
             deliveries: Deliveries::load(turn, member, &secret, disk)?,
             till,
             evidence: Evidence::default(),
@@ -186,6 +194,7 @@ impl Purse {
             purse.expect_rival(turn);
         }
         purse.review_key(turn);
+        purse.lapse_traced(turn);
         Ok(purse)
     }
 
@@ -240,12 +249,13 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.date_requests(turn);
+        self.tend_traces(turn);
         self.review_hold(turn, bustle);
         if self.is_blank {
             if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
             }
-        } else if self.account.signed.is_none() && self.hold.is_none() {
+        } else if self.account.signed.is_none() && self.hold.is_none() && !self.awaits_payee() {
             self.sign_next(turn);
         }
         self.tend_check(turn);
@@ -270,6 +280,7 @@ impl Purse {
             self.check.as_ref().map(Check::due),
             self.lookout.map(|(due, _)| due),
             attempt,
+            self.trace_due(),
             self.telling.due(),
             self.deliveries.due(),
             self.till.due(),
@@ -308,6 +319,15 @@ impl Purse {
                     self.till.acknowledge_link(turn, from, order);
                 }
             }
+            Message::Trace { sought }
+                if sought.order.payment().is_some_and(|(payee, _)| payee == self.member)
+                    && !self.is_guest =>
+            {
+                self.answer_trace(turn, from, sought);
+            }
+            Message::Traced { payer, is_unpaid, tag } if *payer == self.member => {
+                self.hear_traced(turn, *tag, *is_unpaid);
+            }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
             Message::Summary { member, nonce, summary } if *member == self.member => {
@@ -340,13 +360,13 @@ impl Purse {
         let is_answer = self.till.hear_statement(turn, statement) && statement.ward == self.ward;
         if is_answer && (self.is_blank || self.account.next < statement.figures.closed.0) {
             if !self.is_blank {
-                self.lapse_untraceable(turn);
+                self.trace_line(turn);
                 self.attempt = None;
                 self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
             }
             let figures = statement.figures;
-            // Only a request from before the start can be at one of the open numbers, and need the walk.
-            let may_skip = self.payments.line().all(|(_, keyed)| self.payments.is_fresh(keyed));
+            // A request that is being traced can be at one of the open numbers, and needs the walk.
+            let may_skip = self.traces.is_empty();
             let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
             if spent > self.account.spent {
                 self.note_forgotten_payment(turn, None);

@@ -7,7 +7,6 @@ use crate::papers::{Certificate, Deed, Order, Reason};
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
-use crate::wallet::client::Outcome;
 use crate::wallet::payments::{Keyed, Stage};
 
 impl Purse {
@@ -32,7 +31,8 @@ impl Purse {
             }
             self.settle(turn, *order, certificate, bustle);
         }
-        is_paid || is_payer
+        let is_found = !self.traces.is_empty() && self.find_traced(turn, heard, bustle);
+        is_paid || is_payer || is_found
     }
 
     /// The request that a certified order stands for, if it is one that this device knows.
@@ -81,15 +81,9 @@ impl Purse {
         if let Some((payee, _)) = order.payment().filter(|_| request.is_none() && !order.is_from_guest()) {
             self.note_forgotten_payment(turn, Some(payee));
         }
-        let stage = match order.deed {
-            Deed::Pay { .. } => Stage::Certified,
-            Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
-            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => {
-                Stage::Done(Outcome::Released)
-            }
-        };
         if let Some(request) = request {
-            self.payments.move_to(turn, request, stage);
+            self.payments.move_to(turn, request, Stage::after(&order));
+            self.end_trace(turn, request);
         }
         let (next, spent, last) =
             (order.seq + 1, self.account.spent + order.amount(), Some(certificate.clone()));

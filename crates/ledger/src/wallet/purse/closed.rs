@@ -1,0 +1,225 @@
+//! A device so far behind that the ward has closed the books on the numbers that it would have to walk.
+//!
+//! It goes on from a number that the ward's statement gives. The witnesses no longer know what was signed at the numbers
+//! that it skips, and no clock can tell whether a request is too young to be among them. So it keeps only those that it
+//! knows it never sent, and *traces* the others: books are closed only on payments that were receipted, so it asks the payee.
+//!
+//! A request from before the start *lapses* meanwhile. A forgotten life may have shown it as released, so it is never signed
+//! again. One from since the start waits in line for a while, and goes ahead if it was not paid.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{RequestId, Time};
+use harrow_charter::{Address, MemberId, Urgency};
+use serde::{Deserialize, Serialize};
+
+use super::Purse;
+use crate::message::{Message, Nonce, Sought, Unmarked};
+use crate::papers::{Certificate, Closing, Deed, Mark, Order, Record, Wire};
+use crate::rules::Seq;
+use crate::turn::{Backoff, Turn};
+use crate::wallet::Heard;
+use crate::wallet::bustle::Bustle;
+use crate::wallet::client::Outcome;
+use crate::wallet::payments::Stage;
+
+const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
+
+const ASK_AGAIN: Backoff = Backoff::secs(20, 6 * 3600);
+/// A request waits in line for so many questions. One that has lapsed holds nothing up, and is asked after at leisure.
+const PROMPT_TRIES: u32 = 5;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Trace {
+    sought: Sought,
+    /// The request that was before it in line. If that is found, this one can be unmarked only at the next number.
+    behind: Option<RequestId>,
+    #[serde(skip)]
+    tries: u32,
+    #[serde(skip)]
+    due: Time,
+}
+
+pub(super) fn load_traces(member: MemberId, disk: &Disk) -> Result<BTreeMap<RequestId, Trace>, Damaged> {
+    let own = TRACES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == member);
+    Ok(own.map(|((_, request), trace)| (request, trace)).collect())
+}
+
+impl Purse {
+    /// The ward calls the open number settled, or is silent about it, and shows no certificate.
+    pub(in crate::wallet) fn ask_if_closed(&mut self, turn: &mut Turn) {
+        let known_until = self.account.last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
+        if known_until < Closing::latest_at(turn.date()) {
+            self.till.hurry(turn, self.ward);
+        }
+    }
+
+    /// The device is about to skip its open number, and others after it.
+    pub(super) fn trace_line(&mut self, turn: &mut Turn) {
+        let (payer, seq, signed) = (self.member, self.account.next, self.account.signed);
+        let sent = if self.has_ordered { signed.iter().chain(&self.account.ahead).count() } else { 0 };
+        let is_next = !self.account.last_was_foreign && signed.is_none_or(|order| order.payment().is_some());
+        let line = Vec::from_iter(self.payments.line().map(|(request, keyed)| (request, keyed.clone())));
+        for (place, (request, keyed)) in line.iter().enumerate() {
+            let is_fresh = self.payments.is_fresh(keyed);
+            if is_fresh && keyed.must_mark && place >= sent || self.traces.contains_key(request) {
+                continue;
+            }
+            let deed = Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount };
+            let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
+            let unmarked = match (keyed.must_mark, place == 0 && is_next) {
+                (true, _) => Unmarked::Nowhere,
+                (false, true) => Unmarked::AtFirst,
+                (false, false) => Unmarked::Anywhere,
+            };
+            let sought = Sought { order: Order { payer, seq, deed, mark, all_receipted: false }, unmarked };
+            let behind = place.checked_sub(1).map(|before| line[before].0);
+            let trace = Trace { sought, behind, tries: 0, due: turn.now };
+            TRACES.put(turn.writes(), &(payer, *request), &trace);
+            self.traces.insert(*request, trace);
+            if !is_fresh || !keyed.must_mark {
+                self.lapse(turn, *request);
+            }
+        }
+    }
+
+    /// After a start, any of them may have ended in a life that is forgotten.
+    pub(super) fn lapse_traced(&mut self, turn: &mut Turn) {
+        Vec::from_iter(self.traces.keys().copied()).into_iter().for_each(|request| self.lapse(turn, request));
+    }
+
+    fn lapse(&mut self, turn: &mut Turn, request: RequestId) {
+        self.payments.move_to(turn, request, Stage::Lapsed);
+        self.fence_at = self.fence_at.or(Some(turn.now));
+        if let Some(trace) = self.traces.get_mut(&request) {
+            (trace.tries, trace.due) = (PROMPT_TRIES, turn.after_about(ASK_AGAIN.after(PROMPT_TRIES)));
+        }
+    }
+
+    fn is_in_line(&self, request: RequestId) -> bool {
+        self.payments.get(request).is_some_and(|keyed| keyed.stage == Stage::InLine)
+    }
+
+    /// Nothing is signed while a request in line may have been paid already.
+    pub(super) fn awaits_payee(&self) -> bool {
+        self.traces.keys().any(|&request| self.is_in_line(request))
+    }
+
+    /// Those of which the payee's "no" would be final. A lapsed one may be at an open number, or still be certified there,
+    /// until the device has walked past them all and put up a fence. One with no mark may be among the deliveries even then.
+    fn ripe_traces(&self) -> impl Iterator<Item = (RequestId, &Trace)> {
+        let is_fenced = self.fence_at.is_none() && !self.is_walking();
+        self.traces.iter().map(|(&request, trace)| (request, trace)).filter(move |(request, trace)| {
+            let may_be_undelivered =
+                trace.sought.unmarked == Unmarked::Anywhere && !self.deliveries.are_receipted();
+            self.is_in_line(*request) || is_fenced && !may_be_undelivered
+        })
+    }
+
+    pub(super) fn trace_due(&self) -> Option<Time> {
+        self.ripe_traces().map(|(_, trace)| trace.due).min()
+    }
+
+    pub(super) fn tend_traces(&mut self, turn: &mut Turn) {
+        let due = self.ripe_traces().filter(|(_, trace)| trace.due <= turn.now);
+        for request in Vec::from_iter(due.map(|(request, _)| request)) {
+            let is_in_line = self.is_in_line(request);
+            let Some(trace) = self.traces.get_mut(&request) else { continue };
+            if is_in_line && trace.tries >= PROMPT_TRIES {
+                self.lapse(turn, request);
+                continue;
+            }
+            (trace.due, trace.tries) = (turn.after_about(ASK_AGAIN.after(trace.tries)), trace.tries + 1);
+            if let Some((payee, _)) = trace.sought.order.payment() {
+                let urgency = if is_in_line { Urgency::Payment } else { Urgency::Text };
+                let to = Address::Handset(turn.charter.member(payee).handset);
+                turn.send(to, urgency, &Message::Trace { sought: trace.sought });
+            }
+        }
+    }
+
+    pub(super) fn end_trace(&mut self, turn: &mut Turn, request: RequestId) {
+        if self.traces.remove(&request).is_some() {
+            TRACES.remove(turn.writes(), &(self.member, request));
+        }
+    }
+
+    /// A certificate ends a trace, whether the payee has shown it or the walk has come to it. Says whether it did.
+    pub(super) fn find_traced(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
+        let mut is_found = false;
+        for (_, order) in heard.certificate.certified() {
+            let found =
+                self.traces.iter().find(|(_, trace)| trace.sought.is(order)).map(|(&request, _)| request);
+            let Some(request) = found.filter(|_| order.seq < self.account.next && heard.is_genuine(turn))
+            else {
+                continue;
+            };
+            if order.payment().is_some() {
+                let known = self.payments.get(request).map(|keyed| (request, keyed.purchase.memo()));
+                self.deliveries.add(turn, &self.secret, *order, heard.certificate.clone(), known, bustle);
+            }
+            self.payments.move_to(turn, request, Stage::after(order));
+            self.end_trace(turn, request);
+            let is_next =
+                |trace: &Trace| trace.behind == Some(request) && trace.sought.unmarked == Unmarked::Anywhere;
+            if let Some((&next, trace)) = self.traces.iter_mut().find(|(_, trace)| is_next(trace)) {
+                (trace.sought.order.seq, trace.sought.unmarked) = (order.seq + 1, Unmarked::AtFirst);
+                trace.due = turn.now;
+                TRACES.put(turn.writes(), &(self.member, next), trace);
+            }
+            is_found = true;
+        }
+        is_found
+    }
+
+    /// The payee says that a request was not paid, or that it cannot tell.
+    pub(super) fn hear_traced(&mut self, turn: &mut Turn, tag: Nonce, is_unpaid: bool) {
+        let is_answered = |trace: &Trace| {
+            let tag_of = |(payee, _)| trace.sought.tag(is_unpaid, &self.secret, payee, turn.charter);
+            trace.sought.order.payment().map(tag_of) == Some(tag)
+        };
+        let Some((request, trace)) = self.ripe_traces().find(|(_, trace)| is_answered(trace)) else { return };
+        let may_learn_more = trace.behind.is_some_and(|before| self.traces.contains_key(&before));
+        match (is_unpaid, self.is_in_line(request)) {
+            (true, true) => self.end_trace(turn, request),
+            (true, false) => {
+                self.payments.move_to(turn, request, Stage::Done(Outcome::Released));
+                self.end_trace(turn, request);
+            }
+            (false, true) => self.lapse(turn, request),
+            (false, false) if may_learn_more => {}
+            (false, false) => self.end_trace(turn, request),
+        }
+    }
+
+    /// As the payee. It says "not paid" only if it knows that it would hold the certificate.
+    pub(super) fn answer_trace(&mut self, turn: &mut Turn, from: Address, sought: &Sought) {
+        let (Order { payer, seq, .. }, amount) = (sought.order, sought.order.amount());
+        let (ward, home) = (turn.charter.member(payer).ward, turn.charter.member(payer).handset);
+        let to = if matches!(from, Address::Guest { .. }) { from } else { Address::Handset(home) };
+        let Some(drawer) = self.till.drawers.get(ward.index()) else { return };
+        let mut is_in_doubt = drawer.archive.covers(&sought.order);
+        for (&(_, seq), held) in drawer.held.range((payer, seq)..=(payer, Seq::MAX)) {
+            let Ok(certificate) = Certificate::from_bytes(&held.taking.certificate, turn.charter) else {
+                return;
+            };
+            let Some((_, &order)) = certificate.order_of(payer, seq) else { return };
+            if sought.is(&order) {
+                return turn.send(
+                    to,
+                    Urgency::Text,
+                    &Message::Show { record: Record::Certificate(certificate) },
+                );
+            }
+            is_in_doubt |= sought.resembles(&order);
+        }
+        let Some(unseen) = drawer.unseen().filter(|_| drawer.question.is_none()) else {
+            return self.till.prove(turn, ward);
+        };
+        let is_unpaid = !is_in_doubt && amount > unseen;
+        let tag = sought.tag(is_unpaid, &self.secret, payer, turn.charter);
+        turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, tag });
+    }
+}
