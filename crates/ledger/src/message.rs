@@ -14,7 +14,7 @@ use harrow_base::radio::Purpose;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Charter, MemberId, WardId};
 
-pub use self::comparing::{Holding, LOG_END, Lacks, Memory, Position, Question};
+pub use self::comparing::{Fingerprint, Holding, LOG_END, Lacks, Memory, Position, Question};
 pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::summary::{Checksum, Summary};

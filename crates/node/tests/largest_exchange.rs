@@ -121,7 +121,13 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let reports =
         Reports { payer, seq, by_seat: [(6, Report { lock, opener: 1 })].into(), signature: Signature::NONE };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
-    let holding = Holding { salt: tag, from: LOG_END, until: Some(LOG_END), sketch: vec![batch] };
+    let holding = Holding {
+        salt: tag,
+        from: LOG_END,
+        until: Some(LOG_END),
+        sketch: vec![batch],
+        locks_from: Some(batch),
+    };
     let lacks = Lacks { records: vec![batch], rest: Some(LOG_END), open: vec![batch], ..Lacks::default() };
     let call = RollCall {
         ward,

@@ -6,7 +6,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::Charter;
 
 use super::Nonce;
-use crate::papers::{Reference, Seats, Wire};
+use crate::papers::{Order, Reference, Seats, Wire};
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.
 pub type Position = u64;
@@ -46,6 +46,19 @@ pub struct Holding {
     /// `None` for no end.
     pub until: Option<Position>,
     pub sketch: Vec<Reference>,
+    /// Where the peer's last list of locks ended, if it had more.
+    pub locks_from: Option<Reference>,
+}
+
+/// Enough of an order's hash that nobody can make two alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fingerprint(pub [Reference; 5]);
+
+impl Fingerprint {
+    pub fn of(order: &Order) -> Self {
+        let hash = blake3::hash(&order.canonical());
+        Self(core::array::from_fn(|part| Reference(hash.as_bytes().as_chunks().0[part])))
+    }
 }
 
 /// What the one who asked lacks.
@@ -56,13 +69,17 @@ pub struct Lacks {
     pub rest: Option<Position>,
     /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
+    /// With those: the orders that it has voted for and that the steward has since overtaken.
+    pub overtaken: Vec<Fingerprint>,
+    /// Where to ask again from, if there are too many of the two to name. No records are named until the last of them.
+    pub locks_rest: Option<Reference>,
     /// That of the one who answers.
     pub memory: Memory,
 }
 
 impl Wire for Question {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let Holding { salt, from, until, sketch } = &self.holding;
+        let Holding { salt, from, until, sketch, locks_from } = &self.holding;
         to.flag(self.is_waking);
         to.flag(self.has_forgotten);
         self.of.emit(to, charter);
@@ -70,6 +87,7 @@ impl Wire for Question {
         emit_position(to, Some(*from).filter(|&from| from > 0));
         emit_position(to, *until);
         sketch.emit(to, charter);
+        locks_from.emit(to, charter);
         self.locks.emit(to, charter);
     }
 
@@ -77,7 +95,8 @@ impl Wire for Question {
         let (is_waking, has_forgotten) = (from.flag()?, from.flag()?);
         let (of, salt) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
-        let holding = Holding { salt, from: start, until, sketch: Wire::parse(from, charter)? };
+        let (sketch, locks_from) = Wire::parse(from, charter)?;
+        let holding = Holding { salt, from: start, until, sketch, locks_from };
         let locks = Wire::parse(from, charter)?;
         until
             .is_none_or(|until| start <= until)
@@ -91,14 +110,31 @@ impl Wire for Lacks {
         self.records.emit(to, charter);
         emit_position(to, self.rest);
         self.open.emit(to, charter);
+        self.overtaken.emit(to, charter);
+        self.locks_rest.emit(to, charter);
         to.fixed(self.memory as u64, 2);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
-        let (open, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
+        let (open, overtaken) = Wire::parse(from, charter)?;
+        let (locks_rest, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
         let memory = *[Memory::Lost, Memory::Unchecked, Memory::Checked].get(memory).ok_or(Malformed)?;
-        Ok(Self { records, rest, open, memory })
+        Ok(Self { records, rest, open, overtaken, locks_rest, memory })
+    }
+}
+
+impl Wire for Fingerprint {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.0.iter().for_each(|part| part.emit(to, charter));
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let mut parts = [Reference([0; 3]); 5];
+        for part in &mut parts {
+            *part = Wire::parse(from, charter)?;
+        }
+        Ok(Self(parts))
     }
 }
 

@@ -132,8 +132,9 @@ fn emit_total(to: &mut Writer, total: i128, order: u32) {
 }
 
 fn parse_total(from: &mut Reader, order: u32) -> Result<i128, Malformed> {
-    let high: u32 = from.small(0)?;
-    Ok((i128::from(high) << LOW_BITS) + i128::from(from.number(order)?))
+    let (high, low): (u32, _) = (from.small(0)?, from.number(order)?);
+    // A low part that ran over into the high one could make a total that cannot be passed on.
+    (low < 1 << LOW_BITS).then_some((i128::from(high) << LOW_BITS) + i128::from(low)).ok_or(Malformed)
 }
 
 impl Wire for Statement {

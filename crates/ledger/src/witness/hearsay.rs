@@ -34,6 +34,8 @@ struct Rumour {
     at: Time,
     /// The batch, if it was heard and is genuine, and its clerk.
     submission: Option<(Submission, Address)>,
+    /// The edition of the charter by whose keys it is genuine.
+    edition: u32,
     /// A seal that came before its batch.
     tally: Option<Tally>,
     sealed: Option<RecordKey>,
@@ -53,6 +55,15 @@ impl Hearsay {
 
     pub fn submission(&self, batch: Reference) -> Option<&(Submission, Address)> {
         self.rumours.get(&batch)?.submission.as_ref()
+    }
+
+    /// A batch is checked again after any amendment, which may have moved a key that signed it.
+    pub fn is_genuine(&self, turn: &Turn, submission: &Submission) -> bool {
+        let rumour = self.rumours.get(&submission.batch.reference());
+        let checked =
+            rumour.filter(|it| it.edition == turn.charter.edition()).and_then(|it| it.submission.as_ref());
+        checked.is_some_and(|(known, _)| known == submission)
+            || submission.is_genuine(turn.charter, turn.verifier)
     }
 
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
@@ -120,12 +131,11 @@ impl Witness {
     /// Remembers a batch if it is genuine, and says whether it is.
     pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
         let batch = submission.batch.reference();
-        let is_known = self.hearsay.submission(batch).is_some_and(|(known, _)| *known == submission);
-        if !is_known && !submission.is_genuine(turn.charter, turn.verifier) {
+        if !self.hearsay.is_genuine(turn, &submission) {
             return false;
         }
         let rumour = self.hearsay.rumour(turn.now, batch);
-        rumour.submission = Some((submission, clerk));
+        (rumour.submission, rumour.edition) = (Some((submission, clerk)), turn.charter.edition());
         if let Some(tally) = rumour.tally.take() {
             self.hear_seal(turn, None, batch, tally);
         }

@@ -170,7 +170,8 @@ impl Locks {
         let batch = &submission.batch;
         let inquiries: Vec<_> = submission.inquiries().iter().map(Reports::to_locks).collect();
         let proof = Proof { inquiries: &inquiries, thresholds: Thresholds::given(submission.admits_split()) };
-        let reference = batch.reference();
+        let paper = Paper::Submission(submission.clone());
+        let reference = self.key_for(&paper);
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders) {
             let next = books.account(order.payer).next;
@@ -210,7 +211,7 @@ impl Locks {
                 open.batches.push(reference);
             }
             if open.batches.len() + open.ahead.len() > votes {
-                self.keep(reference, || Paper::Submission(submission.clone()), writes);
+                self.keep(reference, || paper.clone(), writes);
             }
             open.until = open.until.max(batch.stamp);
             books.note_stamp(order, self.ward, batch.stamp);
@@ -234,8 +235,9 @@ impl Locks {
         if open.lock.promised < opening.round {
             let paper = Paper::Opening(*opening);
             open.lock.promise(opening.round);
-            open.opening = Some(paper.reference());
-            self.keep(paper.reference(), || paper, writes);
+            let key = self.key_for(&paper);
+            open.opening = Some(key);
+            self.keep(key, || paper, writes);
             self.save(opening.payer, open.clone(), writes);
             self.drop_unused_papers(writes);
         }
@@ -296,6 +298,17 @@ impl Locks {
         self.open.insert(payer, open);
     }
 
+    /// Where a paper is kept: under its reference, unless another has that. A cheat can make two alike.
+    fn key_for(&self, paper: &Paper) -> Reference {
+        let mut key = paper.reference();
+        while self.papers.get(&key).is_some_and(|kept| kept != paper) {
+            let [a, b, c] = key.0;
+            let [_, a, b, c] = (u32::from_be_bytes([0, a, b, c]) + 1).to_be_bytes();
+            key = Reference([a, b, c]);
+        }
+        key
+    }
+
     fn keep(&mut self, reference: Reference, paper: impl FnOnce() -> Paper, writes: &mut Writes) {
         self.papers.entry(reference).or_insert_with(|| {
             let paper = paper();
@@ -352,9 +365,15 @@ impl Locks {
         for (round, order, paper) in self.votes() {
             names.entry(paper).or_default().push(vote_name(round, order));
         }
-        let fewest =
-            |(paper, votes): (_, Vec<_>)| if votes.len() > VOTES_NAMED_MAX { [paper].into() } else { votes };
-        names.into_iter().flat_map(fewest).chain(self.open.values().filter_map(|open| open.opening)).collect()
+        let name_of = |key| self.papers.get(&key).map(Paper::reference);
+        let fewest = |(key, votes): (_, Vec<_>)| {
+            if votes.len() > VOTES_NAMED_MAX { Vec::from_iter(name_of(key)) } else { votes }
+        };
+        names
+            .into_iter()
+            .flat_map(fewest)
+            .chain(self.open.values().filter_map(|open| name_of(open.opening?)))
+            .collect()
     }
 
     /// The orders that it has voted for at open numbers.

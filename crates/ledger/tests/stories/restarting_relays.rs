@@ -1,6 +1,6 @@
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
-use harrow_charter::Address;
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, chained_votes, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Stamp, Submission};
@@ -59,6 +59,26 @@ fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
     exchange.wait_s(60);
     assert!(exchange.is_awake(first));
     assert_eq!(open_votes(&exchange.disks[&first]), Ok(votes));
+}
+
+#[test]
+fn an_emptied_witness_takes_up_more_locks_than_one_answer_can_name() {
+    let mut exchange = Exchange::with_neighbours(80);
+    let [first, .., last] = exchange.witnesses(ANN);
+    exchange.lose(|from, _, _| from != GUEST);
+    for payer in (1..=80).map(|number| MemberId(VENDOR.0 + number)) {
+        let orders = [0, 1, 2, 3].map(|seq| order(payer, seq, BEN, 1));
+        let signed = [orders[0].sign_with(&orders[1..], &secret(payer), &exchange.charter)];
+        let submission = Submission::gather(&signed, Stamp::at(exchange.now), &exchange.charter).unwrap();
+        exchange.say(GUEST, first, Message::Submit { submission });
+        exchange.wait_s(60);
+    }
+    exchange.wait_s(3600);
+    exchange.heal();
+    exchange.restart_from(last, Disk::new());
+    exchange.wait_s(600);
+    let votes = |witness| open_votes(&exchange.disks[&witness]).unwrap().len();
+    assert_eq!([first, last].map(votes), [80; 2]);
 }
 
 #[test]

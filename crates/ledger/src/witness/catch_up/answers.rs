@@ -5,12 +5,12 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::Urgency;
+use harrow_charter::{Charter, Urgency};
 
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{BRISK_RECORDS, FETCH_MAX, sketch};
-use crate::message::{Holding, Lacks, Memory, Message, Nonce, Position, Question};
-use crate::papers::{RecordKey, Reference, Seat, Stamp, Wire};
+use crate::message::{Fingerprint, Holding, Lacks, Memory, Message, Nonce, Position, Question};
+use crate::papers::{Order, RecordKey, Reference, Seat, Stamp, Wire};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::books::position;
@@ -18,11 +18,12 @@ use crate::witness::locks::Paper;
 
 /// As many names as fit in a frame.
 const RECORDS_NAMED_MAX: usize = 48;
-pub const PAPERS_NAMED_MAX: usize = 280;
+/// As many names of locks as fit in a parcel.
+const LOCKS_NAMED_MAX: usize = 280;
 const ECHO: Duration = Duration::from_secs(10);
 
 /// What two askings of one question share.
-pub type Gist = (bool, Nonce, Position, Option<Position>, usize);
+pub type Gist = (bool, Nonce, Position, Option<Position>, usize, Option<Reference>);
 
 impl Witness {
     pub(in crate::witness) fn answer_compare(
@@ -45,8 +46,8 @@ impl Witness {
             return;
         }
         // It may be heard on its way and again at its end, or be asked again while the answer is in a queue.
-        let Holding { salt, from, until, ref sketch } = question.holding;
-        let gist = (question.is_waking, salt, from, until, sketch.len());
+        let Holding { salt, from, until, ref sketch, locks_from } = question.holding;
+        let gist = (question.is_waking, salt, from, until, sketch.len(), locks_from);
         let answered = &mut self.catch_up.answered[peer];
         if answered.is_some_and(|(it, at)| it == gist && turn.now.since(at) < turn.allow_for_queues(ECHO)) {
             return;
@@ -55,14 +56,14 @@ impl Witness {
         if closed != self.books.closed_until() {
             return self.tell_closing(turn, peer);
         }
-        let lacks = if self.is_lying() { Some(Lacks::default()) } else { self.lacks(question) };
+        let lacks = if self.is_lying() { Some(Lacks::default()) } else { self.lacks(question, turn.charter) };
         let tag = self.answer_tag(turn, peer, self.seat, question, &lacks);
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
         turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });
     }
 
-    fn lacks(&self, question: &Question) -> Option<Lacks> {
-        let Holding { salt, from, until, ref sketch } = question.holding;
+    fn lacks(&self, question: &Question, charter: &Charter) -> Option<Lacks> {
+        let Holding { salt, from, until, ref sketch, .. } = question.holding;
         let mut records: Vec<_> =
             self.books.stretch(from, until).map(|key| (name(key, salt), position(key))).collect();
         let names: Vec<_> = records.iter().map(|(name, _)| *name).collect();
@@ -73,15 +74,37 @@ impl Witness {
             None => return None,
         }
         // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
-        let mut open = if question.is_waking && from == 0 { self.locks.names() } else { Vec::new() };
+        let locks = if question.is_waking && from == 0 {
+            self.page_of_locks(question, charter)
+        } else {
+            Lacks::default()
+        };
+        records.retain(|_| locks.locks_rest.is_none());
+        let rest = records.iter().skip(RECORDS_NAMED_MAX).map(|(_, at)| *at).find(|&at| at > records[0].1);
+        records.retain(|(_, at)| rest.is_none_or(|rest| *at < rest));
+        let records = records.into_iter().map(|(name, _)| name).collect();
+        Some(Lacks { records, rest, memory: self.catch_up.memory, ..locks })
+    }
+
+    /// Names and fingerprints go in one order, a fingerprint by its first part.
+    fn page_of_locks(&self, question: &Question, charter: &Charter) -> Lacks {
+        let mut open = self.locks.names();
         if let Some(lacking) = sketch::lacking(&question.locks, &open) {
             open.retain(|name| lacking.contains(name));
         }
-        let rest = records.iter().skip(RECORDS_NAMED_MAX).map(|(_, at)| *at).find(|&at| at > records[0].1);
-        records.retain(|(_, at)| rest.is_none_or(|rest| *at < rest));
-        open.truncate(PAPERS_NAMED_MAX);
-        let records = records.into_iter().map(|(name, _)| name).collect();
-        Some(Lacks { records, rest, open, memory: self.catch_up.memory })
+        let is_overtaken =
+            |order: &&Order| self.books.is_curbed(order, charter) || charter.moves(order.payer) > 0;
+        let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();
+        let mut places: Vec<_> =
+            overtaken.iter().flat_map(|it| it.0.map(|_| it.0[0])).chain(open.iter().copied()).collect();
+        places.retain(|&place| Some(place) >= question.holding.locks_from);
+        places.sort();
+        let locks_rest = places.iter().skip(LOCKS_NAMED_MAX).copied().find(|&place| place > places[0]);
+        let is_on_page =
+            |place| Some(place) >= question.holding.locks_from && locks_rest.is_none_or(|rest| place < rest);
+        open.retain(|&name| is_on_page(name));
+        overtaken.retain(|it| is_on_page(it.0[0]));
+        Lacks { open, overtaken, locks_rest, ..Lacks::default() }
     }
 
     pub(super) fn answer_tag(

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 
 use super::sketch::sketch;
-use crate::message::{Holding, Lacks, Memory, Nonce, Position};
+use crate::message::{Fingerprint, Holding, Lacks, Memory, Nonce, Position};
 use crate::papers::{RecordKey, Reference};
 use crate::witness::books::{Books, position};
 
@@ -24,6 +24,9 @@ pub struct Comparison {
     failures: usize,
     /// What the peer said that it holds locks on.
     pub listed: Vec<Reference>,
+    pub overtaken: Vec<Fingerprint>,
+    /// Where that list goes on.
+    locks_from: Option<Reference>,
     /// What the peer has and this witness has yet to get.
     pub records: Vec<Reference>,
     pub papers: Vec<Reference>,
@@ -44,6 +47,8 @@ impl Comparison {
             stretches: [(0, None)].into(),
             failures: is_waking.into(),
             listed: Vec::new(),
+            overtaken: Vec::new(),
+            locks_from: None,
             records: Vec::new(),
             papers: Vec::new(),
             awaited_until: None,
@@ -67,13 +72,14 @@ impl Comparison {
     }
 
     pub fn is_at(&self, holding: &Holding) -> bool {
-        self.salt == holding.salt && self.stretches.last() == Some(&(holding.from, holding.until))
+        (self.salt, self.locks_from) == (holding.salt, holding.locks_from)
+            && self.stretches.last() == Some(&(holding.from, holding.until))
     }
 
     /// Whether one question would do for both.
     pub fn is_level_with(&self, other: &Self) -> bool {
-        (self.salt, self.stretches.last(), self.failures)
-            == (other.salt, other.stretches.last(), other.failures)
+        (self.salt, self.stretches.last(), self.failures, self.locks_from)
+            == (other.salt, other.stretches.last(), other.failures, other.locks_from)
     }
 
     pub fn next_question(&self, books: &Books) -> Option<Holding> {
@@ -81,22 +87,34 @@ impl Comparison {
         let names: Vec<_> = books.stretch(from, until).map(|key| name(key, self.salt)).collect();
         let length =
             SKETCH_LENGTHS.get(self.failures).copied().unwrap_or(SKETCH_LENGTH_MAX).min(names.len() + 1);
-        Some(Holding { salt: self.salt, from, until, sketch: sketch(names, length) })
+        Some(Holding {
+            salt: self.salt,
+            from,
+            until,
+            sketch: sketch(names, length),
+            locks_from: self.locks_from,
+        })
     }
 
     /// Takes the peer's answer to a question about the stretch that it is at.
     pub fn hear_lacks(&mut self, holding: &Holding, lacks: Lacks, books: &Books) {
+        self.memory = self.memory.min(lacks.memory);
+        if holding.from == 0 {
+            self.listed.extend(&lacks.open);
+            self.overtaken.extend(lacks.overtaken);
+            (self.papers, self.locks_from) = (lacks.open, lacks.locks_rest);
+            if self.locks_from.is_some() {
+                return;
+            }
+        }
         self.stretches.pop();
         let is_inside =
             |&rest: &Position| holding.from < rest && holding.until.is_none_or(|until| rest < until);
         self.stretches.extend(lacks.rest.filter(is_inside).map(|rest| (rest, holding.until)));
         self.failures = 1;
-        (self.records, self.memory) = (lacks.records, lacks.memory.min(self.memory));
+        self.records = lacks.records;
         for key in books.stretch(holding.from, holding.until) {
             self.cross_off(key);
-        }
-        if holding.from == 0 {
-            (self.listed, self.papers) = (lacks.open.clone(), lacks.open);
         }
     }
 

@@ -49,8 +49,8 @@ pub struct CatchUp {
     /// The peer that is sending things, and their names.
     fetching: Option<(Seat, Vec<Reference>)>,
     fetched: usize,
-    /// Genuine papers behind the peers' locks.
-    papers: BTreeMap<Reference, Paper>,
+    /// Genuine papers behind the peers' locks, one at most for each name that was listed.
+    papers: Vec<Paper>,
     /// When the next comparison begins, and when the last did.
     next_at: Time,
     last_began: Time,
@@ -71,7 +71,7 @@ impl CatchUp {
             asked: VecDeque::new(),
             fetching: None,
             fetched: 0,
-            papers: BTreeMap::new(),
+            papers: Vec::new(),
             next_at: if memory == Memory::Checked { turn.after_about(ROUTINE_GAP) } else { turn.now },
             last_began: turn.now,
             in_vain: 0,

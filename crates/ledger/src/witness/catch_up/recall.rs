@@ -5,9 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
-use harrow_charter::SEATS;
-
-use super::answers::PAPERS_NAMED_MAX;
+use crate::message::Fingerprint;
 use crate::papers::{Certificate, Order, Record, RecordKey, Reference, Seats};
 use crate::rules::{Seq, Thresholds};
 use crate::turn::Turn;
@@ -19,7 +17,6 @@ use crate::witness::terms::Footing;
 const RECENT_RECORDS: usize = 200;
 /// And its votes so many numbers back: a whole chain.
 const RECENT_NUMBERS: Seq = 4;
-const PAPERS_MAX: usize = PAPERS_NAMED_MAX * SEATS;
 /// So many peers' votes make an order under way already. On fewer, a waking witness could be the one that makes it so.
 const RECALLERS_MIN: usize = Thresholds::USUAL.backers;
 
@@ -27,10 +24,9 @@ impl Witness {
     pub(in crate::witness) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
         let (state, names) = (&mut self.catch_up, paper.names());
         if state.comparisons.values().flat_map(|it| &it.papers).any(|name| names.contains(name))
-            && state.papers.len() < PAPERS_MAX
             && paper.was_genuine(self.ward, turn.charter, turn.verifier)
         {
-            state.papers.insert(paper.reference(), paper);
+            state.papers.push(paper);
             self.take_stock(turn, Seats::default());
         }
     }
@@ -38,18 +34,17 @@ impl Witness {
     /// Crosses off the peers' locks that this witness has, has a paper for, or knows to have ended. Says whose they were.
     pub(super) fn cross_off_papers(&mut self) -> Seats {
         let state = &mut self.catch_up;
-        let owed: Vec<_> = state.comparisons.values().flat_map(|it| &it.papers).copied().collect();
+        let owed: BTreeSet<_> = state.comparisons.values().flat_map(|it| &it.papers).copied().collect();
         if owed.is_empty() {
             return Seats::default();
         }
-        let room = PAPERS_MAX.saturating_sub(state.papers.len());
-        for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)).take(room) {
-            state.papers.insert(submission.batch.reference(), Paper::Submission(submission.clone()));
+        for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)) {
+            state.papers.push(Paper::Submission(submission.clone()));
         }
         let mut known: BTreeSet<_> = self.ended_locks().into_keys().collect();
         known.extend(self.locks.votes().map(|(round, order, _)| vote_name(round, order)));
-        known.extend(self.locks.papers().keys());
-        known.extend(self.catch_up.papers.values().flat_map(Paper::names));
+        known.extend(self.locks.papers().values().map(Paper::reference));
+        known.extend(self.catch_up.papers.iter().flat_map(Paper::names));
         let comparisons = self.catch_up.comparisons.iter_mut();
         comparisons
             .filter_map(|(&peer, it)| {
@@ -77,11 +72,11 @@ impl Witness {
     /// Peers may have voted for one order in different batches.
     fn voters(&self) -> BTreeMap<Order, Seats> {
         let mut voters: BTreeMap<Order, Seats> = BTreeMap::new();
-        for (reference, paper) in &self.catch_up.papers {
+        for paper in &self.catch_up.papers {
             let Paper::Submission(submission) = paper else { continue };
             for order in &submission.batch.orders {
                 let (names, seats) = (
-                    [*reference, vote_name(submission.batch.round, order)],
+                    [paper.reference(), vote_name(submission.batch.round, order)],
                     voters.entry(*order).or_default(),
                 );
                 for (&peer, comparison) in &self.catch_up.comparisons {
@@ -94,22 +89,32 @@ impl Witness {
         voters
     }
 
+    /// How many peers have voted for an order that is curbed, or under a key since moved. Names will not do for that:
+    /// a paper's says nothing of which orders were turned down, and a thief can make two alike.
+    fn recallers(&self, order: &Order) -> usize {
+        let fingerprint = Fingerprint::of(order);
+        self.catch_up.comparisons.values().filter(|it| it.overtaken.contains(&fingerprint)).count()
+    }
+
     /// Whether some order that is curbed, or under a key since moved, has too few peers' word for it. Others may bear it out.
     pub(super) fn is_in_doubt(&self, turn: &Turn) -> bool {
-        let voters = self.voters();
         let is_curbed = |order: &Order| self.books.is_curbed(order, turn.charter);
-        self.catch_up.papers.values().any(|paper| {
-            let few = || paper.orders().iter().filter(|it| (1..RECALLERS_MIN).contains(&voters[it].count()));
+        self.catch_up.papers.iter().any(|paper| {
+            let few = || paper.orders().iter().filter(|it| (1..RECALLERS_MIN).contains(&self.recallers(it)));
             few().any(is_curbed) || few().next().is_some() && !paper.is_genuine(turn.charter, turn.verifier)
         })
     }
 
-    /// By the usual rules: round by round, and within a round for what most of them hold.
+    /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
     pub(super) fn take_peers_locks(&mut self, turn: &mut Turn) {
         let voters = self.voters();
-        let mut papers: Vec<_> = core::mem::take(&mut self.catch_up.papers).into_values().collect();
+        let mut papers = core::mem::take(&mut self.catch_up.papers);
         papers.sort_by_key(|paper| {
-            (paper.turn(), Reverse(paper.orders().iter().map(|it| voters[it].count()).max()))
+            (
+                paper.turn(),
+                Reverse(paper.orders().iter().map(|it| voters[it].count()).max()),
+                paper.reference(),
+            )
         });
         for paper in papers {
             let alone = if paper.is_genuine(turn.charter, turn.verifier) {
@@ -117,9 +122,9 @@ impl Witness {
             } else {
                 Footing::Hearsay
             };
-            let footing = |order: &Order| {
-                if voters[order].count() >= RECALLERS_MIN { Footing::Recalled } else { alone }
-            };
+            let recalled: Vec<_> =
+                paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
+            let footing = |order: &Order| if recalled.contains(order) { Footing::Recalled } else { alone };
             match paper {
                 Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
                 Paper::Submission(it) => {
