@@ -53,7 +53,7 @@ pub fn audit<'a>(
             let ward = books.closing.ward;
             if ward.index() >= charter.wards.len() || !books.is_proof(charter, verifier) {
                 findings.push(format!("{relay} holds totals that do not verify"));
-            } else if closed.get(&ward).is_none_or(|known| known.closing.until < books.closing.until) {
+            } else if closed.get(&ward).is_none_or(|known| books.supersede(known)) {
                 closed.insert(ward, books);
             }
         }

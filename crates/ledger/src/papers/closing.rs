@@ -59,6 +59,11 @@ impl Totals {
         earlier.accounts.iter().all(|(&member, was)| was.open_from <= self.account(member).open_from)
     }
 
+    /// Whether they count all those, and more.
+    pub fn exceed(&self, earlier: &Self) -> bool {
+        self.follow(earlier) && !earlier.follow(self)
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_allocvec(self).expect("totals are plain data")
     }
@@ -88,9 +93,15 @@ impl Closing {
 
     /// Whether a batch is stamped more than a day from now, so that no witness votes on it. A false early
     /// stamp would have a young order closed, and a false late one would keep an account from ever closing.
-    /// A cheat can set the `date` by radio back, so a stamp must not be early by the witness's own `clock` either.
-    pub fn is_misdated(stamp: Stamp, date: Time, clock: Time) -> bool {
-        date.max(clock).since(stamp.time()) > DAY || stamp.time().since(date) > DAY
+    /// Neither is unsafe, so the `date` by radio is good enough, whatever the witness's own clock says.
+    pub fn is_misdated(stamp: Stamp, date: Time) -> bool {
+        date.since(stamp.time()) > DAY || stamp.time().since(date) > DAY
+    }
+
+    /// Whether a closing up to `until` was made under a false date, if `date` is true. It stands, but an earlier
+    /// midnight may follow it.
+    pub fn is_premature(until: Stamp, date: Time) -> bool {
+        until > Self::latest_at(date + DAY)
     }
 
     pub fn unsigned(ward: WardId, until: Stamp, totals: &[u8]) -> Self {
@@ -153,6 +164,12 @@ impl ClosedBooks {
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         blake3::hash(&self.totals.to_bytes()) == self.closing.digest
             && self.closing.is_proof(charter, verifier)
+    }
+
+    /// Whether these are the later books. What they count decides, since a date can be false.
+    pub fn supersede(&self, other: &Self) -> bool {
+        self.totals.exceed(&other.totals)
+            || self.totals.follow(&other.totals) && self.closing.until > other.closing.until
     }
 
     /// Empty beyond the last page.

@@ -10,10 +10,11 @@ use harrow_charter::{QUORUM, Urgency, WardId};
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{Message, Trip};
-use crate::papers::{ClosedBooks, Closing, DAY, Reference, Seat, Stamp};
+use crate::papers::{ClosedBooks, Closing, DAY, Reference, Seat, Stamp, Totals};
 use crate::turn::Turn;
 
 const SIGNED: Table<WardId, (Stamp, [u8; 32])> = Table::new(0x14);
+const SIGNED_TOTALS: Table<WardId, Totals> = Table::new(0x17);
 
 /// The seats take turns from this time of day on, this far apart, until one succeeds.
 const FIRST_TRY: Duration = Duration::from_secs(3600);
@@ -27,15 +28,18 @@ const DATE_LEAD_MAX: Duration = Duration::from_secs(12 * 3600);
 
 pub struct Closer {
     due: Time,
-    /// The latest closing that this witness has signed. Two for one midnight, or an earlier after a later,
-    /// could each count something that the other does not.
+    /// The last closing that this witness has signed. The next must count all that it does, since five may have signed it.
     signed: Option<(Stamp, [u8; 32])>,
+    signed_totals: Option<Totals>,
+    /// The digest of the last closing that proved to count less than the witness's own.
+    pub outdated: Option<[u8; 32]>,
 }
 
 impl Closer {
     pub fn load(now: Time, ward: WardId, seat: Seat, disk: &Disk) -> Result<Self, Damaged> {
         let mut signed: BTreeMap<_, _> = SIGNED.load(disk)?;
-        Ok(Self { due: next_try(now, seat), signed: signed.remove(&ward) })
+        let signed_totals = SIGNED_TOTALS.load::<BTreeMap<_, _>>(disk)?.remove(&ward);
+        Ok(Self { due: next_try(now, seat), signed: signed.remove(&ward), signed_totals, outdated: None })
     }
 
     pub fn due(&self) -> Time {
@@ -67,18 +71,25 @@ impl Witness {
     /// What this witness would sign today, if anything.
     fn draft_closing(&self, turn: &Turn) -> Option<ClosedBooks> {
         let until = Closing::latest_at(turn.date());
-        // One that signed under a false date could sign no other until that day came.
         if !self.is_awake()
             || !turn.carrier.has_time()
             || turn.date().since(turn.now) > DATE_LEAD_MAX
-            || until <= self.books.closed_until().unwrap_or_default()
+            || until == Stamp::default()
         {
             return None;
         }
         let totals = self.books.totals_until(until, turn.charter);
         let closing = Closing::unsigned(self.ward, until, &totals.to_bytes());
-        let is_free =
-            self.closer.signed.is_none_or(|signed| signed.0 < until || signed == (until, closing.digest));
+        // A later midnight counts all that an earlier did. After one under a false date, that has to be shown.
+        let may_follow = |last: Stamp, counted: Option<&Totals>| {
+            last < until
+                || Closing::is_premature(last, turn.date().max(turn.now))
+                    && counted.is_some_and(|it| totals.exceed(it))
+        };
+        let Closer { signed, signed_totals, .. } = &self.closer;
+        let is_free = signed
+            .is_none_or(|it| it == (until, closing.digest) || may_follow(it.0, signed_totals.as_ref()))
+            && self.books.closed().is_none_or(|it| may_follow(it.closing.until, Some(&it.totals)));
         is_free.then_some(ClosedBooks { closing, totals })
     }
 
@@ -87,8 +98,10 @@ impl Witness {
             return;
         }
         let terms = |closing: &Closing| (closing.until, closing.length, closing.digest);
-        let own = self.draft_closing(turn).map(|own| own.closing).filter(|own| terms(own) == terms(&closing));
-        if let Some(own) = own {
+        let own = self.draft_closing(turn).filter(|own| terms(&own.closing) == terms(&closing));
+        if let Some(ClosedBooks { closing: own, totals }) = own {
+            SIGNED_TOTALS.put(turn.writes(), &self.ward, &totals);
+            self.closer.signed_totals = Some(totals);
             closing = if closing.endorsement.count() == 0 { own } else { closing };
             self.closer.signed = Some((closing.until, closing.digest));
             SIGNED.put(turn.writes(), &self.ward, &(closing.until, closing.digest));

@@ -38,11 +38,17 @@ impl Witness {
     pub(super) fn hear_closing(&mut self, turn: &mut Turn, peer: Seat, closing: Option<Closing>) {
         let (until, own) = (closing.as_ref().map(|closing| closing.until), self.books.closed_until());
         if until < own && peer != self.seat {
-            return self.tell_closing(turn, peer);
+            self.tell_closing(turn, peer);
         }
+        // Dates do not say which of two closings is the later if one was made under a false date, so the other is tried.
+        let is_premature =
+            |until: Option<Stamp>| until.is_some_and(|it| Closing::is_premature(it, turn.date()));
+        self.copyist
+            .take_if(|it| it.asked == peer && until == own && is_premature(Some(it.copying.closing.until)));
         let awaited = self.copyist.as_ref().map(|copyist| copyist.copying.closing.until);
         let is_news = |closing: &Closing| {
-            until > own.max(awaited)
+            [own, awaited].into_iter().all(|known| until > known || until != known && is_premature(known))
+                && self.closer.outdated != Some(closing.digest)
                 && closing.ward == self.ward
                 && closing.is_proof(turn.charter, turn.verifier)
         };
@@ -115,8 +121,10 @@ impl Witness {
 
     fn close_books(&mut self, turn: &mut Turn, closed: ClosedBooks) {
         self.copyist = None;
-        // Each closing shares a sound signer with the last, so this holds unless three witnesses are faulty.
-        if self.books.closed().is_none_or(|last| closed.totals.follow(&last.totals)) {
+        // Any two closings share a sound signer, so one supersedes the other unless three witnesses are faulty.
+        if self.books.closed().is_some_and(|last| !closed.supersede(last)) {
+            self.closer.outdated = Some(closed.closing.digest);
+        } else {
             self.books.close(closed, turn.charter, &mut turn.effects.writes);
             self.locks.release(&self.books, turn.writes());
             self.watch_all(turn);

@@ -168,8 +168,7 @@ impl Witness {
         }
         let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
         let submission = submission.filter(|it| self.hearsay.is_genuine(turn, it));
-        let Some(submission) =
-            submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.date(), turn.now))
+        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.date()))
         else {
             return self.do_without_batch(turn, guest);
         };

@@ -68,17 +68,70 @@ fn a_false_date_by_radio_does_not_close_the_books_early() {
 }
 
 #[test]
-fn a_date_by_radio_that_is_set_back_gets_no_young_order_an_old_stamp() {
+fn three_witnesses_whose_own_clocks_are_days_ahead_go_on_voting() {
+    let mut exchange = Exchange::new();
+    let wrong = exchange.witnesses(ANN)[..3].to_vec();
+    // All other clocks, and the date by radio, are two days behind these.
+    let lead = Duration::from_secs(2 * 86_400);
+    exchange.wait_s(WEEK_S);
+    exchange.date_set_back = lead;
+    let others = exchange.disks.keys().filter(|node| !wrong.contains(node));
+    exchange.clock_lags = others.map(|&node| (node, lead)).collect();
+    Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|node| exchange.switch_on(node));
+    let request = exchange.pay(ANN, BEN, 10);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Every clock is a year ahead for a night, in which so many witnesses sign a closing. Two that are off miss it.
+#[test]
+fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
+    for signers in [3, 5] {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
+        let set_clocks = |exchange: &mut Exchange, time| {
+            exchange.now = time;
+            Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|it| exchange.switch_on(it));
+        };
+        set_clocks(&mut exchange, true_time + Duration::from_secs(52 * WEEK_S));
+        exchange.wait_s(60);
+        witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+        exchange
+            .lose(move |_, to, it| matches!(it, Message::Close { .. }) && witnesses[signers..].contains(&to));
+        exchange.wait_s(86_400);
+        assert_eq!(closed(&exchange, witnesses[0]).is_some(), signers == 5);
+
+        exchange.heal();
+        set_clocks(&mut exchange, true_time + Duration::from_secs(2 * 86_400));
+        trade(&mut exchange, ANN, BEN);
+        let away = exchange.pause(witnesses[0]);
+        exchange.wait_s(WEEK_S);
+        exchange.resume(away);
+        exchange.settle();
+        for books in witnesses.map(|witness| closed(&exchange, witness).unwrap()) {
+            assert!(books.closing.until.time() < exchange.now && books.totals.account(ANN).spent == 590);
+        }
+        assert_can_spend(&mut exchange, BEN, LIMIT + 600);
+    }
+}
+
+#[test]
+fn a_date_by_radio_that_is_set_back_gets_no_young_request_paid_twice() {
     let mut exchange = Exchange::new();
     exchange.wait_s(WEEK_S);
     exchange.date_set_back = Duration::from_secs(6 * 86_400);
-    let request = exchange.pay(ANN, BEN, 10);
-    exchange.wait_s(600);
-    assert_eq!(exchange.outcome(request), None);
+    let request = exchange.pay(ANN, CAT, 500);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 
     exchange.date_set_back = Duration::ZERO;
-    exchange.wait_s(3600);
-    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.wait_s(2 * 86_400);
+    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).is_some());
+    exchange.restart_from(handset(ANN), backup);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
 }
 
 #[test]

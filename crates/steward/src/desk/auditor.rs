@@ -220,8 +220,11 @@ impl Auditor {
         let closed_until = self.closed.get(&ward).map(|closed| closed.closing.until);
         if from == 0 && closing.as_ref().map(|closing| closing.until) != closed_until {
             // Logs that were closed on different days cannot be compared.
+            let is_premature = closed_until.is_some_and(|until| Closing::is_premature(until, turn.date()));
             let is_later = |it: &&Closing| {
-                it.ward == ward && Some(it.until) > closed_until && it.is_proof(turn.charter, turn.verifier)
+                it.ward == ward
+                    && (Some(it.until) > closed_until || is_premature)
+                    && it.is_proof(turn.charter, turn.verifier)
             };
             visit.copying = closing.as_ref().filter(is_later).cloned().map(Copying::new);
             visit.said = Some(Said::OlderClosing);
@@ -264,7 +267,8 @@ impl Auditor {
         }
         (visit.due, visit.tries) = (turn.now, 0);
         let copied = visit.copying.take_if(|copying| copying.is_whole());
-        let Some(closed) = copied.and_then(|mut copying| copying.finish()) else { return };
+        let is_later = |it: &ClosedBooks| self.closed.get(&ward).is_none_or(|held| it.supersede(held));
+        let Some(closed) = copied.and_then(|mut copying| copying.finish()).filter(is_later) else { return };
         for (key, _) in self.pile.extract_if(.., |(of, _), it| *of == ward && closed.cover(it)) {
             PILE.remove(turn.writes(), &key);
         }
