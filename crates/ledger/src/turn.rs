@@ -37,7 +37,15 @@ pub trait Carrier {
     fn price_of(&self, relay: RelayId) -> Option<f32>;
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
-    /// How far they have spent their reserves for payments, from 0 to 3.
+    /// Whether some relay, however far off, has a long backlog of the ledger's parcels.
+    fn is_jammed(&self) -> bool {
+        false
+    }
+    /// The same of texts, which take turns with them.
+    fn are_texts_jammed(&self) -> bool {
+        false
+    }
+    /// How far the relays nearby have spent their reserves for payments, from 0 to 3.
     fn strain(&self) -> f32 {
         0.0
     }
@@ -109,6 +117,11 @@ impl Turn<'_> {
 
     pub fn is_backlogged(&self) -> bool {
         self.carrier.scarcity() >= BACKLOGGED
+    }
+
+    /// Whether some relay has a long backlog of any kind. What no payment waits for is then put off.
+    pub fn is_any_jam_on(&self) -> bool {
+        self.carrier.is_jammed() || self.carrier.are_texts_jammed()
     }
 
     /// Whether this node has too little airtime in hand to send a full frame, as after a start.

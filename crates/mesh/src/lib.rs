@@ -211,6 +211,12 @@ impl Mesh {
         self.core().neighbours.usual_scarcity(now).share()
     }
 
+    /// Whether some relay of the valley has lately had a long backlog of this port's pieces. If so, an answer that has
+    /// not come is most likely in a queue.
+    pub fn is_jammed(&self, now: Time, port: Port) -> bool {
+        self.core().jams.is_on(now, port)
+    }
+
     /// How far the relays in earshot have spent their reserves, from 0 to 3. Waiting texts do not count, as they do in `scarcity`.
     pub fn strain(&self, now: Time) -> f32 {
         self.core().neighbours.usual_strain(now)

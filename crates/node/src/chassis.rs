@@ -41,6 +41,14 @@ impl Carrier for MeshAt<'_> {
         self.0.scarcity(self.1)
     }
 
+    fn is_jammed(&self) -> bool {
+        self.0.is_jammed(self.1, Port::Ledger)
+    }
+
+    fn are_texts_jammed(&self) -> bool {
+        self.0.is_jammed(self.1, Port::Post)
+    }
+
     fn strain(&self) -> f32 {
         self.0.strain(self.1)
     }

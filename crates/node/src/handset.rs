@@ -14,7 +14,7 @@ use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Wire};
 use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
-use harrow_post::{InboxEntry, OutboxEntry, Post, Text, TextError};
+use harrow_post::{InboxEntry, Load, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
@@ -190,7 +190,8 @@ impl Handset {
 
     fn with_post<T>(&mut self, now: Time, act: impl FnOnce(&mut Post) -> T) -> Option<T> {
         let post = self.post.as_mut()?;
-        post.handle_scarcity(self.chassis.mesh.scarcity(now));
+        let mesh = &self.chassis.mesh;
+        post.handle_load(Load { scarcity: mesh.scarcity(now), is_jammed: mesh.is_jammed(now, Port::Post) });
         let result = act(post);
         let effects = post.take_effects();
         effects.needless.iter().for_each(|bytes| self.chassis.mesh.withdraw(Port::Post, bytes));

@@ -13,7 +13,7 @@ use crate::compress::{compress, expand};
 use crate::incoming::Incoming;
 use crate::lineage::Life;
 use crate::outgoing::Outgoing;
-use crate::pace::{Apart, Pace};
+use crate::pace::{Apart, Load, Pace};
 use crate::seal::Seal;
 use crate::store::Pair;
 use crate::wire::{Context, Message, Unreadable};
@@ -71,7 +71,7 @@ fn names(charter: &Charter, pair: Pair) -> Writer {
 }
 
 impl Conversation {
-    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, scarcity: f32) -> Self {
+    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, load: Load) -> Self {
         let handset = |member: MemberId| charter.member(member).handset;
         let names = names(charter, pair);
         let (saying, hearing) = Seal::both_ways(charter, secret, pair);
@@ -85,7 +85,7 @@ impl Conversation {
         } else {
             Apart::Farther
         };
-        let pace = Pace::new(apart, scarcity);
+        let pace = Pace::new(apart, load);
         Self {
             outgoing: Outgoing::new(pair, life, pace),
             incoming: Incoming::new(pair, life, pace),
@@ -108,8 +108,8 @@ impl Conversation {
         self.incoming.reached = old.reached;
     }
 
-    pub fn handle_scarcity(&mut self, scarcity: f32) {
-        let pace = Pace::new(self.apart, scarcity);
+    pub fn handle_load(&mut self, load: Load) {
+        let pace = Pace::new(self.apart, load);
         (self.outgoing.pace, self.incoming.pace) = (pace, pace);
     }
 

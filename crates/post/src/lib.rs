@@ -29,6 +29,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
 
+pub use pace::Load;
 pub use post::Post;
 pub use store::mark_as_restored;
 

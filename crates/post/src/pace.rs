@@ -25,8 +25,8 @@ pub const PROBE_REVIEW: Duration = Duration::from_secs(300);
 const VILLAGE_ACK_HOLD_MAX: Duration = Duration::from_secs(180);
 const ACK_HOLD_MAX: Duration = Duration::from_secs(1200);
 
-/// A second copy of a text often arrives before a first that is stuck, and frees those behind it. Only a narrow band
-/// cannot afford to send it this soon.
+/// A second copy of a text often arrives before a first that is stuck, and frees those behind it. A narrow band or a
+/// jam cannot afford to send it this soon.
 const REORDER_WAIT_MAX: Duration = Duration::from_secs(300);
 
 /// The least time between two reports, or two challenges, in one conversation.
@@ -34,6 +34,15 @@ pub const REPEAT_GAP: Duration = Duration::from_secs(30);
 
 /// From a parcel that the mesh has given back to the next try. Only this handset pays for these.
 pub const STRANDED_WAIT: Duration = Duration::from_secs(20);
+
+/// What the mesh knows of the relays' queues.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// How much of their airtime the relays in earshot have spent, from 0 to about 1.
+    pub scarcity: f32,
+    /// Whether some relay, however far off, has a long backlog of texts.
+    pub is_jammed: bool,
+}
 
 /// How far apart two members live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,17 +57,20 @@ pub enum Apart {
 pub struct Pace {
     apart: Apart,
     timeout: Duration,
+    /// A jam may lie between the two members.
+    is_jammed: bool,
 }
 
 impl Pace {
-    pub fn new(apart: Apart, scarcity: f32) -> Self {
+    pub fn new(apart: Apart, Load { scarcity, is_jammed }: Load) -> Self {
         let step = match apart {
             Apart::FartherOnNarrowBand => NARROW_SCARCITY_PER_DOUBLING,
             _ => SCARCITY_PER_DOUBLING,
         };
         let doublings = (scarcity / step).clamp(0.0, 8.0);
         let timeout = (TIMEOUT_MIN * (1 << doublings as u32)).mul_f32(1.0 + doublings % 1.0);
-        Self { apart, timeout: timeout.min(TIMEOUT_MAX) }
+        let is_jammed = is_jammed && matches!(apart, Apart::Farther | Apart::FartherOnNarrowBand);
+        Self { apart, timeout: if is_jammed { TIMEOUT_MAX } else { timeout.min(TIMEOUT_MAX) }, is_jammed }
     }
 
     /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
@@ -74,7 +86,11 @@ impl Pace {
     /// between two sendings of a text that reports ask for.
     pub fn reorder_wait(self) -> Duration {
         let wait = self.timeout * 3 / 10;
-        if self.apart == Apart::FartherOnNarrowBand { wait } else { wait.min(REORDER_WAIT_MAX) }
+        if self.is_jammed || self.apart == Apart::FartherOnNarrowBand {
+            wait
+        } else {
+            wait.min(REORDER_WAIT_MAX)
+        }
     }
 
     /// Whether the relays have cleared so much since then that silence at that time says nothing now.

@@ -11,6 +11,7 @@ use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
 use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::Life;
+use crate::pace::Load;
 use crate::store::{
     ACKED, INBOX, OUTBOX, OVERTAKEN, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, fingerprint,
 };
@@ -29,7 +30,7 @@ pub struct Post {
     /// Every text written here, with how many had arrived by then.
     requests: BTreeMap<RequestId, u64>,
     strangers: Strangers,
-    scarcity: f32,
+    load: Load,
     timeout: Option<Time>,
     effects: Effects,
 }
@@ -53,7 +54,7 @@ impl Post {
             inbox: Inbox::load(disk)?,
             requests: BTreeMap::new(),
             strangers: Strangers::default(),
-            scarcity: 0.0,
+            load: Load::default(),
             timeout: None,
             effects: Effects::default(),
         };
@@ -210,11 +211,10 @@ impl Post {
         self.find_timeout();
     }
 
-    /// How much of their airtime the relays in earshot have spent, from 0 to about 1. The more it is,
-    /// the longer the acks and probes of later texts wait.
-    pub fn handle_scarcity(&mut self, scarcity: f32) {
-        self.scarcity = scarcity;
-        self.conversations.values_mut().for_each(|conversation| conversation.handle_scarcity(scarcity));
+    /// The greater it is, the longer the acks and probes of later texts wait.
+    pub fn handle_load(&mut self, load: Load) {
+        self.load = load;
+        self.conversations.values_mut().for_each(|conversation| conversation.handle_load(load));
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -300,7 +300,7 @@ impl Post {
     fn conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
         let secret = self.household.get(&pair.own)?;
         self.charter.members.get(pair.peer.index())?;
-        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.scarcity);
+        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.load);
         Some(self.conversations.entry(pair).or_insert_with(open))
     }
 

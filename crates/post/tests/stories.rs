@@ -3,7 +3,7 @@ mod valley;
 use harrow_base::radio::Purpose;
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Urgency};
-use harrow_post::{Folder, Text, TextError};
+use harrow_post::{Folder, Load, Text, TextError};
 use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
 
 const MINUTE: u64 = 60;
@@ -39,7 +39,7 @@ fn a_reply_carries_the_ack() {
 fn when_airtime_is_scarce_an_ack_that_must_go_far_waits_longest_and_draws_no_probe() {
     let mut valley = Valley::new(0);
     for member in [ANN, BOB, CAT] {
-        valley.post(member).handle_scarcity(0.5);
+        valley.post(member).handle_load(Load { scarcity: 0.5, is_jammed: false });
     }
     valley.write(ANN, BOB, "From the next village");
     valley.write(CAT, BOB, "From next door");
@@ -51,7 +51,7 @@ fn when_airtime_is_scarce_an_ack_that_must_go_far_waits_longest_and_draws_no_pro
 #[test]
 fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() {
     let mut valley = Valley::new(0);
-    valley.post(ANN).handle_scarcity(0.5);
+    valley.post(ANN).handle_load(Load { scarcity: 0.5, is_jammed: false });
     valley.write(ANN, BOB, "Lost on the way");
     valley.wait(8 * HOUR);
     assert!(valley.take_air().len() <= 8);
@@ -60,7 +60,7 @@ fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() 
     }
     assert!(valley.run(HOUR).is_empty());
 
-    valley.post(ANN).handle_scarcity(0.0);
+    valley.post(ANN).handle_load(Load { scarcity: 0.0, is_jammed: false });
     valley.run(30 * MINUTE);
     assert_eq!(valley.inbox(BOB), ["Lost on the way"]);
 }
@@ -153,7 +153,7 @@ fn after_a_restart_a_text_costs_one_challenge_and_one_proof() {
 fn the_ack_for_a_text_that_waited_for_a_proof_still_rides_on_the_reply() {
     let mut valley = Valley::new(0);
     valley.restart(BOB);
-    valley.post(BOB).handle_scarcity(1.0);
+    valley.post(BOB).handle_load(Load { scarcity: 1.0, is_jammed: false });
     valley.write(ANN, BOB, "Hello");
     assert_eq!(purposes(&valley.run(120)), [Purpose::Texts, Purpose::Upkeep, Purpose::Upkeep]);
 }

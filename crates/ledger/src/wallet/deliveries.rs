@@ -33,6 +33,8 @@ const PUT_OFFS_MAX: u32 = 8;
 const SLOW_AGAIN: Duration = Duration::from_secs(600);
 /// Behind a backlog it is tried after half its silence, up to this. A storm leaves thousands of payers asking.
 const BACKLOG_AGAIN_MAX: Duration = Duration::from_secs(10_800);
+/// While the ledger's parcels are jammed, a try that went as a text is taken to be in a queue for this long.
+const JAM_WAIT: Duration = Duration::from_secs(12 * 3600);
 /// Below this scarcity the relays have no queue that a question could add to.
 const AT_REST: f32 = 0.125;
 /// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
@@ -73,6 +75,8 @@ struct Delivery {
     /// The tries that troubled the relays.
     searches: u32,
     first_search_at: Option<Time>,
+    /// When a try last went as a text. Relays keep such a one until its turn comes.
+    queued_at: Option<Time>,
     /// Whether a try has met queues. Those in another ward can last for hours after the relays in earshot have come to rest.
     may_queue_afar: bool,
     /// How often a try was put off for want of airtime.
@@ -86,6 +90,15 @@ struct Delivery {
 impl Delivery {
     fn show(&self) -> Message {
         Message::Show { record: Record::Certificate(self.certificate.clone()) }
+    }
+
+    fn send(&mut self, turn: &mut Turn, to: Address, urgency: Urgency, message: &Message) {
+        self.queued_at = (urgency == Urgency::Text).then_some(turn.now);
+        turn.send(to, urgency, message);
+    }
+
+    fn is_in_queue(&self, turn: &Turn) -> bool {
+        turn.carrier.is_jammed() && self.queued_at.is_some_and(|at| turn.now.since(at) < JAM_WAIT)
     }
 
     fn silence(&self, now: Time) -> Duration {
@@ -123,7 +136,7 @@ impl Delivery {
     fn search_as_text(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, only_asks: bool) {
         self.has_asked = only_asks;
         let to = Address::Handset(turn.charter.member(self.payee).handset);
-        turn.send(to, Urgency::Text, &self.ask_or_show(payer, seq));
+        self.send(turn, to, Urgency::Text, &self.ask_or_show(payer, seq));
         (self.tries, self.searches) = (self.tries + 1, self.searches + 1);
     }
 
@@ -154,7 +167,8 @@ impl Delivery {
             self.link_put_offs += 1;
             return SLOW_AGAIN;
         }
-        turn.send(
+        self.send(
+            turn,
             Address::Handset(payee),
             Urgency::Text,
             &Message::Link { order, link, wants_receipt: true },
@@ -166,6 +180,9 @@ impl Delivery {
 
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
     fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+        if self.is_in_queue(turn) && !bustle.is_thronged(turn) {
+            return SLOW_AGAIN;
+        }
         if let Some(link) = self.owed_link() {
             return self.send_link_again(turn, link.clone(), bustle);
         }
@@ -193,7 +210,7 @@ impl Delivery {
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);
-        turn.send(to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
+        self.send(turn, to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
         let wait = if is_overdue && (turn.is_backlogged() || self.may_queue_afar) {
             (self.silence(turn.now) / 2).clamp(SLOW_AGAIN, BACKLOG_AGAIN_MAX)
         } else if is_overdue {
@@ -284,6 +301,7 @@ impl Deliveries {
                     tries: 0,
                     searches: 0,
                     first_search_at: None,
+                    queued_at: None,
                     may_queue_afar: false,
                     put_offs: 0,
                     link_put_offs: 0,
@@ -329,7 +347,8 @@ impl Deliveries {
             delivery.has_asked = false;
             delivery.due = delivery.due.max(turn.now + rest_after(delivery.silence(turn.now)));
             let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
-            turn.send(payee, urgency_of_answer(turn, payer, delivery.payee, from), &delivery.show());
+            let urgency = urgency_of_answer(turn, payer, delivery.payee, from);
+            delivery.send(turn, payee, urgency, &delivery.show());
         }
     }
 

@@ -55,8 +55,8 @@ impl ReceiptTags {
 /// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
 /// a frame of its own at each of twenty hops would cost as much as the certificate. So it does behind a backlog.
 pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: Address) -> Urgency {
-    let is_queued =
-        turn.is_narrow() && turn.is_queueing() || turn.is_backlogged() && !turn.carrier.is_in_crowd();
+    let is_queued = turn.is_narrow() && turn.is_queueing()
+        || (turn.is_backlogged() || turn.carrier.is_jammed()) && !turn.carrier.is_in_crowd();
     let is_near =
         matches!(asker, Address::InEarshot(_)) || turn.charter.share_market(payer, payee) && !is_queued;
     if is_near { Urgency::Payment } else { Urgency::Text }

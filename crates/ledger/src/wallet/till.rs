@@ -377,7 +377,7 @@ impl Till {
             // It would only lie in a queue, beside the same one from last time.
             let is_first = question.tries + drawer.inexact == 0;
             let is_busy = if is_first { turn.is_queueing() } else { turn.is_backlogged() };
-            if !question.is_urgent && is_busy && question.put_offs < PUT_OFFS_MAX {
+            if !question.is_urgent && (is_busy || turn.is_any_jam_on()) && question.put_offs < PUT_OFFS_MAX {
                 // It waits out a market, however long.
                 let put_offs = question.put_offs + u32::from(!turn.carrier.is_in_crowd());
                 let due = turn.after_about(FIRST_ASK * 2);

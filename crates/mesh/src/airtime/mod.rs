@@ -1,7 +1,9 @@
 //! When a radio may send: the law's limit, and how what it allows is shared out.
 
+mod jams;
 mod scarcity;
 mod shares;
 
+pub(crate) use jams::Jams;
 pub use scarcity::Scarcity;
 pub(crate) use shares::{Allowance, Shares};

@@ -179,8 +179,8 @@ impl Shares {
         }
     }
 
-    pub fn has_long_backlog(&self) -> bool {
-        self.backlog > self.duty.burst().mul_f32(BACKLOG_SHARES[2])
+    pub fn is_long(&self, backlog: Duration) -> bool {
+        backlog > self.duty.burst().mul_f32(BACKLOG_SHARES[2])
     }
 
     pub fn hear_trade(&mut self, now: Time) {
@@ -228,7 +228,7 @@ impl Shares {
                 + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
         let (least, most) = (RESERVE_SHARES.0, self.brisk_reserve_share);
-        let (most, share) = if self.has_long_backlog() {
+        let (most, share) = if self.is_long(self.backlog) {
             (most.min(BACKLOGGED_RESERVE_SHARE), self.paying(now) / PAYING_PACE_FULL)
         } else {
             (most, self.trade(now) / BRISK_FRAMES)

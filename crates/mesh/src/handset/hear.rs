@@ -118,6 +118,7 @@ impl Handset {
         }
         if let Speaker::Relay { id, scarcity } = speaker {
             self.core.neighbours.heard(now, id, scarcity);
+            self.core.jams.hear(now, frame.body.jams);
             frame.body.outage.into_iter().for_each(|it| self.core.neighbours.hear_of_outage(now, it));
             if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
                 let link = self.core.neighbours.measure(&self.core.atlas, id, link, heard);

@@ -22,7 +22,7 @@ pub use proof::{Proofs, digest};
 use rand::Rng;
 use seen::Seen;
 
-use crate::airtime::Shares;
+use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
 use crate::route::Neighbours;
 use crate::wire::{self, End, Piece};
@@ -35,6 +35,7 @@ pub struct Core {
     pub atlas: Arc<Atlas>,
     pub dice: Dice,
     pub shares: Shares,
+    pub jams: Jams,
     pub neighbours: Neighbours,
     pub clock: Clock,
     /// What is added to the date in its answers.
@@ -56,6 +57,7 @@ impl Core {
             shares: Shares::new(&atlas.charter().band, start, now),
             atlas,
             dice,
+            jams: Jams::default(),
             neighbours: Neighbours::default(),
             clock: Clock::new(is_relay, start, now),
             #[cfg(feature = "lying")]

@@ -13,7 +13,7 @@ use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Draft, patience};
 use crate::route::{Route, cost};
-use crate::wire::{Body, End, Hop, Speaker};
+use crate::wire::{Body, End, Hop, JamAges, Speaker};
 
 /// A next hop that was chosen longer ago is chosen again.
 const ROUTE_LIFE: Duration = Duration::from_secs(15);
@@ -52,7 +52,7 @@ impl Relay {
         if now < self.quiet_until {
             return None;
         }
-        self.core.shares.backlog = self.backlog(now);
+        self.core.shares.backlog = self.backlog(now, |_| true);
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
         self.scarcity = self.core.shares.scarcity(now, self.core.shares.backlog);
@@ -85,17 +85,26 @@ impl Relay {
     }
 
     pub(super) fn scarcity_at(&self, now: Time) -> Scarcity {
-        self.core.shares.scarcity(now, self.backlog(now))
+        self.core.shares.scarcity(now, self.backlog(now, |_| true))
     }
 
-    fn backlog(&self, now: Time) -> Duration {
-        let due = self
-            .core
-            .custody
-            .waiting
-            .iter()
-            .filter(|held| held.due <= now && held.urgency != Urgency::Errand);
+    fn backlog(&self, now: Time, counts: impl Fn(Port) -> bool) -> Duration {
+        let due = (self.core.custody.waiting.iter())
+            .filter(|held| held.due <= now && held.urgency != Urgency::Errand && counts(held.piece.port));
         SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum())
+    }
+
+    /// Adds word of this relay's jams and of others' to a frame that is otherwise ready, if there is room.
+    fn tell_of_jams(&mut self, now: Time, draft: &mut Draft) {
+        for port in [Port::Ledger, Port::Post] {
+            if self.core.shares.is_long(self.backlog(now, |it| it == port)) {
+                self.core.jams.note(now, port);
+            }
+        }
+        draft.body.jams = self.core.jams.ages(now);
+        if !draft.fits(&self.core.atlas, self.core.shares.allowance(now, false).headroom) {
+            draft.body.jams = JamAges::default();
+        }
     }
 
     pub(super) fn empty_draft(&self, tuning: Tuning) -> Draft {
@@ -294,6 +303,7 @@ impl Relay {
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
         self.tell_of_outage(now, &mut draft);
+        self.tell_of_jams(now, &mut draft);
         for _ in 0..STAMPS_MAX {
             self.posers.vouch(&self.core, now, &mut draft);
             if self.receipts.is_new(draft.receipt(&self.core, now)) {

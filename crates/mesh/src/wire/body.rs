@@ -8,7 +8,7 @@ use harrow_charter::{RelayId, SiteId};
 
 use super::echo::{emit_spot, parse_spot};
 use super::end::{emit_sf, parse_sf};
-use super::{Echo, End, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
+use super::{Echo, End, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
@@ -181,6 +181,8 @@ pub struct Body {
     pub wariness: Option<Wariness>,
     /// Relays only.
     pub outage: Option<Outage>,
+    /// Relays only.
+    pub jams: JamAges,
     pub echo: Option<Echo>,
     /// Relays only: the spot that is to echo the acks alone, in a frame of its own.
     pub ack_echo: Option<SiteId>,
@@ -197,6 +199,7 @@ impl Default for Body {
             proofs,
             wariness: None,
             outage: None,
+            jams: JamAges::default(),
             echo: None,
             ack_echo: None,
             acks,
@@ -243,6 +246,7 @@ impl Body {
             }
             out.flag(self.outage.is_some());
             self.outage.into_iter().for_each(|outage| outage.emit(atlas, &mut out));
+            self.jams.emit(&mut out);
         }
         out.flag(self.echo.is_some());
         if let Some(echo) = self.echo {
@@ -282,6 +286,7 @@ impl Body {
                 body.wariness = Some(Wariness { is_wary, codes });
             }
             body.outage = input.flag()?.then(|| Outage::parse(atlas, &mut input)).transpose()?;
+            body.jams = JamAges::parse(&mut input)?;
         }
         if input.flag()? {
             body.echo = Some(Echo::parse(atlas, speaker.site(), &mut input)?);

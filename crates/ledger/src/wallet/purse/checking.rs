@@ -149,7 +149,7 @@ impl Purse {
         let Some(check) = self.check.as_mut().filter(|check| check.due() <= turn.now) else { return };
         let spread = spread(turn, self.ward, ASK_SPREAD);
         let is_in_crowd = turn.carrier.is_in_crowd();
-        if !is_idle(turn) && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
+        if (!is_idle(turn) || turn.is_any_jam_on()) && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
             check.put_offs += u32::from(!is_in_crowd);
             check.ask_at = within(turn, spread);
             check.scrub_at = check.scrub_at.max(check.ask_at);

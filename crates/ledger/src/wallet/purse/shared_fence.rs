@@ -59,7 +59,7 @@ impl Purse {
         }
         // The handset may have learnt the time since it made the appointment.
         let begins = beginning_after(turn, self.member, turn.now - GATHERING);
-        let is_kept = begins <= turn.now && is_idle(turn);
+        let is_kept = begins <= turn.now && is_idle(turn) && !turn.is_any_jam_on();
         self.appointment = Some(match is_kept {
             true => Appointment { offer_at: turn.now, leaves_at: begins + GATHERING },
             false => Appointment::after(turn, self.member, turn.now),

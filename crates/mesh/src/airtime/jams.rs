@@ -1,0 +1,37 @@
+//! Congestion notification for the whole valley. The relays in a village can be idle while those on the way to the next
+//! have hours of pieces waiting. A sender there would take a late answer for a lost one, and lengthen the queue by
+//! asking again. So word of a long backlog rides on every relay's frames, a step older at each telling, until it dies.
+
+use harrow_base::{Duration, Time};
+
+use crate::Port;
+use crate::wire::JamAges;
+
+const LIFE: Duration = JamAges::STEP.saturating_mul(JamAges::AGES as u32);
+
+/// When the word of each port's jam dies.
+#[derive(Default)]
+pub struct Jams([Time; 2]);
+
+impl Jams {
+    pub fn is_on(&self, now: Time, port: Port) -> bool {
+        now < self.0[port as usize]
+    }
+
+    /// This relay has such a backlog itself.
+    pub fn note(&mut self, now: Time, port: Port) {
+        self.0[port as usize] = now + LIFE;
+    }
+
+    pub fn hear(&mut self, now: Time, ages: JamAges) {
+        for (until, age) in self.0.iter_mut().zip(ages.0) {
+            let left = age.map(|age| LIFE.saturating_sub(JamAges::STEP * (u32::from(age) + 1)));
+            *until = left.map_or(*until, |left| (now + left).max(*until));
+        }
+    }
+
+    pub fn ages(&self, now: Time) -> JamAges {
+        let age = |until: Time| LIFE.saturating_sub(until.since(now)).div_duration_f32(JamAges::STEP) as u8;
+        JamAges(self.0.map(|until| Some(age(until)).filter(|&age| age < JamAges::AGES)))
+    }
+}

@@ -1,0 +1,30 @@
+//! A relay's frame may bear word that some relay, anywhere, has a long backlog of one port's pieces.
+
+use harrow_base::Duration;
+use harrow_base::bits::{Malformed, Reader, Writer};
+
+/// For the ledger and then for the post, how many whole steps ago that was known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct JamAges(pub [Option<u8>; 2]);
+
+impl JamAges {
+    pub const STEP: Duration = Duration::from_secs(90);
+    pub const AGES: u8 = 32;
+
+    /// One bit while there is no jam.
+    pub(super) fn emit(self, out: &mut Writer) {
+        out.flag(self != Self::default());
+        for age in self.0.into_iter().filter(|_| self != Self::default()) {
+            out.flag(age.is_some());
+            age.into_iter().for_each(|age| out.index(age.into(), Self::AGES.into()));
+        }
+    }
+
+    pub(super) fn parse(input: &mut Reader) -> Result<Self, Malformed> {
+        if !input.flag()? {
+            return Ok(Self::default());
+        }
+        let mut age = || input.flag()?.then(|| Ok(input.index(Self::AGES.into())? as u8)).transpose();
+        Some(Self([age()?, age()?])).filter(|it| *it != Self::default()).ok_or(Malformed)
+    }
+}
