@@ -204,7 +204,7 @@ impl Delivery {
         self.may_queue_afar |= turn.is_queueing() && turn.charter.wards.len() > 1;
         let is_overdue = self.tries >= PROMPT_TRIES
             || self.silence(turn.now) >= PROMPT_SPELL
-            || turn.is_backlogged() && self.searches > 0 && !is_near;
+            || (turn.is_backlogged() || turn.carrier.is_jammed()) && self.searches > 0 && !is_near;
         self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
         let message = self.ask_or_show(payer, seq);
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };

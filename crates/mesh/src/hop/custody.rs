@@ -298,6 +298,18 @@ impl Custody {
         }
     }
 
+    /// Asides can starve too. One from handset to handset has often come far, and its sender would only send it again.
+    pub fn demote_old_asides(&mut self, now: Time) {
+        let payments = self.waiting.partition_point(|held| held.urgency == Urgency::Payment);
+        let is_starved =
+            |held: &mut Held| held.is_aside && held.piece.to.pocket().is_some() && held.due + UNTRIED < now;
+        for mut held in self.waiting.extract_if(..payments, is_starved).collect::<Vec<_>>() {
+            (held.urgency, held.piece.urgency, held.is_aside) = (Urgency::Text, Urgency::Text, false);
+            (held.stale, held.route) = (now + patience::life_of(&held.piece), None);
+            self.hold(held);
+        }
+    }
+
     /// What is on its way to a handset as a text, and only waits its turn, is kept. Dropped, it would cost a question
     /// and an answer, and then queue again.
     pub fn take_stale(&mut self, now: Time) -> Vec<Held> {

@@ -160,6 +160,7 @@ impl Relay {
         for flight in self.core.custody.take_unacked(now) {
             self.retry(now, flight);
         }
+        self.core.custody.demote_old_asides(now);
         self.core.give_up_stale(now);
         self.core.custody.promote_old_errands(now);
     }

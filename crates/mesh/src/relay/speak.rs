@@ -23,8 +23,6 @@ const NO_WAY_PAUSE: Duration = Duration::from_secs(20);
 pub const RIDERS_MAX: usize = 40;
 /// How many stamps are tried for a receipt that is not in use.
 const STAMPS_MAX: usize = 3;
-/// When airtime is short, texts wait until there is enough for this share of a full frame.
-const LEAST_FRAME: f32 = 0.5;
 /// No label is shorter.
 const LABEL_BYTES_MIN: usize = 2;
 /// A label, a header and a tag.
@@ -135,8 +133,8 @@ impl Relay {
                 continue;
             }
             let Some(route) = self.route(now, index - 1) else { continue };
-            let least =
-                if urgency == Urgency::Payment { Duration::ZERO } else { full_frame.mul_f32(LEAST_FRAME) };
+            // When airtime is short, texts wait for enough to fill a frame, which halves the preambles and the acks.
+            let least = if urgency == Urgency::Payment { Duration::ZERO } else { full_frame };
             let airtime = self.core.atlas.charter().band.time_on_air(route.sf, bytes);
             let channel = self.channel_for(now, index - 1, route);
             if !self.may_start(now, channel, airtime.max(least), allowed) {
