@@ -66,6 +66,34 @@ fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() 
 }
 
 #[test]
+fn in_a_jam_only_a_text_within_a_village_is_soon_asked_after_and_the_rest_once_it_clears() {
+    let mut valley = Valley::new(0);
+    for member in [ANN, CAT] {
+        valley.post(member).handle_load(Load { scarcity: 0.0, is_jammed: true });
+        valley.write(member, BOB, "Lost on the way");
+    }
+    valley.take_air();
+    valley.run(6 * HOUR);
+    assert!(valley.post(CAT).is_settled() && !valley.post(ANN).is_settled());
+
+    valley.post(ANN).handle_load(Load::default());
+    valley.run(30 * MINUTE);
+    assert!(valley.post(ANN).is_settled());
+}
+
+#[test]
+fn word_of_a_jam_that_never_ends_only_delays_a_lost_text() {
+    let mut valley = Valley::new(0);
+    for member in [ANN, BOB] {
+        valley.post(member).handle_load(Load { scarcity: 0.0, is_jammed: true });
+    }
+    valley.write(ANN, BOB, "Lost on the way");
+    valley.take_air();
+    valley.run(12 * HOUR);
+    assert_eq!(valley.inbox(BOB), ["Lost on the way"]);
+}
+
+#[test]
 fn members_of_one_household_have_their_own_texts() {
     let mut valley = Valley::new(0);
     valley.write(ANN, DAN, "For Dan");

@@ -38,7 +38,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "380050243fa0346c0e46d3a357d99b25a4deea2a02757583d79b2787");
+    assert_eq!(hex, "38005015d05ae1a592c495cd61400fb4c368a8493881fe33a6c0a641");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Parcel};
-use harrow_post::{Folder, Notice, Post, Text};
+use harrow_post::{Folder, Load, Notice, Post, Text};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -221,14 +221,14 @@ fn play(seed: u64) {
                 let sent = (0..world.written.len() as u64).filter(|_| dice.random()).map(RequestId).collect();
                 world.act(device, |post, _| post.move_texts(Folder::Deleted, &received, &sent));
             }
-            16 => world.devices[device].post.handle_scarcity(dice.random()),
+            16 => world.devices[device].post.handle_load(Load { scarcity: dice.random(), is_jammed: false }),
             17 => world.devices[device].ahead += Duration::from_secs(1 << dice.random_range(0..24)),
             _ => {}
         }
     }
     world.cuts_next_write = false;
     world.devices.truncate(if dice.random() { households } else { usize::MAX });
-    world.devices.iter_mut().for_each(|device| device.post.handle_scarcity(0.0));
+    world.devices.iter_mut().for_each(|device| device.post.handle_load(Load::default()));
     let hours = (1..=48).find(|_| {
         world.run(3600, true);
         world.devices.iter().all(|device| device.post.is_settled())
