@@ -14,9 +14,13 @@ Sales, links and takings were ordered by the till's own clock, across restarts, 
   such an order pays the sale. A challenge in every order had been tried, and jams market day.
 - The day's total goes by the radio's date alone: which day it is, on which day a taking came, and whether its stamp is since the start (`wallet/today.rs`).
 
+A search for other comparisons of clocks found two, which went wrong after a clock was set back. The statement was sorted by time, and now merges two lists that each keep their order.
+The page's chime and count of new payments went by time, and now go by tick. A clock still decides when an unpaid sale leaves the list, which stops no payment from paying it,
+and on which day a refund is counted.
+
 ## Tests
 In `crates/ledger/tests/stories/sale_links.rs`: `a_sale_is_paid_and_counted_whatever_the_tills_clock_says…`, `a_till_that_has_lost_the_date…` and
-`a_certificate_that_was_stamped_ahead…`. In `crates/daemon/tests/till.rs`: `an_upgrade_leaves_each_sale…`. On real processes, the last test of `tests/browser/till.test.js`.
+`a_certificate_that_was_stamped_ahead…`. In `crates/daemon/tests/till.rs`: `an_upgrade_leaves_each_sale…`, and in `forms.rs` `a_statement_keeps_the_order…`. On real processes, the last test of `tests/browser/till.test.js`.
 The first cases were run again.
 
 Two tests asked for the old comparison of times, and now ask the new rule about the same cheat: `a_cheat_cannot_move_a_payment_to_another_sale…`, and the

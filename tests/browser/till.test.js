@@ -166,8 +166,10 @@ test("a sale is paid and counted today whichever way the till's clock is wrong, 
   await restartWithClockBack(valley, "Bruno", -3 * 86400);
   const [first, second] = [await sell(1), await sell(2)];
   await pay(first);
+  const { next_tick } = (await valley.api("Bruno", "/v1/till")).body;
   await restartWithClockBack(valley, "Bruno", Infinity);
   await pay(second);
+  expect((await valley.api("Bruno", `/v1/till?since_tick=${next_tick}`)).body.paid).toMatchObject([{ id: 2 }]);
   await restartWithClockBack(valley, "Bruno", -6 * 86400);
   await expect.poll(async () => (await valley.api("Bruno", "/v1/till")).body).toMatchObject({ count: 2, total: 900 });
 

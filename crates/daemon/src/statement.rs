@@ -63,6 +63,13 @@ impl Statement {
     }
 }
 
+/// Merges two lists that are oldest first. Each keeps its own order, since the clock that dated it may have gone back.
+pub fn newest_first(ins: impl Iterator<Item = Line>, outs: impl Iterator<Item = Line>) -> Vec<Line> {
+    let (mut ins, mut outs) = (Vec::from_iter(ins), Vec::from_iter(outs));
+    let at_s = |lines: &[Line]| lines.last().map(|line| line.at_s);
+    std::iter::from_fn(|| if at_s(&ins) >= at_s(&outs) { ins.pop() } else { outs.pop() }).collect()
+}
+
 /// A spreadsheet would run a cell that begins like a formula, and names are other people's doing.
 fn inert(words: &str) -> String {
     let words = words.replace(char::is_control, " ");

@@ -4,7 +4,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::Clock;
 use harrow_daemon::api::forms::State;
-use harrow_daemon::statement::{Line, Statement};
+use harrow_daemon::statement::{Line, Statement, newest_first};
 use harrow_node::{Outcome, PaidFor, Payment, Purchase, Waiting};
 
 fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
@@ -27,14 +27,27 @@ fn a_lapsed_payment_is_called_neither_pending_nor_unpaid() {
     assert_eq!(state(Some(Outcome::Released), None), r#""released""#);
 }
 
+fn line(at_s: f64, amount: i128) -> Line {
+    let (with, note) = ("Ben".into(), String::new());
+    Line { at_s, with, amount, state: State::Completed, note, id: None, seq: None }
+}
+
+#[test]
+fn a_statement_keeps_the_order_of_payments_in_and_of_payments_out_after_the_clock_has_gone_back() {
+    let ins = [line(900.0, 1), line(10.0, 2), line(30.0, 3)];
+    let outs = [line(800.0, -1), line(20.0, -2)];
+    let lines = newest_first(ins.into_iter(), outs.into_iter());
+    let amounts = |sign| Vec::from_iter(lines.iter().map(|line| line.amount * sign).filter(|&it| it > 0));
+    assert_eq!((amounts(1), amounts(-1), lines[1].amount), (vec![3, 2, 1], vec![2, 1], -2));
+}
+
 /// Most lapsed payments were made before the backup came back, and their money has gone.
 #[test]
 fn a_lapsed_payment_is_not_exported_as_not_paid() {
     for (state, column) in [(State::Released, "not paid"), (State::Lapsed, "not known")] {
-        let (with, note) = ("Ben".into(), String::new());
-        let line = Line { at_s: 0.0, with, amount: -500, state, note, id: Some(1), seq: None };
         let clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
-        let table = Statement { lines: vec![line], count: 1, unlisted: 0 }.to_csv(&clock);
+        let table = Statement { lines: vec![Line { state, ..line(0.0, -500) }], count: 1, unlisted: 0 }
+            .to_csv(&clock);
         let rows: Vec<Vec<_>> = table.lines().map(|row| row.split(',').collect()).collect();
         let filled = rows[0].iter().zip(&rows[1]).filter(|(_, cell)| **cell == "5.00");
         assert_eq!(filled.map(|(name, _)| name.trim_matches('"')).collect::<Vec<_>>(), [column]);

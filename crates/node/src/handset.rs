@@ -12,7 +12,7 @@ use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Wire};
-use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Wallet};
+use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Tick, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, Load, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
@@ -156,8 +156,8 @@ impl Handset {
         self.chassis.mesh.date(reading)
     }
 
-    pub fn received_on(&self, taking: &Taking) -> Time {
-        self.wallet.received_on(taking)
+    pub fn arrival(&self, taking: &Taking) -> (Tick, Time) {
+        self.wallet.arrival(taking)
     }
 
     pub fn open_sale(&self, seller: MemberId) -> Option<SaleOpening> {

@@ -16,7 +16,7 @@ use super::forms::State;
 use super::till::{Listing, load_till};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::statement::{Line, Statement};
+use crate::statement::{Line, Statement, newest_first};
 
 /// With less than one part in this many of the credit limit left, the member is warned.
 const NEAR_LIMIT_PARTS: i128 = 5;
@@ -139,8 +139,7 @@ async fn statement(
     });
     let is_wanted =
         |line: &Line| line.at_s >= listing.since_s.unwrap_or_default() && listing.finds(&line.with);
-    let mut lines: Vec<_> = paid_in.chain(paid_out).filter(is_wanted).collect();
-    lines.sort_by(|one, other| other.at_s.total_cmp(&one.at_s));
+    let mut lines = newest_first(paid_in.filter(is_wanted), paid_out.filter(is_wanted));
     let count = lines.len();
     lines.truncate(listing.limit.unwrap_or(usize::MAX));
     let is_whole = listing.since_s.is_none() && listing.search.is_empty() && lines.len() == count;

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_base::{Duration, RequestId};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, SALES_KEPT, Taking, Text};
+use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, SALES_KEPT, Taking, Text, Tick};
 use serde::Deserialize;
 
 use super::account::payments_of;
@@ -31,6 +31,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 pub(super) struct Listing {
     pub member: Option<String>,
     pub since_s: Option<f64>,
+    /// For the till alone, in place of `since_s`.
+    pub since_tick: Option<u64>,
     pub search: String,
     pub limit: Option<usize>,
 }
@@ -70,15 +72,17 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
         // Today is the relays' day, since this handset's own clock may be wrong, or have been so.
         let into_day = Duration::from_micros(turn.node.date(turn.now).as_micros() % DAY.as_micros() as u64);
         let since_s = listing.since_s.unwrap_or((turn.now - into_day).as_secs_f64());
-        let is_today = |taking: &Taking| match listing.since_s {
-            Some(since_s) => taking.received_at.as_secs_f64() >= since_s,
-            None => turn.node.received_on(taking) >= turn.node.date(turn.now) - into_day,
+        let is_today = |taking: &Taking| match (listing.since_tick, listing.since_s) {
+            (Some(since), _) => turn.node.arrival(taking).0 >= Tick(since),
+            (None, Some(since_s)) => taking.received_at.as_secs_f64() >= since_s,
+            (None, None) => turn.node.arrival(taking).1 >= turn.node.date(turn.now) - into_day,
         };
+        let next_tick = turn.node.open_sale(own).map_or(0, |opening| opening.tick.0);
         let till = load_till(&turn, own)?;
         let are_todays: Vec<_> = till.paid.iter().map(|paid| is_today(&paid.taking)).collect();
-        Ok::<_, Problem>((till, are_todays, since_s, payments_of(turn.node, own), turn.now))
+        Ok::<_, Problem>((till, are_todays, since_s, next_tick, payments_of(turn.node, own), turn.now))
     };
-    let (till, are_todays, since_s, payments, now) = caller.handle.ask(ask).await??;
+    let (till, are_todays, since_s, next_tick, payments, now) = caller.handle.ask(ask).await??;
     let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
 
     let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
@@ -94,6 +98,7 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
     let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open(now));
     Ok(Json(forms::Till {
         since_s,
+        next_tick,
         count: counted().count(),
         total: counted().map(|paid| i128::from(paid.taking.amount)).sum(),
         refunded: refunded.map(|refund| i128::from(refund.purchase.amount)).sum(),

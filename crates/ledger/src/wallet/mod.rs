@@ -317,9 +317,9 @@ impl Wallet {
         self.held(taking).is_some_and(|held| held.is_recovered)
     }
 
-    /// The date by radio when the taking came.
-    pub fn received_on(&self, taking: &Taking) -> Time {
-        self.held(taking).map_or(taking.received_at, |held| held.received_on)
+    /// The taking's tick, and the date by radio when it came.
+    pub fn arrival(&self, taking: &Taking) -> (Tick, Time) {
+        self.held(taking).map(|held| (held.arrived, held.received_on)).unwrap_or_default()
     }
 
     fn held(&self, taking: &Taking) -> Option<&Held> {

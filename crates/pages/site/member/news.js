@@ -11,8 +11,6 @@ const VOLUME = 0.2;
 const BUZZ_MS = 200;
 /** The views that list the payments that have come in. */
 const SHOWS_PAYMENTS = /^(#\/?)?$|^#\/(home|statement|till|sale)\b/;
-/** Less than any two certificates are apart. */
-const TICK_S = 1e-5;
 
 export const isMuted = () => localStorage.muted === "true";
 export const setMuted = (muted) => (localStorage.muted = muted);
@@ -35,17 +33,19 @@ export function chime(kind, delay_s = 0) {
   });
 }
 
-const seenKey = () => `payments seen by ${me.name}`;
+const seenKey = () => `takings seen by ${me.name}`;
 /** The payments that the member has not seen, as the till counts them: without those that were only recovered. */
 let unseen = null;
 
 /** Call it when the account has a new notice. The first call makes no sound. */
 export async function fetchNews() {
   const [textsBefore, before] = [nextNumber(), unseen];
-  localStorage[seenKey()] ??= me.account.now_s;
-  const { count, paid } = await get("/v1/till", { since_s: localStorage[seenKey()], limit: 1 });
+  const since_tick = localStorage[seenKey()] ?? Number.MAX_SAFE_INTEGER;
+  const { count, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
+  // This browser is new to the handset, or the handset is blank or restored.
+  if (since_tick > next_tick) localStorage[seenKey()] = next_tick;
   me.inbox = await get("/v1/inbox");
-  unseen = { count, newest_s: paid[0]?.at_s };
+  unseen = { count, next_tick };
   const isPaid = before && count > before.count;
   if (isPaid) chime("payment");
   if (before && nextNumber() > textsBefore) chime("text", isPaid ? (CHIMES.payment.length + 1) * NOTE_S : 0);
@@ -53,7 +53,7 @@ export async function fetchNews() {
 
 export function showNews() {
   if (unseen.count && SHOWS_PAYMENTS.test(location.hash) && !document.hidden) {
-    localStorage[seenKey()] = unseen.newest_s + TICK_S;
+    localStorage[seenKey()] = unseen.next_tick;
     unseen.count = 0;
   }
   document.querySelector("nav [data-view=home]").dataset.count = unseen.count || "";

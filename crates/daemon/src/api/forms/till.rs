@@ -96,6 +96,9 @@ impl Sale {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Till {
     pub since_s: f64,
+    /// As `since_tick`, it lists what has come after this answer, whatever the clock does.
+    #[serde(default)]
+    pub next_tick: u64,
     pub count: usize,
     pub total: i128,
     pub refunded: i128,
