@@ -8,6 +8,7 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{Charter, HandsetId, Link, Member, RelayId, SiteId};
 
 use crate::channels::Channels;
+use crate::clock::Seniority;
 use crate::crowds::Crowds;
 use crate::route::{Odds, cost};
 use crate::wire::{self, Echo, NetworkKey, Place};
@@ -74,6 +75,7 @@ pub struct Atlas {
     pub(crate) markets: Vec<SiteId>,
     pub(crate) crowds: Crowds,
     pub(crate) channels: Channels,
+    pub(crate) seniority: Seniority,
     pub(crate) key: NetworkKey,
     pub(crate) one_frame_bytes: usize,
 }
@@ -103,6 +105,7 @@ impl Atlas {
             chatter_db: Vec::new(),
             markets: markets.iter().map(|spots| spots[0]).collect(),
             channels: Channels::new(&charter),
+            seniority: Seniority::default(),
             key: NetworkKey::new(&charter.network_key),
             one_frame_bytes: wire::one_frame_bytes(&charter),
             charter: charter.clone(),
@@ -116,6 +119,7 @@ impl Atlas {
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
         atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
         atlas.parishes = sites().map(|site| atlas.find_parish(site)).collect();
+        atlas.seniority = Seniority::new(&atlas);
         atlas
     }
 

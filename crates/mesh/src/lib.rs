@@ -85,7 +85,8 @@ enum Kind {
 
 impl Mesh {
     pub fn new(atlas: Arc<Atlas>, role: Role, start: Start, dice: Dice, now: Time) -> Self {
-        let core = Core::new(atlas, matches!(role, Role::Relay { .. }), start, dice, now);
+        let relay = if let Role::Relay { id, .. } = role { Some(id) } else { None };
+        let core = Core::new(atlas, relay, start, dice, now);
         Self(match role {
             Role::Relay { id, secret } => Kind::Relay(Box::new(Relay::new(core, id, secret, start, now))),
             Role::Handset { id, secret, forwards } => {

@@ -49,7 +49,7 @@ impl Handset {
             .map(|owed| owed.due)
             .chain([self.answer_due])
             .chain(corner)
-            .chain(self.core.clock.next_question().map(|(due, _)| due))
+            .chain(self.core.next_time_question(now).map(|question| question.due))
             .chain(self.core.clock.awaited(now).map(|(.., until)| until))
             .filter(|&due| due > now);
         if let Some(next) =
@@ -106,14 +106,14 @@ impl Handset {
         {
             return None;
         }
-        let question = self.core.clock.next_question().filter(|&(due, _)| due <= now);
-        if let Some(tuning) = question.map(|(_, sf)| Tuning { channel: COMMON, sf })
+        if let Some(question) = self.core.next_time_question(now).filter(|question| question.due <= now)
+            && let tuning = (Tuning { channel: COMMON, sf: question.sf })
             && self.core.can_speak_of_time(now, tuning)
         {
             if clear != Some(tuning) {
                 return self.access.sense(&mut self.core, now, tuning, Rank::Rest);
             }
-            return Some(self.core.ask_time(now, self.speaker(Hint::NONE), tuning));
+            return Some(self.core.ask_time(now, self.speaker(Hint::NONE), question));
         }
         if let Some(sf) = self.locator.hail_due(now) {
             let mut draft = self.empty_draft(Tuning { channel: COMMON, sf }, Hint::NONE);

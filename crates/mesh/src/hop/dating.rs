@@ -4,15 +4,17 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::{Command, Frame, Heard, Portion, Purpose, Tuning};
 use harrow_base::{Duration, Time};
-use harrow_charter::SiteId;
+use harrow_charter::{RelayId, SiteId};
 use rand::Rng;
 
 use super::Core;
+use crate::channels::COMMON;
+use crate::clock::Question;
 use crate::wire::{self, Header, Opened, STAMP_CYCLE, Speaker, TICK};
 
-/// A handset that has heard no relay yet tries a frame at dates up to so many cycles of the stamp from its own. That
-/// spares most of them the question.
-const CYCLES_TRIED: u32 = 4;
+/// A handset tries a relay's frame at dates up to so many cycles of the stamp from its own, which is over an hour. That
+/// spares a village the question when its clocks are wrong, or when its relay changes its date.
+const CYCLES_TRIED: u32 = 32;
 /// Those who fail to open one frame spread their questions over this.
 const QUESTION_SPREAD: Duration = Duration::from_secs(10);
 
@@ -20,66 +22,78 @@ impl Core {
     /// Opens a frame or a copy of one, and learns what it can of the time. `site` is this node's.
     pub fn open(&mut self, now: Time, site: SiteId, heard: Heard) -> Option<Opened> {
         let (atlas, date) = (&*self.atlas, self.clock.date(now));
-        let opened =
-            wire::open(atlas, date, heard.bytes).or_else(|_| wire::open_copy(atlas, date, heard.bytes));
-        let speaker = opened
-            .as_ref()
-            .map(|it| it.speaker)
-            .or_else(|_| Header::parse(atlas, heard.bytes).map(|it| it.0.speaker));
-        let Ok(Speaker::Relay { id: relay, .. }) = speaker else { return opened.ok() };
-        if site == relay.into() {
-            return opened.ok();
-        }
+        let relay = atlas.relay_at(Header::parse(atlas, heard.bytes).ok()?.0.speaker.site());
+        let open_at = |date| {
+            wire::open(atlas, date, heard.bytes).or_else(|_| wire::open_copy(atlas, date, heard.bytes)).ok()
+        };
+        let opened = open_at(date).or_else(|| self.clock.other_dates(now).into_iter().find_map(open_at));
+        let Some(relay) = relay.filter(|&relay| site != relay.into()) else { return opened };
         let began = now - atlas.charter().band.time_on_air(heard.tuning.sf, heard.bytes.len());
-        if opened.is_err() && wire::is_about_time(atlas, heard.bytes) {
+        if opened.is_none() && wire::is_about_time(atlas, heard.bytes) {
             let (challenge, ..) = self.clock.awaited(now)?;
-            let (date, is_known) = wire::open_time_answer(atlas, heard.bytes, challenge)?;
-            self.clock.hear_answer(began, relay, date, is_known);
+            let answer = wire::open_time_answer(atlas, heard.bytes, challenge)?;
+            self.clock.hear_answer(&atlas.seniority, began, relay, answer);
             return None;
         }
-        let is_relay = atlas.relay_at(site).is_some();
-        let opened = opened.ok().or_else(|| {
-            let spans = (1..=CYCLES_TRIED).filter(|_| !is_relay && !self.clock.is_confirmed());
-            let mut dates =
-                spans.flat_map(|cycles| [date + STAMP_CYCLE * cycles, date - STAMP_CYCLE * cycles]);
-            dates.find_map(|date| wire::open(atlas, date, heard.bytes).ok())
+        let (is_relay, is_guess) = (atlas.relay_at(site).is_some(), opened.is_none());
+        let opened = opened.or_else(|| {
+            let spans = (1..=CYCLES_TRIED).filter(|_| !is_relay).map(|cycles| STAMP_CYCLE * cycles);
+            spans.flat_map(|span| [date + span, date - span]).find_map(open_at)
         });
-        match &opened {
-            // A copy is late. So may be a frame from afar, if someone has recorded it there.
-            Some(frame) if frame.copies_left.is_some() || is_relay && atlas.link(relay, site).is_none() => {}
+        let is_believed = match &opened {
+            // A copy is late, and a frame from afar may have been recorded there. Neither is worth a question.
+            Some(frame) if frame.copies_left.is_some() => return opened.filter(|_| !is_guess),
+            _ if is_relay && atlas.link(relay, site).is_none() && self.clock.is_confirmed() => return opened,
             Some(frame) => {
-                self.clock.hear_frame(began, relay, Time::from_micros(frame.ticks * TICK.as_micros() as u64))
+                let date = Time::from_micros(frame.ticks * TICK.as_micros() as u64);
+                self.clock.hear_frame(&atlas.seniority, began, relay, date)
             }
-            None => {
-                if self.clock.hear_unreadable(now, relay, || QUESTION_SPREAD.mul_f32(self.dice.random())) {
-                    self.wake_at(now);
-                }
-            }
+            None => false,
+        };
+        if !is_believed {
+            let wait = self.jitter(QUESTION_SPREAD);
+            self.clock.hear_unreadable(now, relay, heard.tuning.sf, wait);
+            self.wake_at(now);
         }
-        opened
+        opened.filter(|_| is_believed)
     }
 
-    pub fn ask_time(&mut self, now: Time, speaker: Speaker, tuning: Tuning) -> Command {
-        let challenge = self.dice.random();
-        self.clock.note_question(now, challenge, self.dice.random());
-        self.send_about_time(now, tuning, wire::seal_time_question(&self.atlas, speaker, challenge))
+    pub fn next_time_question(&self, now: Time) -> Option<Question> {
+        self.clock.next_question(&self.atlas.seniority, now)
     }
 
-    pub fn tell_time(&mut self, now: Time, speaker: Speaker, tuning: Tuning, challenge: u32) -> Command {
-        let (date, is_known) = (self.clock.date(now), self.clock.is_known());
-        #[cfg(feature = "lying")]
-        let date =
-            Time::from_micros(date.as_micros().saturating_add_signed(i64::from(self.time_lie_s) * 1_000_000));
+    pub fn ask_time(&mut self, now: Time, speaker: Speaker, question: Question) -> Command {
+        let (challenge, tuning) = (self.dice.random(), Tuning { channel: COMMON, sf: question.sf });
+        self.clock.note_question(now, question, challenge, self.dice.random());
         self.send_about_time(
             now,
             tuning,
-            wire::seal_time_answer(&self.atlas, speaker, challenge, date, is_known),
+            wire::seal_time_question(&self.atlas, speaker, challenge, question.to),
         )
+    }
+
+    /// `asker` is `None` for a handset.
+    pub fn tell_time(
+        &mut self,
+        now: Time,
+        speaker: Speaker,
+        tuning: Tuning,
+        challenge: u32,
+        asker: Option<RelayId>,
+    ) -> Command {
+        let answer = self.clock.answer(&self.atlas.seniority, now, asker);
+        #[cfg(feature = "lying")]
+        let answer = {
+            let lie_micros = i64::from(self.time_lie_s) * 1_000_000;
+            let lie = |time: Time| Time::from_micros(time.as_micros().saturating_add_signed(lie_micros));
+            wire::TimeAnswer { date: lie(answer.date), clock: answer.clock.map(lie), ..answer }
+        };
+        self.send_about_time(now, tuning, wire::seal_time_answer(&self.atlas, speaker, challenge, answer))
     }
 
     /// Whether a question or an answer can be paid for. If not, the node wakes when it may be.
     pub fn can_speak_of_time(&mut self, now: Time, tuning: Tuning) -> bool {
-        const BYTES_MAX: usize = 18;
+        const BYTES_MAX: usize = 19;
         let airtime = self.atlas.charter().band.time_on_air(tuning.sf, BYTES_MAX);
         let short = airtime.saturating_sub(self.shares.allowance(now, false).headroom);
         if !short.is_zero() {

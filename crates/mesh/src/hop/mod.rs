@@ -16,7 +16,7 @@ use alloc::vec::Vec;
 pub use custody::{Custody, Flight, Held};
 pub use draft::Draft;
 use harrow_base::{Dice, Duration, Start, Time};
-use harrow_charter::Parcel;
+use harrow_charter::{Parcel, RelayId};
 pub use parking::{BAG_LIFE, Parked};
 pub use proof::{Proofs, digest};
 use rand::Rng;
@@ -52,14 +52,14 @@ pub struct Core {
 }
 
 impl Core {
-    pub fn new(atlas: Arc<Atlas>, is_relay: bool, start: Start, dice: Dice, now: Time) -> Self {
+    pub fn new(atlas: Arc<Atlas>, relay: Option<RelayId>, start: Start, dice: Dice, now: Time) -> Self {
         Self {
             shares: Shares::new(&atlas.charter().band, start, now),
             atlas,
             dice,
             jams: Jams::default(),
             neighbours: Neighbours::default(),
-            clock: Clock::new(is_relay, start, now),
+            clock: Clock::new(relay, start, now),
             #[cfg(feature = "lying")]
             time_lie_s: 0,
             custody: Custody::default(),

@@ -1,10 +1,11 @@
 //! Handsets tell where they are from the relays that they hear, so a relay that keeps a spot is never
-//! silent there for long. This is all the upkeep that a relay has.
+//! silent there for long. One that keeps none still speaks as often, on a trunk, since its juniors take the date from it.
 
-use harrow_base::radio::SpreadingFactor;
+use harrow_base::radio::{SpreadingFactor, Tuning};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::{RelayId, SiteId};
 
+use crate::channels::COMMON;
 use crate::hop::Core;
 
 /// At SF7 this takes 0.8% of a relay's budget, and only when it has nothing else to say.
@@ -16,18 +17,25 @@ const ANSWERS_SAVED_MAX: u32 = 5;
 #[derive(Clone, Copy, Default)]
 struct Beacon {
     is_kept: bool,
+    /// The next is soon followed by another.
+    is_repeated: bool,
     /// When it will have all its answers saved up again.
     rested: Time,
     due: Option<Time>,
     hailed: Option<Time>,
 }
 
-/// One for each spreading factor, on the common channel.
-pub struct Beacons([Beacon; 4]);
+pub struct Beacons {
+    /// One for each spreading factor, on the common channel.
+    common: [Beacon; 4],
+    /// When one is due on a trunk. Any frame puts that off.
+    pub trunk_due: Time,
+}
 
 impl Beacons {
     pub fn new(core: &mut Core, id: RelayId, start: Start, now: Time) -> Self {
-        let mut beacons = Self(Default::default());
+        let mut beacons =
+            Self { common: Default::default(), trunk_due: now + SILENCE_MAX + core.jitter(SILENCE_MAX) };
         let atlas = core.atlas.clone();
         for link in atlas.links(SiteId::from(id)).iter().filter(|link| atlas.keeper(link.to) == Some(id)) {
             let due = Some(now + core.jitter(SILENCE_MAX));
@@ -58,17 +66,31 @@ impl Beacons {
         beacon.due = beacon.due.into_iter().chain(beacon.hailed.take()).min();
     }
 
+    /// Two beacons, since one may be lost.
+    pub fn announce(&mut self, at: Time) {
+        let beacon = self.at(SpreadingFactor::Sf7);
+        beacon.is_repeated = true;
+        beacon.due = Some(beacon.due.map_or(at, |due| due.min(at)));
+    }
+
     pub fn another_spoke(&mut self, sf: SpreadingFactor) {
         self.at(sf).hailed = None;
     }
 
-    pub fn spoke(&mut self, now: Time, sf: SpreadingFactor) {
-        let beacon = self.at(sf);
-        *beacon = Beacon { due: beacon.is_kept.then_some(now + SILENCE_MAX), hailed: None, ..*beacon };
+    pub fn spoke(&mut self, core: &mut Core, now: Time, tuning: Tuning) {
+        // Relays whose power came back together would otherwise send every beacon together, and never hear each other.
+        let due = now + SILENCE_MAX - core.jitter(SILENCE_MAX / 32);
+        self.trunk_due = due;
+        if tuning.channel == COMMON {
+            let beacon = self.at(tuning.sf);
+            let repeat = beacon.is_repeated.then(|| now + core.jitter(ANSWER_GAP));
+            let due = repeat.or(beacon.is_kept.then_some(due));
+            *beacon = Beacon { due, hailed: None, is_repeated: false, ..*beacon };
+        }
     }
 
     pub fn next(&self) -> Option<(Time, SpreadingFactor)> {
-        let beacons = self.0.iter().zip(SpreadingFactor::ALL);
+        let beacons = self.common.iter().zip(SpreadingFactor::ALL);
         beacons
             .flat_map(|(beacon, sf)| {
                 [beacon.due, beacon.hailed].into_iter().flatten().map(move |at| (at, sf))
@@ -77,6 +99,6 @@ impl Beacons {
     }
 
     fn at(&mut self, sf: SpreadingFactor) -> &mut Beacon {
-        &mut self.0[sf as usize - 7]
+        &mut self.common[sf as usize - 7]
     }
 }

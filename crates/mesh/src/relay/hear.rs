@@ -16,7 +16,9 @@ use crate::{Event, Port};
 
 impl Relay {
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        let Some(mut frame) = self.core.open(now, self.id.into(), heard) else {
+        let opened = self.core.open(now, self.id.into(), heard);
+        self.review_date(now);
+        let Some(mut frame) = opened else {
             self.hear_time_question(now, heard);
             return true;
         };

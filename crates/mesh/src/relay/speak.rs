@@ -39,7 +39,7 @@ impl Relay {
             .chain(self.beacons.next().map(|(due, _)| due))
             .chain(self.express.due())
             .chain(self.claims.dues())
-            .chain([self.quiet_until]);
+            .chain([self.quiet_until, self.beacons.trunk_due]);
         if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
             self.core.wake_at(next);
         }
@@ -204,9 +204,15 @@ impl Relay {
     }
 
     fn draft_beacon(&mut self, now: Time, allowance: Allowance) -> Option<Draft> {
-        let (_, sf) = self.beacons.next().filter(|&(due, _)| due <= now)?;
-        let draft = self.empty_draft(Tuning { channel: COMMON, sf });
-        self.may_start(now, COMMON, draft.airtime(&self.core.atlas), allowance.of(Urgency::Text))
+        let tuning = match self.beacons.next().filter(|&(due, _)| due <= now) {
+            Some((_, sf)) => Tuning { channel: COMMON, sf },
+            None if now < self.beacons.trunk_due => return None,
+            None => {
+                Tuning { channel: self.core.dice.random_range(self.trunks.clone()), sf: SpreadingFactor::Sf7 }
+            }
+        };
+        let draft = self.empty_draft(tuning);
+        self.may_start(now, tuning.channel, draft.airtime(&self.core.atlas), allowance.of(Urgency::Text))
             .then_some(draft)
     }
 
@@ -312,9 +318,7 @@ impl Relay {
             self.quiet_until = now + draft.airtime(&self.core.atlas) + patience::TAKER_SLOT;
         }
         self.expect_answers(now, &draft.body);
-        if draft.tuning.channel == COMMON {
-            self.beacons.spoke(now, draft.tuning.sf);
-        }
+        self.beacons.spoke(&mut self.core, now, draft.tuning);
         draft.send(&mut self.core, now).0
     }
 }

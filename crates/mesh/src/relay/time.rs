@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::{Command, Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
+use harrow_charter::RelayId;
 
 use super::Relay;
 use crate::channels::COMMON;
@@ -12,47 +13,76 @@ use crate::wire::{self, Speaker};
 
 /// Questions are answered this often at most, at SF7, and less often in step with the airtime. That is a tenth of the budget.
 const ANSWER_GAP: Duration = Duration::from_secs(45);
-const ANSWERS_SAVED_MAX: u32 = 40;
+const ANSWERS_SAVED_MAX: u32 = 80;
+/// A link that is this strong hardly loses a frame at SF7.
+const CLEAR_DB: f32 = 0.0;
+
+#[derive(Clone, Copy)]
+struct Owed {
+    due: Time,
+    sf: SpreadingFactor,
+    challenge: u32,
+    /// `None` for a handset.
+    asker: Option<RelayId>,
+}
 
 #[derive(Default)]
 pub struct TimeAnswers {
-    /// When each is due, with its question's spreading factor and challenge.
-    owed: Vec<(Time, SpreadingFactor, u32)>,
+    owed: Vec<Owed>,
     /// When it will have all its answers saved up again.
     rested: Time,
 }
 
 impl Relay {
     pub(super) fn hear_time_question(&mut self, now: Time, heard: Heard) {
-        let (answers, sf) = (&mut self.time_answers, heard.tuning.sf);
-        if let Some(challenge) = wire::open_time_question(&self.core.atlas, heard.bytes)
-            && answers.rested < now + ANSWER_GAP * ANSWERS_SAVED_MAX
-        {
+        let (atlas, answers, sf) = (&self.core.atlas, &mut self.time_answers, heard.tuning.sf);
+        let Some((speaker, challenge, to)) = wire::open_time_question(atlas, heard.bytes) else { return };
+        let asker = atlas.relay_at(speaker.site());
+        // A relay asks louder for the sake of fainter neighbours, and has had the answers of the rest.
+        let back_db = asker.and_then(|asker| atlas.link(self.id, asker)).map(|link| link.snr_db);
+        let is_needless =
+            sf > SpreadingFactor::Sf7 && back_db.is_some_and(|db| db.min(heard.snr_db) > CLEAR_DB);
+        if to.map_or(is_needless, |to| to != self.id) {
+            return;
+        }
+        // Handsets cannot have the right date until their relays have, so they get only half of what is saved up.
+        let saved = if asker.is_some() { ANSWERS_SAVED_MAX } else { ANSWERS_SAVED_MAX / 2 };
+        if answers.rested < now + ANSWER_GAP * saved {
             answers.rested = answers.rested.max(now) + ANSWER_GAP * (1 << (sf as u32 - 7));
-            answers.owed.push((now + self.core.jitter(ANSWER_SPREAD), sf, challenge));
+            answers.owed.push(Owed { due: now + self.core.jitter(ANSWER_SPREAD), sf, challenge, asker });
             self.core.wake_at(now);
+        }
+    }
+
+    /// A relay that changes its date sends beacons, from which its juniors and its handsets learn of that.
+    pub(super) fn review_date(&mut self, now: Time) {
+        self.core.clock.weigh_answers(&self.core.atlas.seniority, now);
+        if self.core.clock.take_step() {
+            self.beacons.announce(now + self.core.jitter(ANSWER_SPREAD));
+            self.core.wake_at(now);
+        }
+        if let Some((.., until)) = self.core.clock.awaited(now) {
+            self.core.wake_at(until);
         }
     }
 
     /// An answer or a question that is due. If there is none, the relay wakes for the next.
     pub(super) fn speak_of_time(&mut self, now: Time) -> Option<Command> {
         let speaker = Speaker::Relay { id: self.id, scarcity: self.scarcity };
-        self.time_answers.owed.retain(|&(due, ..)| now < due + ANSWER_SPREAD);
-        let answer =
-            self.time_answers.owed.iter().min().map(|&(due, sf, challenge)| (due, sf, Some(challenge)));
-        let (due, sf, challenge) =
-            answer.or(self.core.clock.next_question().map(|(due, sf)| (due, sf, None)))?;
+        self.time_answers.owed.retain(|owed| now < owed.due + ANSWER_SPREAD);
+        let answer = self.time_answers.owed.iter().min_by_key(|owed| owed.due).copied();
+        let question = self.core.next_time_question(now);
+        let (due, sf) = answer.map(|it| (it.due, it.sf)).or(question.map(|it| (it.due, it.sf)))?;
         let tuning = Tuning { channel: COMMON, sf };
         if now < due.max(self.quiet_until) {
             self.core.wake_at(due.max(self.quiet_until));
             return None;
         }
-        self.core.can_speak_of_time(now, tuning).then(|| match challenge {
-            Some(challenge) => {
-                self.time_answers.owed.retain(|it| it.2 != challenge);
-                self.core.tell_time(now, speaker, tuning, challenge)
-            }
-            None => self.core.ask_time(now, speaker, tuning),
-        })
+        self.core.can_speak_of_time(now, tuning).then_some(())?;
+        let Some(Owed { challenge, asker, .. }) = answer else {
+            return Some(self.core.ask_time(now, speaker, question?));
+        };
+        self.time_answers.owed.retain(|owed| owed.challenge != challenge);
+        Some(self.core.tell_time(now, speaker, tuning, challenge, asker))
     }
 }

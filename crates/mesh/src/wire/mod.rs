@@ -27,7 +27,9 @@ pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, Part, Piece};
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};
-pub use time::{is_about_time, open_time_answer, open_time_question, seal_time_answer, seal_time_question};
+pub use time::{
+    TimeAnswer, is_about_time, open_time_answer, open_time_question, seal_time_answer, seal_time_question,
+};
 
 use crate::Atlas;
 

@@ -5,6 +5,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
+use harrow_charter::RelayId;
 
 use super::seal::{open_bytes, seal_bytes};
 use super::{Header, Speaker, TAG_BYTES};
@@ -14,48 +15,63 @@ use crate::Atlas;
 const QUESTION: u64 = u64::MAX;
 const ANSWER: u64 = 1 << 62;
 const QUESTION_BYTES: usize = 4;
-/// The date in milliseconds, and in the last bit whether it is known.
-const ANSWER_BYTES: usize = 6;
+/// A time in milliseconds, with two bits to spare. A question to one relay is as long.
+const TIME_BYTES: usize = 6;
 
-pub fn seal_time_question(atlas: &Atlas, speaker: Speaker, challenge: u32) -> Vec<u8> {
-    seal_bytes(atlas, Header::new(speaker, Time::ZERO), QUESTION, &challenge.to_be_bytes())
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeAnswer {
+    pub date: Time,
+    /// If not, the date stems only from clocks that have lost it.
+    pub is_known: bool,
+    /// Whether the speaker hears that date from a relay that is senior to the asker.
+    pub is_from_senior: bool,
+    /// What the speaker's own clock reads. Only a relay is told.
+    pub clock: Option<Time>,
 }
 
-/// Its challenge.
-pub fn open_time_question(atlas: &Atlas, bytes: &[u8]) -> Option<u32> {
+/// With `to`, only that relay answers.
+pub fn seal_time_question(atlas: &Atlas, speaker: Speaker, challenge: u32, to: Option<RelayId>) -> Vec<u8> {
+    let plain: Vec<_> =
+        challenge.to_be_bytes().into_iter().chain(to.into_iter().flat_map(|to| to.0.to_be_bytes())).collect();
+    seal_bytes(atlas, Header::new(speaker, Time::ZERO), QUESTION, &plain)
+}
+
+/// Who asks, the challenge, and who is asked.
+pub fn open_time_question(atlas: &Atlas, bytes: &[u8]) -> Option<(Speaker, u32, Option<RelayId>)> {
     let mut buffer = [0; 255];
-    let (_, plain) = open_bytes(atlas, bytes, |_| QUESTION, &mut buffer).ok()?;
-    plain.try_into().ok().map(u32::from_be_bytes)
+    let (header, plain) = open_bytes(atlas, bytes, |_| QUESTION, &mut buffer).ok()?;
+    let (&challenge, to) = plain.split_first_chunk::<QUESTION_BYTES>()?;
+    Some((
+        header.speaker,
+        u32::from_be_bytes(challenge),
+        to.try_into().ok().map(u16::from_be_bytes).map(RelayId),
+    ))
 }
 
-pub fn seal_time_answer(
-    atlas: &Atlas,
-    speaker: Speaker,
-    challenge: u32,
-    date: Time,
-    is_known: bool,
-) -> Vec<u8> {
-    let fields = ((date.as_micros() / 1000) << 1 | u64::from(is_known)).to_be_bytes();
-    seal_bytes(
-        atlas,
-        Header::new(speaker, Time::ZERO),
-        ANSWER | u64::from(challenge),
-        &fields[8 - ANSWER_BYTES..],
-    )
+pub fn seal_time_answer(atlas: &Atlas, speaker: Speaker, challenge: u32, answer: TimeAnswer) -> Vec<u8> {
+    let flags = u64::from(answer.is_from_senior) << 1 | u64::from(answer.is_known);
+    let emit =
+        |time: Time| ((time.as_micros() / 1000) << 2 | flags).to_be_bytes().into_iter().skip(8 - TIME_BYTES);
+    let plain: Vec<_> = [answer.date].into_iter().chain(answer.clock).flat_map(emit).collect();
+    seal_bytes(atlas, Header::new(speaker, Time::ZERO), ANSWER | u64::from(challenge), &plain)
 }
 
-/// The date, and whether its speaker knows it.
-pub fn open_time_answer(atlas: &Atlas, bytes: &[u8], challenge: u32) -> Option<(Time, bool)> {
+pub fn open_time_answer(atlas: &Atlas, bytes: &[u8], challenge: u32) -> Option<TimeAnswer> {
     let mut buffer = [0; 255];
     let (_, plain) = open_bytes(atlas, bytes, |_| ANSWER | u64::from(challenge), &mut buffer).ok()?;
-    let fields = plain.iter().fold(0, |fields, &byte| fields << 8 | u64::from(byte));
-    (plain.len() == ANSWER_BYTES).then(|| (Time::from_micros((fields >> 1) * 1000), fields & 1 == 1))
+    let parse = |bytes: &[u8]| bytes.iter().fold(0, |field, &byte| field << 8 | u64::from(byte));
+    let (mut fields, time) =
+        (plain.chunks_exact(TIME_BYTES).map(parse), |it: u64| Time::from_micros((it >> 2) * 1000));
+    let (first, clock) = (fields.next()?, fields.next().map(time));
+    Some(TimeAnswer { date: time(first), is_known: first & 1 != 0, is_from_senior: first & 2 != 0, clock })
 }
 
 /// Whether a frame has the shape of either. Only the asker can open an answer.
 pub fn is_about_time(atlas: &Atlas, bytes: &[u8]) -> bool {
     Header::parse(atlas, bytes).is_ok_and(|(header, header_bytes)| {
         header == Header::new(header.speaker, Time::ZERO)
-            && [QUESTION_BYTES, ANSWER_BYTES].map(|it| header_bytes + it + TAG_BYTES).contains(&bytes.len())
+            && [QUESTION_BYTES, TIME_BYTES, 2 * TIME_BYTES]
+                .map(|it| header_bytes + it + TAG_BYTES)
+                .contains(&bytes.len())
     })
 }

@@ -1,10 +1,9 @@
 //! The time by radio.
 
-use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
-use harrow_charter::RelayId;
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_mesh::wire::{self, Body, Speaker};
+use harrow_mesh::wire;
 
 use crate::valley::{ANN, EVE, HAL, MAX, RELAYS, Valley, WEST, address, always};
 
@@ -15,26 +14,11 @@ fn error_s(valley: &mut Valley, node: usize) -> f64 {
     (valley.with(node, |mesh, now| mesh.date(now)).unwrap().as_secs_f64() - valley.now.as_secs_f64()).abs()
 }
 
-/// As after a flat clock battery.
-fn lose_date(valley: &mut Valley, node: usize) {
-    valley.restart_with_clock_error(node, -(valley.now.as_secs() as i64));
-}
-
-fn hear(valley: &mut Valley, node: usize, bytes: &[u8]) {
-    let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
-    valley.with(node, |mesh, now| mesh.handle_frame(now, Heard { bytes, tuning, snr_db: 6.0 }));
-}
-
-fn beacon(valley: &Valley, relay: usize, date: Time) -> Vec<u8> {
-    let speaker = Speaker::Relay { id: RelayId::at(relay), scarcity: Default::default() };
-    wire::seal(&valley.atlas, date, speaker, &Body::default()).0
-}
-
 #[test]
 fn a_handset_that_has_lost_the_date_can_send_within_two_minutes() {
     always(|valley| {
         valley.run(600);
-        lose_date(valley, ANN);
+        valley.lose_date(ANN);
         valley.send(ANN, address(0), Payment, b"what day is it?");
         valley.run(120);
         assert!(valley.has(0, b"what day is it?") && error_s(valley, ANN) < 2.0);
@@ -47,8 +31,8 @@ fn a_handset_with_any_wrong_clock_has_the_date_within_two_minutes_of_hearing_a_r
         for wrong_s in [40, -100, 500, -5000, 20 * YEAR_S] {
             valley.restart_with_clock_error(ANN, wrong_s);
             valley.run(30);
-            let beacon = beacon(valley, 0, valley.now);
-            hear(valley, ANN, &beacon);
+            let beacon = valley.beacon(0, valley.now);
+            valley.hear(ANN, &beacon, Sf7, 6.0);
             valley.run(120);
             assert!(error_s(valley, ANN) < 2.0, "{wrong_s}");
         }
@@ -62,7 +46,7 @@ fn parcels_cross_although_relays_and_handsets_have_wrong_clocks() {
         for (node, wrong_s) in [(2, YEAR_S), (5, -700), (ANN, 90), (EVE, -3000), (HAL, YEAR_S)] {
             valley.restart_with_clock_error(node, wrong_s);
         }
-        lose_date(valley, 7);
+        valley.lose_date(7);
         valley.run(4 * HOUR_S);
         for node in [EVE, HAL] {
             valley.send(ANN, address(node), Text, b"in good time");
@@ -75,7 +59,7 @@ fn parcels_cross_although_relays_and_handsets_have_wrong_clocks() {
 #[test]
 fn relays_that_lose_the_date_together_do_not_outvote_the_one_that_kept_it() {
     always(|valley| {
-        (1..RELAYS).for_each(|relay| lose_date(valley, relay));
+        (1..RELAYS).for_each(|relay| valley.lose_date(relay));
         valley.run(3 * HOUR_S);
         (0..RELAYS).for_each(|relay| assert!(error_s(valley, relay) < 15.0, "relay {relay}"));
     });
@@ -91,8 +75,8 @@ fn one_liar_whom_all_hear_cannot_pull_a_relay_outside_the_honest_spread() {
             // A lie that follows each relay's own date might ratchet it along.
             for relay in (0..RELAYS).filter(|&relay| relay != 3) {
                 let date_s = valley.with(relay, |mesh, now| mesh.date(now)).unwrap().as_secs();
-                let lie = beacon(valley, 3, Time::from_secs(date_s.saturating_add_signed(lie_s)));
-                hear(valley, relay, &lie);
+                let lie = valley.beacon(3, Time::from_secs(date_s.saturating_add_signed(lie_s)));
+                valley.hear(relay, &lie, Sf7, 6.0);
                 assert!(error_s(valley, relay) <= 10.5, "relay {relay}");
             }
             valley.run(60);
@@ -104,8 +88,8 @@ fn one_liar_whom_all_hear_cannot_pull_a_relay_outside_the_honest_spread() {
 fn a_handset_that_a_recording_has_misled_recovers_when_it_hears_honest_relays() {
     always(|valley| {
         valley.restart_with_clock_error(MAX, 0);
-        let recording = beacon(valley, 0, valley.now - Duration::from_secs(400));
-        hear(valley, MAX, &recording);
+        let recording = valley.beacon(0, valley.now - Duration::from_secs(400));
+        valley.hear(MAX, &recording, Sf7, 6.0);
         assert!(error_s(valley, MAX) > 300.0);
         valley.run(HOUR_S);
         assert!(error_s(valley, MAX) < 2.0);
@@ -115,7 +99,7 @@ fn a_handset_that_a_recording_has_misled_recovers_when_it_hears_honest_relays() 
 #[test]
 fn a_recorded_answer_is_of_no_use_and_a_handset_that_hears_no_relay_says_that_it_has_no_time() {
     let valley = &mut Valley::new(0);
-    lose_date(valley, ANN);
+    valley.lose_date(ANN);
     valley.run(120);
     let answers: Vec<_> = (valley.frames.iter())
         .filter(|(_, node, frame)| *node < RELAYS && wire::is_about_time(&valley.atlas, &frame.bytes))
@@ -123,9 +107,9 @@ fn a_recorded_answer_is_of_no_use_and_a_handset_that_hears_no_relay_says_that_it
         .collect();
     assert!(!answers.is_empty());
     valley.medium.cut(&[WEST]);
-    lose_date(valley, ANN);
+    valley.lose_date(ANN);
     for _ in 0..120 {
-        answers.iter().for_each(|answer| hear(valley, ANN, answer));
+        answers.iter().for_each(|answer| valley.hear(ANN, answer, Sf7, 6.0));
         valley.run(1);
     }
     assert_eq!(valley.with(ANN, |mesh, _| mesh.has_time()), Some(false));

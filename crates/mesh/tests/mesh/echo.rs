@@ -141,14 +141,15 @@ fn a_resident_gives_under_three_thousandths_of_a_day() {
 fn a_recording_is_not_echoed_again() {
     let mut valley = CROWDED.valley();
     trade(&mut valley);
-    let before = valley.frames.len();
-    for number in 0..2 {
+    let echoed_frame = |number| {
+        let before = valley.frames.len();
         valley.send(1, address(6), Payment, &[number; 60]);
         valley.run(15);
-    }
-    let frames = &valley.frames[before..];
-    let was_echoed = |bytes: &[u8]| frames.iter().any(|it| it.1 != 1 && it.2.bytes.starts_with(bytes));
-    let (_, _, recording) = frames.iter().find(|it| it.1 == 1 && was_echoed(&it.2.bytes)).unwrap().clone();
+        let frames = &valley.frames[before..];
+        let was_echoed = |bytes: &[u8]| frames.iter().any(|it| it.1 != 1 && it.2.bytes.starts_with(bytes));
+        frames.iter().find(|it| it.1 == 1 && was_echoed(&it.2.bytes)).cloned()
+    };
+    let (_, _, recording) = (0..20).find_map(echoed_frame).expect("some payments are echoed");
     let heard = Heard { bytes: &recording.bytes, tuning: recording.tuning, snr_db: -6.0 };
     let mut given = Vec::new();
     for _ in 0..3 {

@@ -1,19 +1,10 @@
 //! Links are measured, and the survey is only the first guess.
 
+use harrow_charter::SiteId;
 use harrow_charter::Urgency::Text;
-use harrow_charter::{SiteId, Survey};
 use harrow_mesh::wire::{self, Advertisement, End};
 
-use crate::valley::{ANN, ATLAS, EVE, RELAYS, Valley, WEST, address, survey};
-
-fn with_link(one: u16, other: u16, snr_db: f32) -> Survey {
-    let mut survey = survey();
-    for (from, to) in [(one, other), (other, one)] {
-        let links = survey.sites[usize::from(from)].links.iter_mut();
-        links.filter(|link| link.to == SiteId(to)).for_each(|link| link.snr_db = snr_db);
-    }
-    survey
-}
+use crate::valley::{ANN, ATLAS, EVE, RELAYS, Valley, WEST, address, survey, with_link};
 
 /// Sends so many texts across the valley, three minutes apart, and says how many have not come half an hour later.
 fn late_of(valley: &mut Valley, count: usize) -> usize {
@@ -46,7 +37,7 @@ fn a_true_survey_leaves_nothing_to_advertise() {
 #[test]
 fn a_link_that_has_faded_is_advertised_and_texts_go_on_arriving() {
     for seed in 0..5 {
-        let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(1, 2, -9.0), seed);
+        let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), seed);
         late_of(valley, 100);
         let is_faded = |&(site, offset_db): &(SiteId, i8)| [1, 2].contains(&site.0) && offset_db <= -10;
         assert!(advertisements(valley).iter().any(|it| it.0.iter().any(is_faded)), "seed {seed}");
@@ -57,7 +48,7 @@ fn a_link_that_has_faded_is_advertised_and_texts_go_on_arriving() {
 #[test]
 fn a_gross_error_in_the_survey_does_not_keep_a_handset_moving() {
     for seed in 0..5 {
-        let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(1, WEST.0, 7.0), seed);
+        let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, WEST.0, Some(7.0)), seed);
         late_of(valley, 100);
         let since = valley.frames.len();
         late_of(valley, 40);

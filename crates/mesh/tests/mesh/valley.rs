@@ -4,16 +4,18 @@
 //! village at each end and a market in the middle.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 
 use harrow_air::{Kind, Medium, RadioId};
-use harrow_base::radio::{Band, Frame, Heard, Purpose};
+use harrow_base::radio::{Band, Frame, Heard, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{
     Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, Parcel, RelayId, Site, SiteId,
     Survey, Urgency,
 };
+use harrow_mesh::wire::{self, Body, Speaker};
 use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
 use rand::SeedableRng;
 
@@ -23,7 +25,7 @@ pub const MARKET: SiteId = SiteId(9);
 pub const EAST: SiteId = SiteId(10);
 /// Its one relay reaches it only at SF9.
 pub const HOLLOW: SiteId = SiteId(11);
-const HOMES: [SiteId; 7] = [WEST, WEST, EAST, EAST, MARKET, MARKET, HOLLOW];
+pub const HOMES: [SiteId; 7] = [WEST, WEST, EAST, EAST, MARKET, MARKET, HOLLOW];
 
 /// Nodes are numbered with the relays first.
 pub const ANN: usize = RELAYS;
@@ -74,6 +76,17 @@ pub fn survey() -> Survey {
     Survey { sites: (0..12).map(site).collect() }
 }
 
+/// The same survey with one link changed, both ways. With `None` there is no such link.
+pub fn with_link(mut survey: Survey, one: u16, other: u16, snr_db: Option<f32>) -> Survey {
+    for (from, to) in [(one, SiteId(other)), (other, SiteId(one))] {
+        let links = &mut survey.sites[usize::from(from)].links;
+        links.retain(|link| link.to != to);
+        links.extend(snr_db.map(|snr_db| Link { to, snr_db, loss: 0.06 }));
+        links.sort_by_key(|link| link.to);
+    }
+    survey
+}
+
 pub fn atlas(band: Band) -> Arc<Atlas> {
     atlas_of(band, survey(), &HOMES)
 }
@@ -99,6 +112,7 @@ pub fn atlas_of(band: Band, survey: Survey, homes: &[SiteId]) -> Arc<Atlas> {
 }
 
 pub struct Valley {
+    pub seed: u64,
     pub now: Time,
     pub medium: Medium,
     pub events: Vec<(Time, usize, Event)>,
@@ -124,6 +138,7 @@ impl Valley {
         let medium = Medium::new(true_links, atlas.charter().band, seed);
         let (now, dice) = (Time::from_secs(86_400), Dice::seed_from_u64(seed));
         let mut valley = Self {
+            seed,
             now,
             medium,
             events: Vec::new(),
@@ -168,6 +183,28 @@ impl Valley {
         self.switch_off(node);
         self.clock_errors_s.insert(node, seconds);
         self.switch_on(node);
+    }
+
+    /// As after a flat clock battery.
+    pub fn lose_date(&mut self, node: usize) {
+        self.restart_with_clock_error(node, -(self.now.as_secs() as i64));
+    }
+
+    /// As a running clock does now and then.
+    pub fn gain_a_second(&mut self, node: usize) {
+        *self.clock_errors_s.entry(node).or_default() += 1;
+    }
+
+    /// A frame that no node sent reaches this one alone.
+    pub fn hear(&mut self, node: usize, bytes: &[u8], sf: SpreadingFactor, snr_db: f32) {
+        let heard = Heard { bytes, tuning: Tuning { channel: 0, sf }, snr_db };
+        self.with(node, |mesh, now| mesh.handle_frame(now, heard));
+    }
+
+    /// An empty frame in a relay's name, which any member can make.
+    pub fn beacon(&self, relay: usize, date: Time) -> Vec<u8> {
+        let speaker = Speaker::Relay { id: RelayId::at(relay), scarcity: Default::default() };
+        wire::seal(&self.atlas, date, speaker, &Body::default()).0
     }
 
     /// From the true time to a node's own clock, or with a `sign` of -1 back.
@@ -287,10 +324,17 @@ fn role(node: usize) -> Role {
     }
 }
 
-/// Plays a story on many draws of the radio's luck.
+/// Plays a story on many draws of the radio's luck: seeds 0 to 39, or those in `HARROW_SEEDS`, as in `0..399` or `17`.
 pub fn always(story: impl Fn(&mut Valley)) {
-    for seed in 0..40 {
-        println!("seed {seed}");
-        story(&mut Valley::new(seed));
-    }
+    always_in(&ATLAS, &ATLAS.charter().survey, story);
+}
+
+/// The same in another valley, which may not be as its nodes were told.
+pub fn always_in(atlas: &Arc<Atlas>, true_links: &Survey, story: impl Fn(&mut Valley)) {
+    let play = |seed| story(&mut Valley::with_links(atlas.clone(), true_links, seed));
+    let wanted = std::env::var("HARROW_SEEDS").unwrap_or("0..39".into());
+    let [first, last] =
+        [wanted.split("..").next(), wanted.rsplit("..").next()].map(|it| it.unwrap().parse().unwrap());
+    let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| play(seed))).is_err();
+    assert_eq!((first..=last).filter(fails).collect::<Vec<_>>(), [], "the story fails on these seeds");
 }

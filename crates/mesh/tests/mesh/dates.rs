@@ -1,0 +1,242 @@
+//! Relays that hear each other come to one date and stay there, from any state of their clocks.
+
+use harrow_base::Duration;
+use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_charter::SiteId;
+use harrow_charter::Urgency::Text;
+use harrow_mesh::wire::{self, Speaker, TimeAnswer};
+use rand::{Rng, SeedableRng};
+
+use crate::valley::*;
+
+const HOUR_S: u64 = 3600;
+const YEAR_S: i64 = 365 * 86_400;
+
+/// How far ahead of the true time the date is at each relay that is on.
+fn dates_s(valley: &mut Valley) -> Vec<i64> {
+    let now_s = valley.now.as_secs() as i64;
+    (0..RELAYS)
+        .filter_map(|it| valley.with(it, |mesh, now| mesh.date(now).as_secs() as i64 - now_s))
+        .collect()
+}
+
+fn one_date_s(valley: &mut Valley) -> i64 {
+    let dates_s = dates_s(valley);
+    assert!(dates_s.iter().all(|date_s| (date_s - dates_s[0]).abs() < 15), "the relays' dates: {dates_s:?}");
+    dates_s[0]
+}
+
+/// Ann writes to Eve, and again each hour as the post would.
+fn assert_a_text_crosses(valley: &mut Valley) {
+    let text = valley.now.as_secs().to_le_bytes();
+    let crosses = |_| {
+        valley.send(ANN, address(EVE), Text, &text);
+        valley.run(HOUR_S);
+        valley.has(EVE, &text)
+    };
+    assert!((0..2).any(crosses), "the relays' dates: {:?}", dates_s(valley));
+}
+
+/// Within an hour, with nothing to carry. Returns the date, which is the same half a day later.
+fn assert_they_agree(valley: &mut Valley) -> i64 {
+    valley.run(HOUR_S);
+    let date_s = one_date_s(valley);
+    assert_a_text_crosses(valley);
+    for _ in 0..12 {
+        valley.run(HOUR_S);
+        assert!((one_date_s(valley) - date_s).abs() < 10, "{date_s} has become {:?}", dates_s(valley));
+    }
+    date_s
+}
+
+/// Each relay's clock is anywhere within a span, or with this chance lost.
+fn scatter_clocks(valley: &mut Valley, span_s: i64, lost_chance: f64) {
+    valley.run(600);
+    let mut dice = harrow_base::Dice::seed_from_u64(valley.seed);
+    for relay in 0..RELAYS {
+        match dice.random_bool(lost_chance) {
+            true => valley.lose_date(relay),
+            false => valley.restart_with_clock_error(relay, dice.random_range(-span_s / 2..=span_s / 2)),
+        }
+    }
+}
+
+#[test]
+fn relays_whose_clocks_are_fifteen_minutes_apart_come_to_one_date() {
+    always(|valley| {
+        scatter_clocks(valley, 900, 0.0);
+        assert!(assert_they_agree(valley).abs() <= 451);
+    });
+}
+
+#[test]
+fn relays_whose_clocks_are_an_hour_apart_or_lost_come_to_one_date() {
+    always(|valley| {
+        scatter_clocks(valley, 3600, 0.25);
+        assert!(assert_they_agree(valley).abs() <= 1801);
+    });
+}
+
+#[test]
+fn no_one_relay_with_a_wrong_clock_changes_the_date() {
+    always(|valley| {
+        valley.run(600);
+        valley.restart_with_clock_error(
+            valley.seed as usize % RELAYS,
+            [YEAR_S, -700, 80][valley.seed as usize % 3],
+        );
+        assert!(assert_they_agree(valley).abs() < 3);
+    });
+}
+
+#[test]
+fn one_slow_relay_and_one_that_has_lost_the_date_do_not_split_the_valley() {
+    always(|valley| {
+        valley.run(600);
+        valley.restart_with_clock_error(5, -700);
+        valley.lose_date(7);
+        assert!(assert_they_agree(valley).abs() < 3);
+    });
+}
+
+#[test]
+fn three_neighbouring_relays_that_were_set_to_summer_time_take_the_date_of_the_rest() {
+    always(|valley| {
+        (5..RELAYS).for_each(|relay| valley.restart_with_clock_error(relay, 3600));
+        assert_they_agree(valley);
+    });
+}
+
+#[test]
+fn a_cut_heals_when_its_halves_are_150_seconds_apart() {
+    always(|valley| {
+        valley.medium.cut(&[SiteId(0), SiteId(1), SiteId(2), SiteId(3), WEST]);
+        (0..4).for_each(|relay| valley.restart_with_clock_error(relay, 150));
+        valley.run(48 * HOUR_S);
+        valley.medium.cut(&[]);
+        assert_they_agree(valley);
+    });
+}
+
+#[test]
+fn relays_that_all_lose_the_date_and_wake_as_the_sun_reaches_them_come_to_one_date() {
+    always(|valley| {
+        (0..RELAYS).for_each(|relay| valley.switch_off(relay));
+        for relays in [&[0, 1, 2][..], &[5, 6, 7], &[3, 4]] {
+            valley.run(1200);
+            relays.iter().for_each(|&relay| valley.lose_date(relay));
+        }
+        assert_they_agree(valley);
+    });
+}
+
+/// It hears only relay 1, and is the only one that the west hears.
+#[test]
+fn a_relay_at_the_end_of_the_road_takes_the_date_of_the_only_one_that_it_hears() {
+    let survey = with_link(with_link(survey(), 0, 2, None), 1, WEST.0, None);
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        valley.restart_with_clock_error(0, 80);
+        assert!(assert_they_agree(valley).abs() < 3);
+    });
+}
+
+/// With relay 2 dead, nobody can tell relay 1 whether relay 3 lies.
+#[test]
+fn relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ() {
+    always(|valley| {
+        valley.switch_off(2);
+        [0, 1].into_iter().for_each(|relay| valley.restart_with_clock_error(relay, 3600));
+        valley.run(HOUR_S);
+        assert_a_text_crosses(valley);
+    });
+}
+
+#[test]
+fn five_months_of_drift_and_a_power_cut_leave_one_date() {
+    let valley = &mut Valley::new(0);
+    // The clocks part by up to 60 parts in a million.
+    let pace = [7, 0, 5, 1, 6, 2, 4, 3];
+    for turn in 0..150 * 5 {
+        (0..RELAYS).filter(|&relay| turn % 7 < pace[relay]).for_each(|relay| valley.gain_a_second(relay));
+        valley.run(86_400 / 5);
+        valley.frames.clear();
+        let dates_s = dates_s(valley);
+        assert!(dates_s.iter().all(|it| (it - dates_s[0]).abs() < 30), "{turn}: {dates_s:?}");
+    }
+    (0..RELAYS).for_each(|relay| valley.switch_off(relay));
+    valley.run(60);
+    (0..RELAYS).for_each(|relay| valley.switch_on(relay));
+    assert_they_agree(valley);
+}
+
+/// For so long, answers each question of a relay's in these names, after the true answers, with a date that is so far ahead.
+fn forge_answers(
+    valley: &mut Valley,
+    names: &[usize],
+    ahead_s: u64,
+    seconds: u64,
+    check: impl Fn(&mut Valley),
+) {
+    let mut questions = Vec::new();
+    for _ in 0..seconds {
+        let since = valley.frames.len();
+        valley.run(1);
+        let asked = valley.frames[since..].iter().filter(|(_, node, _)| *node < RELAYS);
+        questions.extend(asked.filter_map(|(_, node, frame)| {
+            Some((*node, wire::open_time_question(&valley.atlas, &frame.bytes)?.1))
+        }));
+        questions.drain(..questions.len().saturating_sub(RELAYS));
+        let date = valley.now + Duration::from_secs(ahead_s);
+        for (&name, &(node, challenge)) in
+            names.iter().flat_map(|name| questions.iter().map(move |it| (name, it)))
+        {
+            let speaker =
+                Speaker::Relay { id: harrow_charter::RelayId::at(name), scarcity: Default::default() };
+            let answer = TimeAnswer { date, is_known: true, is_from_senior: true, clock: Some(date) };
+            valley.hear(node, &wire::seal_time_answer(&valley.atlas, speaker, challenge, answer), Sf7, 6.0);
+        }
+        if valley.now.as_secs().is_multiple_of(60) {
+            for (name, relay) in names.iter().flat_map(|&name| (0..RELAYS).map(move |it| (name, it))) {
+                valley.hear(relay, &valley.beacon(name, date), Sf7, 6.0);
+            }
+        }
+        check(valley);
+    }
+}
+
+#[test]
+fn no_one_relay_that_lies_in_every_frame_and_answer_moves_the_date_of_another() {
+    for (liar, ahead_s) in (0..RELAYS).flat_map(|liar| [9, 50, 5000].map(|ahead_s| (liar, ahead_s))) {
+        let valley = &mut Valley::new(ahead_s);
+        (0..RELAYS).for_each(|relay| valley.restart_with_clock_error(relay, 0));
+        valley.switch_off(liar);
+        forge_answers(valley, &[liar], ahead_s, 2 * HOUR_S, |valley| {
+            assert!(dates_s(valley).iter().all(|date_s| date_s.abs() < 2), "{liar}: {:?}", dates_s(valley))
+        });
+    }
+}
+
+#[test]
+fn a_date_that_a_member_forged_in_many_names_is_gone_an_hour_after_they_stop() {
+    always(|valley| {
+        valley.run(600);
+        forge_answers(valley, &[0, 1, 2, 3, 4], 10_000, 1800, |_| ());
+        assert!(dates_s(valley).iter().any(|&date_s| date_s > 9000));
+        assert!(assert_they_agree(valley).abs() < 10);
+    });
+}
+
+#[test]
+fn a_date_that_a_member_walked_ahead_with_empty_frames_is_gone_an_hour_after_they_stop() {
+    always(|valley| {
+        valley.run(600);
+        for round in 1..=100 {
+            let date = valley.now + Duration::from_secs(9 * round);
+            for (name, relay) in (0..5).flat_map(|name| (0..4).map(move |relay| (name, relay))) {
+                valley.hear(relay, &valley.beacon(name, date), Sf7, 6.0);
+            }
+            valley.run(4);
+        }
+        assert!(assert_they_agree(valley).abs() < 10);
+    });
+}
