@@ -7,7 +7,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, SiteId};
 use rand::Rng;
 
-use super::Core;
+use super::{Core, patience};
 use crate::channels::COMMON;
 use crate::clock::Question;
 use crate::wire::{self, Header, Opened, STAMP_CYCLE, Speaker, TICK};
@@ -19,8 +19,18 @@ const CYCLES_TRIED: u32 = 32;
 const QUESTION_SPREAD: Duration = Duration::from_secs(10);
 
 impl Core {
-    /// Opens a frame or a copy of one, and learns what it can of the time. `site` is this node's.
+    /// Opens a frame or a copy of one, unless it has been heard before: the strength of a replay, and all else about it,
+    /// is up to whoever plays it. `site` is this node's.
     pub fn open(&mut self, now: Time, site: SiteId, heard: Heard) -> Option<Opened> {
+        let frame = self.open_by_date(now, site, heard)?;
+        // A handset learns nothing from the strength of its neighbours in a market, and hears too many to remember.
+        let is_chatter = site == frame.speaker.site() && self.atlas.markets.contains(&site);
+        let name = frame.name() ^ frame.copies_left.map_or(0, |left| u64::from(left) + 1) << 60;
+        (is_chatter || self.frames_heard.insert(now, name, patience::REPLAY_MEMORY)).then_some(frame)
+    }
+
+    /// Also learns what it can of the time.
+    fn open_by_date(&mut self, now: Time, site: SiteId, heard: Heard) -> Option<Opened> {
         let (atlas, date) = (&*self.atlas, self.clock.date(now));
         let relay = atlas.relay_at(Header::parse(atlas, heard.bytes).ok()?.0.speaker.site());
         let open_at = |date| {
@@ -97,7 +107,7 @@ impl Core {
         let airtime = self.atlas.charter().band.time_on_air(tuning.sf, BYTES_MAX);
         let short = airtime.saturating_sub(self.shares.allowance(now, false).headroom);
         if !short.is_zero() {
-            self.wake_at(now + self.shares.time_to_earn(short).max(super::patience::SLACK));
+            self.wake_at(now + self.shares.time_to_earn(short).max(patience::SLACK));
         }
         short.is_zero()
     }

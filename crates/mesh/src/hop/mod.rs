@@ -20,7 +20,7 @@ use harrow_charter::{Parcel, RelayId};
 pub use parking::{BAG_LIFE, Parked};
 pub use proof::{Proofs, digest};
 use rand::Rng;
-use seen::Seen;
+pub use seen::Seen;
 
 use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
@@ -43,6 +43,7 @@ pub struct Core {
     pub time_lie_s: i32,
     pub custody: Custody,
     pub seen: Seen,
+    frames_heard: Seen,
     pub events: VecDeque<Event>,
     halves: pieces::Halves,
     /// The radio has a command that it has not answered.
@@ -64,6 +65,7 @@ impl Core {
             time_lie_s: 0,
             custody: Custody::default(),
             seen: Seen::default(),
+            frames_heard: Seen::default(),
             events: VecDeque::new(),
             halves: pieces::Halves::default(),
             radio_busy: false,

@@ -9,11 +9,14 @@ use harrow_charter::RelayId;
 use super::Relay;
 use crate::channels::COMMON;
 use crate::clock::ANSWER_SPREAD;
+use crate::hop::Seen;
 use crate::wire::{self, Speaker};
 
 /// Questions are answered this often at most, at SF7, and less often in step with the airtime. That is a tenth of the budget.
 const ANSWER_GAP: Duration = Duration::from_secs(45);
 const ANSWERS_SAVED_MAX: u32 = 80;
+/// In effect for as long as there is room.
+const CHALLENGE_MEMORY: Duration = Duration::from_secs(365 * 86_400);
 /// A link that is this strong hardly loses a frame at SF7.
 const CLEAR_DB: f32 = 0.0;
 
@@ -31,6 +34,8 @@ pub struct TimeAnswers {
     owed: Vec<Owed>,
     /// When it will have all its answers saved up again.
     rested: Time,
+    /// A question opens at any date, so only its challenge tells a recording of it.
+    challenges: Seen,
 }
 
 impl Relay {
@@ -38,6 +43,9 @@ impl Relay {
         let (atlas, answers, sf) = (&self.core.atlas, &mut self.time_answers, heard.tuning.sf);
         let Some((speaker, challenge, to)) = wire::open_time_question(atlas, heard.bytes) else { return };
         let asker = atlas.relay_at(speaker.site());
+        if !answers.challenges.insert(now, challenge.into(), CHALLENGE_MEMORY) {
+            return;
+        }
         // A relay asks louder for the sake of fainter neighbours, and has had the answers of the rest.
         let back_db = asker.and_then(|asker| atlas.link(self.id, asker)).map(|link| link.snr_db);
         let is_needless =
