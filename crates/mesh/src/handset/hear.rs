@@ -98,10 +98,14 @@ impl Handset {
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
         let (speaker, before) = (frame.speaker, self.locator.place());
         let is_news = !frame.body.hail
-            && self.locator.heard(&self.core.atlas, now, speaker.who(), speaker.site(), heard.snr_db);
+            && self.locator.heard(&self.core, now, speaker.who(), speaker.site(), heard.snr_db);
         if self.locator.place() != before {
             // The relays that did not answer were not down but out of earshot.
-            self.core.neighbours = Neighbours::default();
+            if self.locator.place().spot == before.spot {
+                self.core.neighbours.forget_silences();
+            } else {
+                self.core.neighbours = Neighbours::default();
+            }
             let Custody { waiting, flights, .. } = &mut self.core.custody;
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
@@ -121,9 +125,9 @@ impl Handset {
             self.core.jams.hear(now, frame.body.jams);
             frame.body.outage.into_iter().for_each(|it| self.core.neighbours.hear_of_outage(now, it));
             if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
-                let link = self.core.neighbours.measure(&self.core.atlas, id, link, heard);
+                let measured = self.core.neighbours.measure(&self.core.atlas, id, link, heard);
                 if self.core.atlas.was_surveyed(id) {
-                    self.core.neighbours.measure_weather(&link, heard.snr_db);
+                    self.core.neighbours.measure_weather(link.snr_db, &measured, heard.snr_db);
                 }
             }
         }

@@ -9,6 +9,7 @@ use harrow_charter::{RelayId, SiteId, estimate_snr_db};
 
 use crate::Atlas;
 use crate::hop::Core;
+use crate::route::cost::CHANCE_MIN;
 use crate::wire::{Place, Who};
 
 /// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
@@ -168,8 +169,8 @@ impl Locator {
     }
 
     /// Takes in a sealed frame. Whether there is anything new to do.
-    pub fn heard(&mut self, atlas: &Atlas, now: Time, who: Who, site: SiteId, snr_db: f32) -> bool {
-        let (before, is_relay) = (self.place, matches!(who, Who::Relay(_)));
+    pub fn heard(&mut self, core: &Core, now: Time, who: Who, site: SiteId, snr_db: f32) -> bool {
+        let (atlas, before, is_relay) = (&*core.atlas, self.place, matches!(who, Who::Relay(_)));
         let was_lost = is_relay && self.awaits_answer(now);
         if was_lost {
             (self.search, self.misses, self.found) = (None, 0, now);
@@ -193,7 +194,7 @@ impl Locator {
         if is_relay {
             self.relay_heard = now;
             self.relays_heard.insert(site, now);
-            self.choose_sf(atlas, site, was_lost);
+            self.choose_sf(core, site, was_lost);
         }
         if self.place.spot != before.spot {
             self.note_move(atlas, now, before.spot, site, snr_db);
@@ -216,13 +217,17 @@ impl Locator {
             })
     }
 
-    /// With the relay of its spot gone, a handset listens at whatever the one that answered needs.
-    fn choose_sf(&mut self, atlas: &Atlas, relay: SiteId, was_lost: bool) {
+    /// With the relay of its spot gone, or far fainter than surveyed, a handset listens at whatever the one that answered needs.
+    fn choose_sf(&mut self, core: &Core, relay: SiteId, was_lost: bool) {
+        let atlas = &*core.atlas;
         let usual = atlas.place(self.place.spot).sf;
         if (was_lost || self.place.sf != usual) && !atlas.markets.contains(&self.place.spot) {
             let is_keeper = atlas.keeper(self.place.spot).is_some_and(|keeper| relay == keeper.into());
+            let link = atlas.link(relay, self.place.spot);
+            let loss_db = link.map_or(0.0, |link| core.neighbours.loss_db(atlas, RelayId(relay.0), link));
+            let chance = |sf, loss_db| link.map_or(0.0, |link| atlas.chance_over(link, sf, loss_db));
             let enough = |&sf: &SpreadingFactor| {
-                sf >= usual && (is_keeper || atlas.chance(relay, self.place.spot, sf) >= 0.75)
+                sf >= usual && (is_keeper || chance(sf, 0.0) >= 0.75) && chance(sf, loss_db) >= CHANCE_MIN
             };
             let needed = SpreadingFactor::ALL.into_iter().find(enough).unwrap_or(Sf10);
             self.place.sf = if was_lost { needed } else { needed.min(self.place.sf) };

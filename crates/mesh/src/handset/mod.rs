@@ -208,6 +208,7 @@ impl Handset {
             self.retry(now, flight);
         }
         self.core.give_up_stale(now);
+        self.core.neighbours.age(now);
         self.locator.handle_timeout(&mut self.core, now);
         if self.in_crowd(now) {
             self.locator.call_off_search(now);

@@ -107,7 +107,8 @@ impl Relay {
             frame.body.outage.into_iter().for_each(|outage| self.hear_of_outage(now, heard, outage));
             let is_surveyed = self.core.atlas.was_surveyed(id) && self.core.atlas.was_surveyed(self.id);
             if let Some(link) = link.filter(|_| !is_copy && is_surveyed) {
-                self.core.neighbours.measure_weather(&link, heard.snr_db);
+                let surveyed_db = self.core.atlas.surveyed().link(id, self.id).unwrap_or(&link).snr_db;
+                self.core.neighbours.measure_weather(surveyed_db, &link, heard.snr_db);
             }
             if heard.tuning.channel == COMMON {
                 self.beacons.another_spoke(heard.tuning.sf);

@@ -41,6 +41,7 @@ pub struct Links {
     /// Each relay's latest word, this one's included, and when that was.
     advertised: BTreeMap<RelayId, (Advertisement, Time)>,
     is_changed: bool,
+    reviewed_at: Time,
     review_at: Time,
     advertise_at: Time,
     sent: u32,
@@ -96,6 +97,8 @@ impl Relay {
             return;
         }
         let (links, atlas) = (&mut self.links, self.core.atlas.surveyed());
+        let span = now.since(core::mem::replace(&mut links.reviewed_at, now));
+        links.estimates.values_mut().for_each(|estimate| estimate.age(span));
         let offset = |(&site, estimate): (&SiteId, &Estimate)| {
             let offset_db =
                 estimate.offset_db(atlas.link(site, self.id)?.snr_db, atlas.charter().band.fading_db);

@@ -157,6 +157,7 @@ impl Relay {
     pub fn handle_timeout(&mut self, now: Time) {
         self.review_date(now);
         self.review_links(now);
+        self.core.neighbours.age(now);
         self.take_in_turn(now);
         for flight in self.core.custody.take_unacked(now) {
             self.retry(now, flight);

@@ -9,7 +9,7 @@ use harrow_charter::{Link, RelayId, SiteId, Urgency, WardId};
 
 use super::cost::{self, CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::leap::Leap;
-use super::neighbours::GONE_PRICE;
+use super::neighbours::{GONE_PRICE, bounded_loss_db};
 use super::slope::Slope;
 use super::{Din, Neighbours};
 use crate::channels::COMMON;
@@ -257,8 +257,7 @@ impl Sender<'_> {
         offer: &mut impl FnMut(Route),
     ) {
         let Some(back) = self.atlas.link(near.relay, self.site) else { return };
-        let weaker_db =
-            self.neighbours.weather_db() - self.neighbours.offset_db(self.atlas, near.relay, back);
+        let weaker_db = bounded_loss_db(back, self.neighbours.loss_db(self.atlas, near.relay, back));
         let chance_back = |sf| self.atlas.chance_over(back, sf, weaker_db);
         let (least_ack_sf, _) = cost::ack_way(chance_back);
         let is_beyond = |far: &Step| far.height < near.height && far.cost_ms < near.cost_ms;

@@ -1,5 +1,6 @@
 //! What a node has measured of one link. The survey is only the first guess.
 
+use harrow_base::Duration;
 use harrow_base::radio::Heard;
 use harrow_charter::heard_above;
 
@@ -21,6 +22,8 @@ const MISS_DB: f32 = 5.0;
 const MISS_WEIGHT: f32 = 0.6;
 /// No link is taken to have faded below this, or it would never be tried again.
 const FAINTEST_DB: f32 = -13.0;
+/// A link that is thought to be poor may never be used, and so never be measured again.
+const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
 
 /// A weighted mean of how much stronger than surveyed the link is.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +41,10 @@ impl Estimate {
             heard_above(surveyed_db + mean_db, fading_db, heard.tuning.sf.snr_floor_db());
         let residual_db = (heard.snr_db - expected_db).clamp(-RESIDUAL_MAX_DB, RESIDUAL_MAX_DB);
         if residual_db.is_finite() {
+            // Fading hardly ever puts a frame this far out, so more likely the link is no longer as it was.
+            if residual_db.abs() == RESIDUAL_MAX_DB {
+                self.keep(0.5);
+            }
             self.heard += weight;
             self.add(weight, mean_db + residual_db / weight.max(WEIGHT_MIN));
         }
@@ -47,6 +54,11 @@ impl Estimate {
     /// Collisions lose acks too, so it counts for less the more frames have been.
     pub fn miss(&mut self, chance: f32) {
         self.add(MISS_WEIGHT * chance / (1.0 + self.heard * self.heard), self.mean_db() - MISS_DB);
+    }
+
+    /// So much time has passed, and the survey's word counts for more again.
+    pub fn age(&mut self, span: Duration) {
+        self.keep(libm::exp2f(-span.div_duration_f32(HALF_LIFE)));
     }
 
     /// Zero while the survey may well be right.
@@ -62,8 +74,11 @@ impl Estimate {
     }
 
     fn add(&mut self, weight: f32, offset_db: f32) {
-        let kept = (WEIGHT_MAX / (self.weight + weight)).min(1.0);
-        (self.weight, self.heard) = ((self.weight + weight) * kept, self.heard * kept);
-        self.sum_db = (self.sum_db + weight * offset_db) * kept;
+        (self.weight, self.sum_db) = (self.weight + weight, self.sum_db + weight * offset_db);
+        self.keep((WEIGHT_MAX / self.weight).min(1.0));
+    }
+
+    fn keep(&mut self, share: f32) {
+        *self = Self { weight: share * self.weight, sum_db: share * self.sum_db, heard: share * self.heard };
     }
 }

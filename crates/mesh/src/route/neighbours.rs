@@ -40,6 +40,7 @@ const MISS_FORGOTTEN: Duration = Duration::from_secs(60);
 /// The weather is judged by links that are strong enough for their weak frames to be heard too.
 const WEATHER_LINK_DB_MIN: f32 = 2.0;
 const WEATHER_FRAMES: f32 = 16.0;
+const WEATHER_HALF_LIFE: Duration = Duration::from_secs(900);
 /// Fading alone hardly ever puts a frame this far out.
 const CLOUDBURST_DB: f32 = 10.0;
 
@@ -140,6 +141,9 @@ pub struct Neighbours {
     estimates: BTreeMap<RelayId, Estimate>,
     pub outages: Outages,
     weather_db: f32,
+    /// Whether that has been measured since `aged_at`.
+    is_weather_fresh: bool,
+    aged_at: Time,
     last_heard: Time,
 }
 
@@ -244,15 +248,39 @@ impl Neighbours {
     }
 
     /// How much stronger than this a handset has found its link with a relay to be.
-    pub fn offset_db(&self, atlas: &Atlas, relay: RelayId, link: &Link) -> f32 {
+    fn offset_db(&self, atlas: &Atlas, relay: RelayId, link: &Link) -> f32 {
         self.estimates.get(&relay).map_or(0.0, |it| it.offset_db(link.snr_db, atlas.charter().band.fading_db))
     }
 
-    pub fn measure_weather(&mut self, link: &Link, snr_db: f32) {
-        if link.snr_db >= WEATHER_LINK_DB_MIN {
+    /// How much weaker than this a link with a relay is now, with the weather.
+    pub fn loss_db(&self, atlas: &Atlas, relay: RelayId, link: &Link) -> f32 {
+        self.weather_db() - self.offset_db(atlas, relay, link)
+    }
+
+    /// `link` is as measured. So a fade that lasts passes from the weather into the links, and is not counted twice.
+    pub fn measure_weather(&mut self, surveyed_db: f32, link: &Link, snr_db: f32) {
+        if link.snr_db.max(surveyed_db) >= WEATHER_LINK_DB_MIN {
             let news_db = link.snr_db - snr_db - self.weather_db;
             self.weather_db += news_db / if news_db.abs() > CLOUDBURST_DB { 2.0 } else { WEATHER_FRAMES };
+            self.is_weather_fresh = true;
         }
+    }
+
+    /// What no frame bears out fades. A node that believes in bad weather may send nothing, and so hear nothing.
+    pub fn age(&mut self, now: Time) {
+        let span = now.since(self.aged_at);
+        if span >= WEATHER_HALF_LIFE {
+            if !core::mem::take(&mut self.is_weather_fresh) {
+                self.weather_db *= libm::exp2f(-span.div_duration_f32(WEATHER_HALF_LIFE));
+            }
+            self.estimates.values_mut().for_each(|estimate| estimate.age(span));
+            self.aged_at = now;
+        }
+    }
+
+    /// A handset has changed how it listens, but its links are the same.
+    pub fn forget_silences(&mut self) {
+        self.known.clear();
     }
 
     pub fn acked(&mut self, now: Time, relay: RelayId) {
@@ -304,9 +332,7 @@ impl Neighbours {
         let run =
             if now.since(self.last_heard) > ALL_SILENT { (misses - MISSES_BY_LUCK).max(0.0) } else { 0.0 };
         let missed_db = misses * MISS_DB + run * RUN_OF_MISSES_DB;
-        // It is never written off at SF10, or it would not be tried again.
-        let weaker_db =
-            self.weather_db() + missed_db.min(link.snr_db - self.weather_db() - FAINTEST_DB).max(0.0);
+        let weaker_db = bounded_loss_db(link, self.weather_db() + missed_db);
         SpreadingFactor::ALL.map(|sf| (sf, keep * atlas.chance_over(link, sf, weaker_db)))
     }
 
@@ -355,4 +381,9 @@ impl Neighbours {
         }
         prices
     }
+}
+
+/// No link is written off at SF10, or it would not be tried again.
+pub(super) fn bounded_loss_db(link: &Link, loss_db: f32) -> f32 {
+    loss_db.min((link.snr_db - FAINTEST_DB).max(0.0))
 }

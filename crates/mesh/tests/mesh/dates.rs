@@ -26,15 +26,8 @@ fn one_date_s(valley: &mut Valley) -> i64 {
     dates_s[0]
 }
 
-/// Ann writes to Eve, and again each hour as the post would.
 fn assert_a_text_crosses(valley: &mut Valley) {
-    let text = valley.now.as_secs().to_le_bytes();
-    let crosses = |_| {
-        valley.send(ANN, address(EVE), Text, &text);
-        valley.run(HOUR_S);
-        valley.has(EVE, &text)
-    };
-    assert!((0..2).any(crosses), "the relays' dates: {:?}", dates_s(valley));
+    assert!(valley.delivers(ANN, EVE, Text, HOUR_S, 2), "the relays' dates: {:?}", dates_s(valley));
 }
 
 /// Within an hour, with nothing to carry. Returns the date, which is the same half a day later.

@@ -1,10 +1,11 @@
 //! Links are measured, and the survey is only the first guess.
 
+use harrow_base::radio::SpreadingFactor::Sf10;
 use harrow_charter::SiteId;
 use harrow_charter::Urgency::Text;
 use harrow_mesh::wire::{self, Advertisement, End};
 
-use crate::valley::{ANN, ATLAS, EVE, RELAYS, Valley, WEST, address, survey, with_link};
+use crate::valley::*;
 
 /// Sends so many texts across the valley, three minutes apart, and says how many have not come half an hour later.
 fn late_of(valley: &mut Valley, count: usize) -> usize {
@@ -57,4 +58,93 @@ fn a_gross_error_in_the_survey_does_not_keep_a_handset_moving() {
             frames.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
         assert!(opened.all(|frame| frame.speaker.site() == WEST), "seed {seed}");
     }
+}
+
+/// Ann and Eve write to each other so many times, six minutes apart. Says how many have come half an hour later.
+fn exchange(valley: &mut Valley, count: u64) -> usize {
+    let texts: Vec<_> = (0..count).map(|number| (valley.now.as_secs() + number).to_le_bytes()).collect();
+    for text in &texts {
+        valley.send(ANN, address(EVE), Text, text);
+        valley.send(EVE, address(ANN), Text, text);
+        valley.run(360);
+    }
+    valley.run(1800);
+    texts.iter().map(|text| usize::from(valley.has(EVE, text)) + usize::from(valley.has(ANN, text))).sum()
+}
+
+/// For each draw of luck, how many of 20 texts arrive three hours after a fade of six hours.
+fn after_a_fade_of(db: f32) -> Vec<usize> {
+    let play = |seed| {
+        let valley = &mut Valley::new(seed);
+        exchange(valley, 5);
+        valley.medium.fade(db);
+        exchange(valley, 60);
+        valley.medium.fade(0.0);
+        valley.run(3 * 3600);
+        exchange(valley, 10)
+    };
+    (0..10).map(play).collect()
+}
+
+#[test]
+fn texts_cross_three_hours_after_a_deep_fade_has_cleared() {
+    for db in [14.0, 18.0] {
+        let arrived = after_a_fade_of(db);
+        assert!(arrived.iter().all(|&count| count >= 18), "of 20 texts, after {db} dB: {arrived:?}");
+    }
+}
+
+/// Every link between two relays is truly 18 dB weaker than the steward thought, and works well at SF8.
+#[test]
+fn a_survey_that_is_far_too_hopeful_costs_only_time() {
+    let [believed, truth] = [12.0, -6.0].map(|snr_db| {
+        let mut survey = survey();
+        for (from, site) in survey.sites.iter_mut().enumerate().take(8) {
+            let is_next = |to: SiteId| to.index() < 8 && to.index().abs_diff(from) == 1;
+            site.links.iter_mut().filter(|link| is_next(link.to)).for_each(|link| link.snr_db = snr_db);
+        }
+        survey
+    });
+    let on_the_fifth_day = |believed| {
+        let valley = &mut Valley::with_links(atlas_of(BAND, believed, &HOMES), &truth, 0);
+        for _ in 0..8 {
+            exchange(valley, 10);
+            valley.run(10 * 3600);
+        }
+        exchange(valley, 10)
+    };
+    assert!(on_the_fifth_day(truth.clone()) >= 18, "the control, with a true survey");
+    let arrived = on_the_fifth_day(believed);
+    assert!(arrived >= 15, "{arrived} of 20 texts arrived");
+}
+
+/// The west village hears only relay 0. Nine frames in ten get across -3 dB at SF7, and at -12 dB hardly any do.
+#[test]
+fn texts_cross_a_weak_link_to_a_handset_that_was_surveyed_as_strong() {
+    let with_west_at = |snr_db| with_link(with_link(survey(), 1, WEST.0, None), 0, WEST.0, Some(snr_db));
+    for (surveyed_db, true_db) in [(3.0, -3.0), (5.0, -3.0), (9.0, -3.0), (3.0, -12.0)] {
+        always_in(
+            &atlas_of(BAND, with_west_at(surveyed_db), &[WEST, WEST, EAST]),
+            &with_west_at(true_db),
+            |valley| {
+                valley.run(3 * 3600);
+                assert!(valley.delivers(ANN, EVE, Text, 3600, 4), "out, at {surveyed_db} and {true_db} dB");
+                assert!(valley.delivers(EVE, ANN, Text, 3600, 4), "in, at {surveyed_db} and {true_db} dB");
+            },
+        );
+    }
+}
+
+#[test]
+fn faint_frames_that_a_member_forged_stop_mattering_within_an_hour() {
+    always(|valley| {
+        for _ in 0..200 {
+            for (name, node) in [(2, 3), (4, 3), (3, 4), (5, 4), (0, ANN)] {
+                valley.hear(node, &valley.beacon(name, valley.now), Sf10, -14.0);
+            }
+            valley.run(1);
+        }
+        valley.run(3600);
+        assert!(valley.delivers(ANN, EVE, Text, 1200, 2) && valley.delivers(EVE, ANN, Text, 1200, 2));
+    });
 }

@@ -236,6 +236,16 @@ impl Valley {
         self.with(from, |mesh, now| mesh.send(now, port, parcel));
     }
 
+    /// Whether a parcel arrives if it is sent again after each wait, as the ledger and the post would, so many times in all.
+    pub fn delivers(&mut self, from: usize, to: usize, urgency: Urgency, wait_s: u64, tries: usize) -> bool {
+        let bytes = self.now.as_secs().to_le_bytes();
+        (0..tries).any(|_| {
+            self.send(from, address(to), urgency, &bytes);
+            self.run(wait_s);
+            self.has(to, &bytes)
+        })
+    }
+
     pub fn run(&mut self, seconds: u64) {
         let end = self.now + Duration::from_secs(seconds);
         loop {
