@@ -39,6 +39,8 @@ const HAILS: [SpreadingFactor; 5] = [Sf7, Sf7, Sf8, Sf9, Sf10];
 const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
 /// Long enough to be sure of the new place.
 const TELL_DELAY: Duration = Duration::from_secs(8);
+/// A word is dated to sixteen seconds, and relays must be able to tell which of two is the later.
+const TELL_GAP: Duration = Duration::from_secs(20);
 /// A handset that stays away tells its home again, in case those relays have restarted.
 const TELL_AGAIN: Duration = Duration::from_secs(4 * 3600);
 /// One that listens above SF7 would never hear a market, so it looks in at SF7 now and then.
@@ -95,6 +97,7 @@ pub struct Locator {
     search: Option<Search>,
     /// Where the network thinks it is, and when to put that right.
     told: Place,
+    told_at: Time,
     tell_at: Option<Time>,
 }
 
@@ -114,6 +117,7 @@ impl Locator {
             misses: 0,
             search: None,
             told: home,
+            told_at: Time::ZERO,
             tell_at: None,
         }
     }
@@ -312,7 +316,7 @@ impl Locator {
     }
 
     pub fn tell_soon(&mut self, now: Time) {
-        self.tell_at = Some(now + TELL_DELAY);
+        self.tell_at = Some((now + TELL_DELAY).max(self.told_at + TELL_GAP));
     }
 
     pub fn handle_timeout(&mut self, core: &mut Core, now: Time) {
@@ -327,6 +331,7 @@ impl Locator {
         if self.tell_at.take_if(|at| *at <= now).is_none() {
             return Vec::new();
         }
+        self.told_at = now;
         let left = core::mem::replace(&mut self.told, self.place);
         self.tell_at = (self.place != self.home).then_some(now + TELL_AGAIN);
         match (left.spot == self.place.spot || left.spot == self.home.spot, self.place.spot == self.home.spot)

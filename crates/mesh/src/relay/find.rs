@@ -2,11 +2,12 @@
 //! turns it round. Each turn carries a later date than the last, so a piece cannot circle.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::Urgency;
+use harrow_charter::{RelayId, Urgency};
+use rand::Rng;
 
 use super::Relay;
-use crate::hop::Held;
-use crate::route::KEEPER_SILENCE_MAX;
+use crate::hop::{Core, Held, patience};
+use crate::route::{KEEPER_SILENCE_MAX, cost};
 use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 
 /// How old the place in a piece is taken to be, if it has no date. For a payment it is all but fresh.
@@ -19,11 +20,11 @@ const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 /// On a market day it has more likely left, and is heard when it comes home.
 const MARKET_DAY_PAUSES_S: [u64; 7] = [3, 30, 2400, 2400, 2400, 3600, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [500, 1500, 4000, 6000, 10_000, 20_000];
-/// A handset that is a little wrong about its spot may hear only the relay that keeps it. So after this many
-/// misses any other relay lets the piece go round it.
-const MISSES_TO_STAND_ASIDE: u8 = 4;
-/// After this many misses a piece is tried somewhere else.
+/// After this many misses a piece is tried by another relay, or at another place.
 const MISSES_TO_MOVE_ON: u8 = 4;
+/// A handset that its keeper misses is most likely off or away, but it may hear only some other relay. So the keeper lets
+/// another try this often, and a parcel that is sent again and again is tried by each in the end.
+const STAND_ASIDE_CHANCE: f64 = 0.33;
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
@@ -39,6 +40,11 @@ impl Relay {
             (_, _, Urgency::Text) => now - TEXT_AGE,
             (_, _, Urgency::Errand) => return,
         };
+        // A piece that has no way on is sent again for as long as it lives, and is news only the first time.
+        let name = piece.gist() ^ u64::from(piece.serial) ^ u64::from(place.spot.0) << 48;
+        if !piece.is_word() && !self.pieces_heard.insert(now, name, patience::life_of(piece)) {
+            return;
+        }
         // Word of a move can lie in a queue until the night, and is no sign of a market then.
         let is_news = matches!(piece.to, End::Around(_)) && now.since(as_of) < TEXT_AGE;
         if is_news && self.core.atlas.markets.contains(&place.spot) {
@@ -127,17 +133,15 @@ impl Relay {
         let pause = pause + self.core.jitter(Duration::from_millis(600));
         held.ready += pause;
         held.due += pause;
-        let atlas = &self.core.atlas;
-        if held.pocket_misses == MISSES_TO_STAND_ASIDE
-            && held.piece.urgency != Urgency::Payment
-            && held.piece.avoid.len() < AVOID_MAX
-            && !atlas.markets.contains(&place.spot)
-            && let Some(keeper) = atlas.keeper(place.spot).filter(|keeper| !held.piece.avoid.contains(keeper))
-            && self.core.neighbours.last_heard(keeper).is_some_and(|at| now.since(at) < KEEPER_SILENCE_MAX)
-        {
+        if held.pocket_misses == MISSES_TO_MOVE_ON && self.stands_aside(now, &held.piece, place) {
             held.piece.avoid.push(self.id);
+            return true;
         }
-        if let (MISSES_TO_MOVE_ON, Some(home)) = (held.pocket_misses, held.piece.to.home(atlas)) {
+        // One that has stood aside, and has missed the handset once more, found no other relay to take the piece.
+        let is_last_try =
+            held.pocket_misses == MISSES_TO_MOVE_ON + u8::from(held.piece.avoid.contains(&self.id));
+        let atlas = &self.core.atlas;
+        if let (true, Some(home)) = (is_last_try, held.piece.to.home(atlas)) {
             let market = atlas.nearest_market(home.spot);
             let is_stranger =
                 held.piece.as_of.is_none() && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
@@ -150,6 +154,29 @@ impl Relay {
             }
         }
         true
+    }
+
+    /// Whether to leave the last hop to another relay. The survey may be wrong about this one's link, or the handset a little
+    /// wrong about its spot.
+    fn stands_aside(&mut self, now: Time, piece: &Piece, place: Place) -> bool {
+        let Core { atlas, neighbours, .. } = &self.core;
+        let is_untried = |&relay: &RelayId| relay != self.id && !piece.avoid.contains(&relay);
+        let mut others =
+            atlas.relay_links(place.spot).iter().map(|link| RelayId(link.to.0)).filter(is_untried);
+        let is_up =
+            |keeper| neighbours.last_heard(keeper).is_some_and(|at| now.since(at) < KEEPER_SILENCE_MAX);
+        let is_keeper_untried = atlas.keeper(place.spot).filter(is_untried).is_some_and(is_up);
+        let is_market = atlas.markets.contains(&place.spot);
+        // While a market is on, nearly all who are missed have come or gone, and airtime is short.
+        let is_busy = if is_market { self.core.shares.is_market_on(now) } else { self.is_market_day(now) };
+        let is_sure = is_keeper_untried && !is_market && (!is_busy || piece.urgency != Urgency::Payment);
+        piece.avoid.len() < AVOID_MAX
+            && !piece.avoid.contains(&self.id)
+            && (is_sure
+                || !is_busy
+                    && others.any(|other| cost::last_hop_ms(atlas.surveyed(), other, place, 0.0).is_some())
+                    && (atlas.keeper(place.spot) != Some(self.id)
+                        || self.core.dice.random_bool(STAND_ASIDE_CHANCE)))
     }
 }
 

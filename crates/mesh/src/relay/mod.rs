@@ -43,7 +43,7 @@ use self::time::TimeAnswers;
 use self::tuning::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
-use crate::hop::{Core, Flight, Held, patience};
+use crate::hop::{Core, Flight, Held, Seen, patience};
 use crate::route::{DinMeter, Sender, Whereabouts};
 use crate::wire::{End, Hop, Piece, Pocket, Who};
 
@@ -71,6 +71,8 @@ pub struct Relay {
     pub core: Core,
     id: RelayId,
     whereabouts: Whereabouts,
+    /// The pieces from which it has learnt where their senders were.
+    pieces_heard: Seen,
     travel: Travel,
     fairness: Fairness,
     posers: Posers,
@@ -98,6 +100,7 @@ impl Relay {
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().capacity().handsets + GUESTS_MAX),
+            pieces_heard: Seen::default(),
             travel: Travel::default(),
             fairness: Fairness::new(id, secret.clone()),
             posers: Posers::new(id, secret),

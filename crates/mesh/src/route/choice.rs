@@ -85,6 +85,16 @@ impl Sender<'_> {
     /// If every way downhill is dead, or all that are left to a payment are poor, the piece is told which relays to go
     /// round. Every relay after this one then sees the same new slope.
     pub fn route(&self, piece: &mut Piece, pocket_misses: u8) -> Option<Route> {
+        self.route_round(piece, pocket_misses).or_else(|| {
+            // A relay that it was told to go round may be back, and be the only way.
+            let is_back = |relay: &RelayId| self.neighbours.is_heard_lately(self.now, *relay);
+            let avoid: Vec<_> = piece.avoid.iter().copied().filter(|relay| !is_back(relay)).collect();
+            let mut freed = (avoid.len() < piece.avoid.len()).then(|| Piece { avoid, ..piece.clone() })?;
+            self.route_round(&mut freed, pocket_misses).inspect(|_| *piece = freed)
+        })
+    }
+
+    fn route_round(&self, piece: &mut Piece, pocket_misses: u8) -> Option<Route> {
         let mut prices = self.prices();
         if piece.urgency != Urgency::Payment {
             self.neighbours.add_backlogs(self.now, &mut prices);
@@ -105,12 +115,33 @@ impl Sender<'_> {
         dead.truncate(down.max(AVOID_MAX.saturating_sub(piece.avoid.len())));
         let avoid = [&piece.avoid[..], &dead].concat();
         let may_avoid = self.atlas.relay_at(self.site).is_some() || downhill.is_none();
-        if !may_avoid || avoid.len() == piece.avoid.len() || avoid.len() > AVOID_MAX {
+        if !may_avoid || avoid.len() == piece.avoid.len() {
             return downhill;
+        } else if avoid.len() > AVOID_MAX {
+            return downhill.or_else(|| self.route_far_round(piece, &dead, &prices, pocket_misses));
         }
         let round = self.cheapest(piece, &self.slope(piece.to, &avoid, &prices), &prices, pocket_misses);
         let is_better = |round: &Route| downhill.is_none_or(|it| round.cost_ms * WAY_ROUND_GAIN < it.cost_ms);
         round.filter(is_better).inspect(|_| piece.avoid = avoid).or(downhill)
+    }
+
+    /// The way round more dead relays than every piece has room to name. It may be long, so a relay takes it only when they
+    /// have been down for some time. If this piece has no room either, it names the relay that they have made a dead end.
+    fn route_far_round(
+        &self,
+        piece: &mut Piece,
+        dead: &[RelayId],
+        prices: &[f32],
+        pocket_misses: u8,
+    ) -> Option<Route> {
+        let this = self.atlas.relay_at(self.site)?;
+        dead.iter().all(|&relay| self.neighbours.is_long_down(relay)).then_some(())?;
+        let avoid = [&piece.avoid[..], dead].concat();
+        let route = self.cheapest(piece, &self.slope(piece.to, &avoid, prices), prices, pocket_misses)?;
+        let dead_end = [&piece.avoid[..], &[this]].concat();
+        let room = piece.avoid_room(self.atlas);
+        piece.avoid = [avoid, dead_end].into_iter().find(|it| it.len() <= room)?;
+        Some(route)
     }
 
     /// A first hop to some other relay than this one.

@@ -311,6 +311,11 @@ impl Neighbours {
         }
     }
 
+    /// Whether it has missed so many probes that they go at the longest gap.
+    pub fn is_long_down(&self, relay: RelayId) -> bool {
+        self.known.get(&relay).is_some_and(|it| DOWN_FIRST * 3u32.pow(it.downs.min(8).into()) > DOWN_MAX)
+    }
+
     /// Whether a hop that was chosen a while ago has not lost its taker since.
     pub fn still_take(&self, now: Time, hop: Hop) -> bool {
         match hop {

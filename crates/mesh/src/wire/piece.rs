@@ -3,17 +3,18 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::bits::{Malformed, Reader, Writer, width};
 use harrow_base::radio::Purpose;
 use harrow_charter::signature::Signature;
 use harrow_charter::{Parcel, RelayId, Urgency};
 
-use super::End;
+use super::{End, PART_BYTES};
 use crate::clock::Clock;
 use crate::{Atlas, Port};
 
-/// How many dead relays a piece can be told to go round.
+/// How many relays any piece can be told to go round. A short one has [room](Piece::avoid_room) for more.
 pub const AVOID_MAX: usize = 3;
+const LONG_COUNT_BITS: u32 = 5;
 const SERIAL_BITS: u32 = 3;
 const CHECK_BITS: u32 = 20;
 /// Five bits for the length of an ack, seven for most texts.
@@ -119,8 +120,20 @@ impl Piece {
     pub fn name(&self, gist: u64) -> u64 {
         let as_of = self.as_of.map_or(0, |moment| u64::from(moment.0) + 1);
         let spot = if let End::Pocket(_, place) = self.to { u64::from(place.spot.0) } else { 0 };
-        let avoided = self.avoid.iter().fold(0, |all, relay| all * 4099 + u64::from(relay.0) + 1);
+        let avoided = self
+            .avoid
+            .iter()
+            .fold(0, |all, relay| u64::wrapping_mul(all, 4099).wrapping_add(u64::from(relay.0) + 1));
         gist ^ u64::from(self.serial) ^ as_of << SERIAL_BITS ^ spot << 48 ^ avoided << 20
+    }
+
+    /// How many relays it can be told to go round, and still fit in a frame.
+    pub(crate) fn avoid_room(&self, atlas: &Atlas) -> usize {
+        let bytes = self.bytes.len() + self.part.map_or(0, |_| PART_BYTES);
+        let spare_bits =
+            (8 * atlas.one_frame_bytes.saturating_sub(bytes) as u32).saturating_sub(LONG_COUNT_BITS);
+        AVOID_MAX
+            + (spare_bits / width(atlas.charter().relays.len()).max(1)).min(1 << LONG_COUNT_BITS) as usize
     }
 
     /// Whether it is said in a room, and is long enough to hold a signature. What is shorter answers such pieces.
@@ -182,7 +195,12 @@ impl Piece {
         if self.avoid.is_empty() {
             return;
         }
-        out.index(self.avoid.len(), AVOID_MAX + 1);
+        // The list is not empty, so a count of zero says that a longer count follows.
+        let is_long = self.avoid.len() > AVOID_MAX;
+        out.index(if is_long { 0 } else { self.avoid.len() }, AVOID_MAX + 1);
+        if is_long {
+            out.index(self.avoid.len() - AVOID_MAX - 1, 1 << LONG_COUNT_BITS);
+        }
         for relay in &self.avoid {
             out.index(relay.index(), atlas.charter().relays.len());
         }
@@ -223,7 +241,11 @@ impl Piece {
         if !input.flag()? {
             return Ok(());
         }
-        for _ in 0..input.index(AVOID_MAX + 1)? {
+        let count = match input.index(AVOID_MAX + 1)? {
+            0 => AVOID_MAX + 1 + input.index(1 << LONG_COUNT_BITS)?,
+            count => count,
+        };
+        for _ in 0..count {
             self.avoid.push(RelayId::at(input.index(atlas.charter().relays.len())?));
         }
         Ok(())

@@ -1,0 +1,141 @@
+//! If a path exists, a parcel that is sent again and again finds it.
+
+use harrow_base::radio::Purpose;
+use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_charter::Urgency::{self, Payment, Text};
+use harrow_charter::{Parcel, SiteId, Survey};
+use harrow_mesh::{Port, wire};
+
+use crate::valley::*;
+
+const HOUR_S: u64 = 3600;
+
+/// Sends ten parcels of this length once each, so far apart, and says how many have come three hours after the last.
+fn arrived_of_ten(
+    valley: &mut Valley,
+    from: usize,
+    to: usize,
+    urgency: Urgency,
+    bytes: usize,
+    gap_s: u64,
+) -> usize {
+    for number in 0..10 {
+        valley.send(from, address(to), urgency, &vec![number; bytes]);
+        valley.run(gap_s);
+    }
+    valley.run(3 * HOUR_S);
+    (0..10).filter(|&number| valley.has(to, &vec![number; bytes])).count()
+}
+
+/// The usual valley, in which each of these spots hears just these relays.
+fn survey_with(spots: &[(SiteId, &[(u16, f32)])]) -> Survey {
+    let mut survey = survey();
+    for (&(spot, relays), relay) in spots.iter().flat_map(|spot| (0..8).map(move |relay| (spot, relay))) {
+        survey = with_link(survey, relay, spot.0, relays.iter().find(|it| it.0 == relay).map(|it| it.1));
+    }
+    survey
+}
+
+/// Relay 2 is thought to reach the west, and does not. Relays 0 and 1 do.
+fn with_a_false_last_hop(story: impl Fn(&mut Valley)) {
+    let truth = with_link(survey(), 1, WEST.0, Some(3.0));
+    always_in(&atlas_of(BAND, with_link(truth.clone(), 2, WEST.0, Some(3.0)), &HOMES), &truth, story);
+}
+
+#[test]
+fn a_payments_answer_goes_round_a_last_hop_that_does_not_work() {
+    with_a_false_last_hop(|valley| assert!(arrived_of_ten(valley, 5, ANN, Payment, 30, 1800) >= 8));
+}
+
+#[test]
+fn a_text_goes_round_a_last_hop_that_does_not_work_while_the_keeper_is_off() {
+    with_a_false_last_hop(|valley| {
+        valley.switch_off(0);
+        valley.run(HOUR_S);
+        assert!(arrived_of_ten(valley, EVE, ANN, Text, 30, 1800) >= 8);
+    });
+}
+
+/// The survey says that the east hears relay 6 too. A handset that takes a spot for its neighbour is in the same case.
+#[test]
+fn one_who_hears_only_the_keeper_is_reached_at_home_and_on_a_visit() {
+    let atlas = atlas_of(BAND, survey_with(&[(EAST, &[(6, 6.0), (7, 14.0)])]), &HOMES);
+    always_in(&atlas, &survey_with(&[(EAST, &[(7, 14.0)])]), |valley| {
+        valley.carry(ANN, EAST);
+        valley.run(2 * HOUR_S);
+        for reader in [EVE, ANN] {
+            assert!(valley.delivers(ALF, reader, Text, HOUR_S, 4), "node {reader}");
+            assert!(valley.delivers(1, reader, Payment, 120, 4), "node {reader}");
+        }
+    });
+}
+
+/// Hal's home and the east both hear relay 6, so all that he hears in the east could have been heard at home.
+#[test]
+fn a_visitor_to_the_next_village_is_reached_though_its_keeper_is_dead() {
+    let survey = survey_with(&[(HOLLOW, &[(5, 14.0), (6, 0.0)]), (EAST, &[(6, 0.0), (7, 14.0)])]);
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        valley.switch_off(7);
+        valley.carry(HAL, EAST);
+        valley.run(2 * HOUR_S);
+        assert!(valley.delivers(ALF, HAL, Text, HOUR_S, 48) && valley.delivers(1, HAL, Payment, 300, 48));
+    });
+}
+
+/// Ann asks a relay that is off, and then goes east.
+#[test]
+fn an_old_piece_that_is_still_being_tried_does_not_undo_word_of_a_move() {
+    let arrived = |seed| {
+        let valley = &mut Valley::new(seed);
+        valley.switch_off(5);
+        let parcel = Parcel { to: address(5), urgency: Text, purpose: Purpose::Upkeep, bytes: [7; 7].into() };
+        valley.with(ANN, |mesh, now| mesh.send(now, Port::Ledger, parcel));
+        valley.run(600);
+        valley.carry(ANN, EAST);
+        valley.run(5400);
+        arrived_of_ten(valley, MAX, ANN, Payment, 30, 300)
+    };
+    let arrived: Vec<_> = (0..5).map(arrived).collect();
+    assert!(arrived.iter().sum::<usize>() >= 40, "of 10 each: {arrived:?}");
+}
+
+/// Whichever of two such words a relay hears last is believed.
+#[test]
+fn words_of_two_moves_never_bear_one_date() {
+    for phase_s in 0..16 {
+        let valley = &mut Valley::new(0);
+        valley.run(600 + phase_s);
+        for relay in [3, 0] {
+            valley.hear(ANN, &valley.beacon(relay, valley.now), Sf7, 14.0);
+            valley.run(10);
+        }
+        valley.run(60);
+        let frames = valley.frames.iter().filter(|(_, node, _)| *node == ANN);
+        let frames = frames.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
+        let words = frames.flat_map(|frame| frame.body.pieces).map(|(_, piece)| piece);
+        let words: Vec<_> = words.filter(|piece| piece.is_word() && piece.as_of.is_some()).collect();
+        let last = words.last().expect("it has sent word");
+        let rival = words.iter().find(|word| word.as_of == last.as_of && word.from != last.from);
+        assert_eq!(rival, None, "it has the date of the last word, which says {:?}", last.from);
+    }
+}
+
+/// Relays 1 to 4 each join relay 0 to relay 7. So does a longer way, by 5 and 6.
+#[test]
+fn a_text_goes_round_four_dead_relays_even_if_it_fills_its_frame() {
+    let mut survey = survey();
+    for (one, other) in (0..8).flat_map(|one| (0..one).map(move |other| (other, one))) {
+        let is_short = one == 0 && other <= 4 || (1..=4).contains(&one) && other == 7;
+        let is_long = [(0, 5), (5, 6), (6, 7)].contains(&(one, other));
+        survey =
+            with_link(survey, one, other, (is_short || is_long).then_some(if is_long { -4.0 } else { 6.0 }));
+    }
+    survey.sites.iter_mut().for_each(|site| site.x_km = 0.0);
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        (1..=4).for_each(|relay| valley.switch_off(relay));
+        for bytes in [30, valley.with(0, |mesh, _| mesh.one_frame_bytes()).unwrap()] {
+            assert!(arrived_of_ten(valley, 0, 7, Text, bytes, HOUR_S) >= 9, "{bytes} bytes");
+        }
+        assert!(valley.delivers(0, 7, Payment, 60, 30));
+    });
+}
