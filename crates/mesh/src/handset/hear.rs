@@ -6,7 +6,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Urgency};
 
 use super::speak::Owed;
-use super::{Handset, Name};
+use super::{Handset, Name, is_asking};
 use crate::Event;
 use crate::Port;
 use crate::channels::COMMON;
@@ -118,6 +118,10 @@ impl Handset {
             }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
+            }
+            let is_question = |held: &Held| is_asking(held.urgency, held.purpose, held.piece.to);
+            if !self.core.atlas.is_in_square(before.spot) && self.core.custody.payments().any(is_question) {
+                self.await_answer(now);
             }
         }
         if let Speaker::Relay { id, scarcity } = speaker {

@@ -9,7 +9,6 @@ use harrow_charter::{RelayId, SiteId, estimate_snr_db};
 
 use crate::Atlas;
 use crate::hop::Core;
-use crate::route::cost::CHANCE_MIN;
 use crate::wire::{Place, Who};
 
 /// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
@@ -31,6 +30,8 @@ const HAUNT_ODDS: f32 = 4.0;
 const STAY_ODDS: f32 = 3.0;
 /// What counts against a spot where the handset could not be reached. It outweighs both.
 const UNREACHED_ODDS: f32 = HAUNT_ODDS + STAY_ODDS + 1.0;
+/// A handset that was lost listens where it hears its relay this often, as it has measured their link.
+const LISTENING_CHANCE: f32 = 0.5;
 /// Three beacons have been missed.
 const SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// A keeper is out of earshot, or down, once its silence would otherwise have this chance.
@@ -231,7 +232,9 @@ impl Locator {
             let loss_db = link.map_or(0.0, |link| core.neighbours.loss_db(atlas, RelayId(relay.0), link));
             let chance = |sf, loss_db| link.map_or(0.0, |link| atlas.chance_over(link, sf, loss_db));
             let enough = |&sf: &SpreadingFactor| {
-                sf >= usual && (is_keeper || chance(sf, 0.0) >= 0.75) && chance(sf, loss_db) >= CHANCE_MIN
+                sf >= usual
+                    && (is_keeper || chance(sf, 0.0) >= 0.75)
+                    && chance(sf, loss_db) >= LISTENING_CHANCE
             };
             let needed = SpreadingFactor::ALL.into_iter().find(enough).unwrap_or(Sf10);
             self.place.sf = if was_lost { needed } else { needed.min(self.place.sf) };
@@ -249,6 +252,8 @@ impl Locator {
             let heard_db = links.iter().find(|it| it.to == latest).map_or(f32::MIN, |it| it.snr_db);
             links.iter().filter(|it| is_unkept && it.snr_db > heard_db && is_silent(it.to)).count() as f32
         };
+        // No piece would leave such a spot by the one relay that has answered.
+        let is_cut_off = |spot: SiteId| was_lost && atlas.link(spot, latest).is_none();
         // The word of other handsets can only take it to one of these.
         let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
         let odds = |spot: SiteId| {
@@ -261,7 +266,7 @@ impl Locator {
             let priors =
                 [(is_haunt(spot), HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
             fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
-                - UNREACHED_ODDS * unheard(spot)
+                - UNREACHED_ODDS * (unheard(spot) + f32::from(u8::from(is_cut_off(spot))))
         };
         let spots = atlas.links(latest).iter().map(|link| link.to).filter(|&site| {
             if atlas.relay_at(latest).is_some() { atlas.relay_at(site).is_none() } else { is_haunt(site) }

@@ -145,18 +145,21 @@ impl Handset {
         if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
             self.access.hurry();
         }
-        // The answer to upkeep comes among the texts, on the common channel.
-        let is_asking = parcel.urgency == Urgency::Payment
-            && !matches!(parcel.purpose, Purpose::Certificates | Purpose::Upkeep)
-            && matches!(to, End::Ward(_) | End::Relay(_));
-        if is_asking && self.core.atlas.is_in_square(self.locator.place().spot) {
-            self.answer_due = now + patience::ANSWER_WAIT;
+        if is_asking(parcel.urgency, parcel.purpose, to) {
+            self.await_answer(now);
         }
         let is_for_earshot = matches!(parcel.to, Address::InEarshot(_));
         let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
         for mut held in self.core.cut(now, port, self.end(), to, &parcel) {
             self.prepare_for_room(now, &mut held);
             self.core.hold(now, Held { due, is_for_earshot, ..held });
+        }
+    }
+
+    /// In a square, a ward's answer comes on a channel of its own.
+    fn await_answer(&mut self, now: Time) {
+        if self.core.atlas.is_in_square(self.locator.place().spot) {
+            self.answer_due = now + patience::ANSWER_WAIT;
         }
     }
 
@@ -253,4 +256,11 @@ impl Handset {
             Name::Guest(member, number) => Speaker::Guest { member, number, spot, hint },
         }
     }
+}
+
+/// The answer to upkeep comes among the texts, on the common channel.
+fn is_asking(urgency: Urgency, purpose: Purpose, to: End) -> bool {
+    urgency == Urgency::Payment
+        && !matches!(purpose, Purpose::Certificates | Purpose::Upkeep)
+        && matches!(to, End::Ward(_) | End::Relay(_))
 }

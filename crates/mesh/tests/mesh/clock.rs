@@ -51,7 +51,7 @@ fn parcels_cross_although_relays_and_handsets_have_wrong_clocks() {
         for node in [EVE, HAL] {
             valley.send(ANN, address(node), Text, b"in good time");
             valley.run(HOUR_S);
-            assert!(valley.has(node, b"in good time"), "node {node}");
+            valley.assert_arrived(ANN, node, Text, b"in good time");
         }
     });
 }

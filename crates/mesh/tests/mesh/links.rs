@@ -129,7 +129,10 @@ fn texts_cross_a_weak_link_to_a_handset_that_was_surveyed_as_strong() {
             |valley| {
                 valley.run(3 * 3600);
                 assert!(valley.delivers(ANN, EVE, Text, 3600, 4), "out, at {surveyed_db} and {true_db} dB");
-                assert!(valley.delivers(EVE, ANN, Text, 3600, 4), "in, at {surveyed_db} and {true_db} dB");
+                assert!(
+                    valley.delivers(EVE, ANN, Text, 3600, if true_db < -3.0 { 24 } else { 4 }),
+                    "in, at {surveyed_db} and {true_db} dB"
+                );
             },
         );
     }

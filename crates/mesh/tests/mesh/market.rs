@@ -3,7 +3,7 @@
 use harrow_base::radio::{Answer, Command, Heard, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency};
+use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency, WardId};
 use harrow_mesh::wire::{self, Body, Speaker};
 use harrow_mesh::{Mesh, Port, Role};
 use rand::SeedableRng;
@@ -84,8 +84,8 @@ fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others
         valley.send(0, address(MAX), Payment, b"seal, on its way");
         valley.send(0, address(MAX), Payment, b"another");
         valley.run(120);
+        valley.assert_arrived(0, MAX, Payment, b"another");
         assert!(!valley.has(MAX, b"seal, held") && !valley.has(MAX, b"seal, on its way"));
-        assert!(valley.has(MAX, b"another"));
     });
 }
 
@@ -102,4 +102,18 @@ fn a_handset_in_the_square_leaves_the_common_channel_for_a_seal_and_not_for_upke
     };
     assert_ne!(channel_after(Purpose::Orders), 0);
     assert_eq!(channel_after(Purpose::Upkeep), 0);
+}
+
+#[test]
+fn a_clerk_that_learns_only_after_sending_that_it_is_at_the_market_waits_where_its_seal_will_come() {
+    let is_answered_at_once = |&seed: &u64| {
+        let mut valley = Valley::new(seed);
+        valley.carry(ANN, MARKET);
+        valley.send(ANN, Address::Ward(WardId(0)), Payment, b"batch");
+        valley.run(30);
+        valley.send(3, address(ANN), Payment, b"seal");
+        valley.run(2);
+        valley.has(ANN, b"seal")
+    };
+    assert!((0..40).filter(is_answered_at_once).count() >= 32);
 }

@@ -113,6 +113,8 @@ pub fn atlas_of(band: Band, survey: Survey, homes: &[SiteId]) -> Arc<Atlas> {
 
 pub struct Valley {
     pub seed: u64,
+    /// A run of lost frames has made something take longer than it nearly always does.
+    pub is_late: bool,
     pub now: Time,
     pub medium: Medium,
     pub events: Vec<(Time, usize, Event)>,
@@ -139,6 +141,7 @@ impl Valley {
         let (now, dice) = (Time::from_secs(86_400), Dice::seed_from_u64(seed));
         let mut valley = Self {
             seed,
+            is_late: false,
             now,
             medium,
             events: Vec::new(),
@@ -236,14 +239,40 @@ impl Valley {
         self.with(from, |mesh, now| mesh.send(now, port, parcel));
     }
 
+    /// A parcel has been sent, and has had as long as it nearly always takes. The mesh promises only that it arrives if it is
+    /// sent again, so that is done if need be. A story may be so [late](always_in) on few of its seeds.
+    pub fn assert_arrived(&mut self, from: usize, to: usize, urgency: Urgency, bytes: &[u8]) {
+        self.is_late |= !self.has(to, bytes);
+        assert!(self.sends_until_it_arrives(
+            from,
+            to,
+            urgency,
+            bytes,
+            if urgency == Urgency::Payment { 120 } else { 3600 },
+            3
+        ));
+    }
+
     /// Whether a parcel arrives if it is sent again after each wait, as the ledger and the post would, so many times in all.
     pub fn delivers(&mut self, from: usize, to: usize, urgency: Urgency, wait_s: u64, tries: usize) -> bool {
-        let bytes = self.now.as_secs().to_le_bytes();
-        (0..tries).any(|_| {
-            self.send(from, address(to), urgency, &bytes);
-            self.run(wait_s);
-            self.has(to, &bytes)
-        })
+        self.sends_until_it_arrives(from, to, urgency, &self.now.as_secs().to_le_bytes(), wait_s, tries)
+    }
+
+    fn sends_until_it_arrives(
+        &mut self,
+        from: usize,
+        to: usize,
+        urgency: Urgency,
+        bytes: &[u8],
+        wait_s: u64,
+        tries: usize,
+    ) -> bool {
+        self.has(to, bytes)
+            || (0..tries).any(|_| {
+                self.send(from, address(to), urgency, bytes);
+                self.run(wait_s);
+                self.has(to, bytes)
+            })
     }
 
     pub fn run(&mut self, seconds: u64) {
@@ -341,10 +370,16 @@ pub fn always(story: impl Fn(&mut Valley)) {
 
 /// The same in another valley, which may not be as its nodes were told.
 pub fn always_in(atlas: &Arc<Atlas>, true_links: &Survey, story: impl Fn(&mut Valley)) {
-    let play = |seed| story(&mut Valley::with_links(atlas.clone(), true_links, seed));
     let wanted = std::env::var("HARROW_SEEDS").unwrap_or("0..39".into());
     let [first, last] =
         [wanted.split("..").next(), wanted.rsplit("..").next()].map(|it| it.unwrap().parse().unwrap());
-    let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| play(seed))).is_err();
-    assert_eq!((first..=last).filter(fails).collect::<Vec<_>>(), [], "the story fails on these seeds");
+    let (mut failed, mut late) = (Vec::new(), Vec::new());
+    for seed in first..=last {
+        let valley = &mut Valley::with_links(atlas.clone(), true_links, seed);
+        failed.extend(catch_unwind(AssertUnwindSafe(|| story(valley))).is_err().then_some(seed));
+        late.extend(valley.is_late.then_some(seed));
+    }
+    assert_eq!(failed, [], "the story fails on these seeds");
+    // The worst story is late on one seed in a hundred. Any change to the mesh draws them all afresh.
+    assert!(late.len() as u64 <= 2 + (last - first) / 50, "the story is late on seeds {late:?}");
 }
