@@ -1,5 +1,11 @@
 //! The first few hundred seeds of the swarm. `harrow swarm` plays any number.
 
+use harrow_base::Duration;
+use harrow_scenario::draft::{Line, Verb};
+use harrow_scenario::fates::Fates;
+use harrow_scenario::{Draft, Scenario};
+use harrow_sim::Simulation;
+use harrow_sim::mischief::Mischief;
 use harrow_sim::swarm::{Business, Trial, replay_command};
 use rayon::prelude::*;
 
@@ -54,4 +60,56 @@ fn a_wrong_guess_at_a_new_relays_links_does_not_stop_its_neighbour_forwarding() 
         let failures = Trial::draw_for(seed, Business::Growing, None).play(()).failures;
         assert!(failures.is_empty(), "{failures:?}\n  replay: {} --growth", replay_command(seed));
     }
+}
+
+#[test]
+fn the_storms_in_which_a_handset_could_send_and_was_never_reached_settle() {
+    let deaths = [295, 728, 20037].map(|seed| (seed, Trial::draw_with_deaths(seed)));
+    let steward = [192, 20416].map(|seed| (seed, Trial::draw_over(seed, true, None)));
+    for (seed, trial) in deaths.into_iter().chain(steward) {
+        let failures = trial.play(()).failures;
+        assert!(failures.is_empty(), "seed {seed}: {failures:?}");
+    }
+}
+
+/// In this valley `r3` keeps the market, and `r4` keeps `h2`'s home and is heard well at the market.
+/// The handset takes itself to be at home, since it hears its home's keeper. A receipt that comes from the
+/// other side is tried only by a relay that reaches the home and not the market, and never by that keeper.
+#[test]
+fn a_payer_who_hears_only_the_keeper_of_its_spot_gets_its_receipts() {
+    let pay = |id: &str, payee: &str| Verb::Pay {
+        id: id.into(),
+        payer: "m2".into(),
+        payee: payee.into(),
+        amount: 100,
+        handset: None,
+    };
+    let events = [
+        (800.0, Verb::Off { node: "r3".into() }),
+        (800.0, Verb::Off { node: "r5".into() }),
+        (2000.0, Verb::Move { handset: "h2".into(), spot: "market".into() }),
+        (20_000.0, pay("first", "m1")),
+        (30_000.0, pay("second", "m3")),
+        (40_000.0, pay("third", "m1")),
+    ];
+    let events = events.into_iter().map(|(t, verb)| Line { t, verb }).collect();
+    let valley = Draft { events, ..Trial::draw_with_deaths(728).draft };
+    let complaints = |seed| {
+        let mut draft = valley.clone();
+        (draft.settings.seed, draft.settings.end_s) = (seed, 2.0 * 86_400.0);
+        let scenario = Scenario::found(&draft).unwrap();
+        let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
+        let mut complaints = Vec::new();
+        for payment in Fates::of(&scenario, &run.record).payments {
+            let wait = payment.told.map(|(told, _)| told.since(payment.arrived.unwrap()));
+            if wait.is_none_or(|wait| wait > Duration::from_secs(3600)) {
+                complaints
+                    .push(format!("seed {seed}: a payer saw pending for {wait:?} after the payee was paid"));
+            }
+        }
+        complaints.extend(run.unsettled.iter().map(|node| format!("seed {seed}: {node:?} never settled")));
+        complaints
+    };
+    let complaints: Vec<_> = (1..=8u64).into_par_iter().flat_map_iter(complaints).collect();
+    assert!(complaints.is_empty(), "{complaints:#?}");
 }

@@ -1,0 +1,29 @@
+# 40. Relays whose dates parted by 64 s never talked again
+**State:** fixed. Two groups of relays that deaths have left with a single link talk, but may keep two dates.
+
+## How it showed
+Five months of drift and one power cut split a valley for good. So did a long cut, three relays on summer time, or one slow relay beside one that had lost the date.
+
+## Cause
+Each relay took the median of those that it could read. Two groups that each agree among themselves are then stable, and a relay that two others bore out took a neighbour's unreadable frames for noise.
+Relays that restarted together also sent every beacon at the same instant, and so never heard each other.
+
+## Fix
+Relays stand in one order, worked out from the survey, and take the date from their seniors, so there is no second stable state (`crates/mesh/src/clock/`, and "The time" in `docs/mesh.md`).
+A second relay must bear a senior out, which keeps one liar from misleading anyone. The first relay holds the date against its neighbours' own clocks, so a forged one does not last.
+Frames open at each neighbour's date meanwhile. Every relay now sends beacons, at gaps that vary.
+
+Tried and failed: asking all in earshot at every unreadable frame. In the reference valley that took 5,300 questions and three hours, since relays ran out of answers.
+A relay now asks the one neighbour by name, and believes a frame at a date that it already knows. That takes 1,200 questions and half an hour.
+
+## Tests
+`crates/mesh/tests/mesh/dates.rs`: clocks 15 minutes apart, an hour apart and lost, a cut of two days, five months of drift, a liar in each seat, and dates forged in five names.
+
+## Cost
+A question may name a relay (2 bytes more), and an answer to a relay carries the speaker's own clock (6 bytes more). Old and new nodes cannot read each other's answers.
+A relay that keeps no spot spends up to 0.8% of its budget on beacons while it has nothing else to say. A handset tries an unreadable frame of a relay's at 64 dates and not 8, so a frame in a relay's name can be guessed once in 2^26, and not 2^29.
+Market days: not yet measured.
+
+## What is left
+Where one link joins two groups, the relay at either end cannot tell an honest group from one liar. If the survey shows that link to be the only one, the smaller group believes the larger.
+If it is deaths that have left it so, they keep their dates and talk across the gap (`relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ`). A steward should mend the dead relay, or set the clocks.

@@ -1,0 +1,25 @@
+# 41. A handset that could send was never reached
+**State:** fixed.
+
+## How it showed
+On a visit, with its keeper dead, or after a move, a handset got no texts, and paid payments stayed pending for a day. A way round four dead relays was never found.
+The swarm met it in `--deaths` 295, 728 and 20037, and `--steward` 192 and 20416.
+
+## Cause
+- A relay that kept missing a handset let another try only for a text, only while the keeper was up, and never if it was the keeper. Turning the piece towards home or the market then wiped that out.
+- An old piece that was still being tried told each hearer again where its sender had been, and so undid word of a move. Two words could also bear one date.
+- A piece had room to name three dead relays, and went round them for the rest of its life.
+
+## Fix
+- Any relay stands aside after four misses, for payments too, before the piece is turned. The keeper does so one time in three, since its misses mostly mean that the handset is off (`relay/find.rs`).
+- A piece says where its sender is only the first time that it is heard, and words are at least 20 s apart.
+- A piece names as many dead relays as its frame has room for. A full one names the relay that they have made a dead end. One that is heard again is taken off the list when there is no other way (`route/choice.rs`).
+
+## Tests
+`crates/mesh/tests/mesh/finding.rs`. In `crates/sim/tests/swarm.rs`: `a_payer_who_hears_only_the_keeper_of_its_spot_gets_its_receipts`, and the five seeds in `the_storms_in_which_a_handset_could_send_and_was_never_reached_settle`.
+
+## Cost
+A piece for a handset that is off may be tried by four relays and not one, except while a market is on. A label can hold a longer list, which old nodes cannot read. See 40 for the market days.
+
+## What is left
+A piece that fills its frame can name three dead ends or dead relays in all, so a way that needs more is found only by shorter pieces. No test shows that: it takes more relays than the test valley has.
