@@ -1,5 +1,5 @@
 # 01. Three wiped or restored relays woke on each other's word, and a completed payment was spent again
-**State:** partly fixed. Any number of wiped relays is now safe. One case of restored relays is impossible to mend.
+**State:** partly fixed. A stored certificate now outlives any number of wiped relays. One case of restored relays is impossible to mend.
 
 ## How it showed
 Two seats missed a payment, three of its five signers lost their disks, and the other two were away. The three and the two woke, the payment
@@ -28,6 +28,7 @@ of the other two, which is unsafe: the five may have signed alone.
 `crates/ledger/tests/stories/forgetful_wards.rs`. The first case, on the whole simulator, is `wiped_relays_wait_for_those_that_remember_a_payment` in
 `crates/sim/tests/runs.rs`, and its script was run again. `a_relay_from_before_the_set_up_mark_is_not_taken_for_a_wiped_one` is in `crates/daemon/tests/upgrade.rs`.
 The review's test that five wiped relays wake from the other two is replaced by `five_or_more_wiped_relays_never_wake`.
+`harrow swarm --calamities` draws such wards. Of seeds 151 to 350, two left a payment pending, each with three relays' clocks over a week ahead. Both pass since bug 40 was mended, and CI plays them.
 
 ## Cost
 - Availability. A ward with five or more disks lost at once stays halted until its keepers act (`docs/relay-setup.md`). One with two to four lost
@@ -40,5 +41,7 @@ The review's test that five wiped relays wake from the other two is replaced by 
 Three relays are put back to backups, two others missed all that those three have signed since, and the last two stay away for over 15 minutes.
 The five then see exactly what they would if they had only restarted and the two had died: the same disks, the same answers and the same silence.
 That ward must return, so this one does too, without the payment. No wait is long enough, and no mark helps, since a backup holds the marks as well.
-The same goes for four restored with one away, and for five or more. So a keeper must **never put an old disk back, but wipe it**, which is safe.
+The same goes if one of the three was wiped and not restored, for four restored with one away, and for five or more. So a keeper must **never put an old disk back, but wipe it**, which is safe.
 `three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment` shows it, and is expected to fail.
+
+A vote that no peer had heard of when its witness was wiped cannot be taken up again. At that number the witness counts as faulty, as before.

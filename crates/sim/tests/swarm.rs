@@ -53,6 +53,18 @@ fn the_promises_hold_though_witnesses_die_for_good_in_the_middle_of_a_payment() 
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+/// In the last two, three of the ward's relays have clocks that are weeks ahead.
+#[test]
+fn the_promises_hold_though_several_relays_of_a_ward_forget_while_others_are_away_for_days() {
+    let failed = |seed| {
+        let failures = Trial::draw_with_calamity(seed).play(()).failures;
+        (!failures.is_empty())
+            .then(|| format!("{failures:?}\n  replay: {} --calamities", replay_command(seed)))
+    };
+    let failures: Vec<_> = (1..=8u64).into_par_iter().chain([201, 320]).filter_map(failed).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
 /// In these the guess at a new relay's link to its neighbour is far better than the link.
 #[test]
 fn a_wrong_guess_at_a_new_relays_links_does_not_stop_its_neighbour_forwarding() {

@@ -34,6 +34,9 @@ pub struct Args {
     /// Have one or two witnesses die for good in the middle of a payment, before each storm
     #[arg(long, conflicts_with_all = ["steward", "days"])]
     deaths: bool,
+    /// After each storm, have several relays of a ward lose their disks while others are away for days
+    #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths"])]
+    calamities: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -45,6 +48,8 @@ impl Args {
     fn draw(&self, seed: u64) -> Trial {
         if self.deaths {
             Trial::draw_with_deaths(seed)
+        } else if self.calamities {
+            Trial::draw_with_calamity(seed)
         } else {
             Trial::draw_for(seed, self.business().0, self.days)
         }
@@ -107,7 +112,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match failed.first() {
         Some(&(seed, _)) => {
-            let flag = if args.deaths { " --deaths" } else { args.business().1 };
+            let flag = match (args.deaths, args.calamities) {
+                (true, _) => " --deaths",
+                (_, true) => " --calamities",
+                _ => args.business().1,
+            };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();
             bail!("replay the first failure with `{}{flag}{days}`", replay_command(seed))
         }

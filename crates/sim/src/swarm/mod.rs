@@ -3,6 +3,7 @@
 //! When all is mended the valley is left in peace, and by then everything must have settled. Last, a coin
 //! goes round from member to member, to show that every account can still pay.
 
+mod calamities;
 mod deaths;
 mod growth;
 mod pranks;
@@ -55,6 +56,13 @@ pub enum Business {
     Growing,
 }
 
+/// A hardship besides the storm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hardship {
+    Deaths,
+    Calamity,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
     /// Empty if the trial was passed.
@@ -102,15 +110,20 @@ impl Trial {
     }
 
     pub fn draw_for(seed: u64, business: Business, days: Option<u32>) -> Self {
-        Self::draw_any(seed, business, days, false)
+        Self::draw_any(seed, business, days, None)
     }
 
     /// The same storm, after one or two witnesses have died for good in the middle of a payment.
     pub fn draw_with_deaths(seed: u64) -> Self {
-        Self::draw_any(seed, Business::None, None, true)
+        Self::draw_any(seed, Business::None, None, Some(Hardship::Deaths))
     }
 
-    fn draw_any(seed: u64, business: Business, days: Option<u32>, has_deaths: bool) -> Self {
+    /// The same storm, and then several relays of a ward forget at once, among faults that last for days.
+    pub fn draw_with_calamity(seed: u64) -> Self {
+        Self::draw_any(seed, Business::None, None, Some(Hardship::Calamity))
+    }
+
+    fn draw_any(seed: u64, business: Business, days: Option<u32>, hardship: Option<Hardship>) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
         dice.set_stream(1);
@@ -135,8 +148,10 @@ impl Trial {
         if days.is_some() {
             restore_oldest_backup(&mut draft, &mut dice);
         }
-        if has_deaths {
-            deaths::add(&mut draft, &mut dice);
+        match hardship {
+            Some(Hardship::Deaths) => deaths::add(&mut draft, &mut dice),
+            Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
+            None => {}
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
         let plot = (business == Business::Keeping).then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
@@ -146,7 +161,7 @@ impl Trial {
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
-        mischief.cheats_split = !has_deaths;
+        mischief.cheats_split = hardship.is_none();
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);
