@@ -42,8 +42,9 @@ const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
 const TELL_DELAY: Duration = Duration::from_secs(8);
 /// A word is dated to sixteen seconds, and relays must be able to tell which of two is the later.
 const TELL_GAP: Duration = Duration::from_secs(20);
-/// A handset that stays away tells its home again, in case those relays have restarted.
-const TELL_AGAIN: Duration = Duration::from_secs(4 * 3600);
+/// A handset that stays away tells its home again, in case those relays have restarted or been told a lie: after the first
+/// of these if the relays in earshot are idle, and after the second in any case.
+const TELL_AGAIN: [Duration; 2] = [Duration::from_secs(3000), Duration::from_secs(4 * 3600)];
 /// One that listens above SF7 would never hear a market, so it looks in at SF7 now and then.
 const PEEK_EVERY_S: u64 = 24;
 const PEEK_S: u64 = 3;
@@ -332,13 +333,13 @@ impl Locator {
     }
 
     /// The places whose relays must be told where this handset is.
-    pub fn poll_places_to_tell(&mut self, now: Time) -> Vec<Place> {
-        if self.tell_at.take_if(|at| *at <= now).is_none() {
+    pub fn poll_places_to_tell(&mut self, now: Time, is_idle: impl FnOnce() -> bool) -> Vec<Place> {
+        let [early, late] = self.tell_again_at().map(|at| at.is_some_and(|at| at <= now));
+        if self.tell_at.take_if(|at| *at <= now).is_none() && !late && !(early && is_idle()) {
             return Vec::new();
         }
         self.told_at = now;
         let left = core::mem::replace(&mut self.told, self.place);
-        self.tell_at = (self.place != self.home).then_some(now + TELL_AGAIN);
         match (left.spot == self.place.spot || left.spot == self.home.spot, self.place.spot == self.home.spot)
         {
             (true, true) => [self.place].into(),
@@ -349,6 +350,10 @@ impl Locator {
         }
     }
 
+    fn tell_again_at(&self) -> [Option<Time>; 2] {
+        TELL_AGAIN.map(|gap| (self.told != self.home && self.tell_at.is_none()).then_some(self.told_at + gap))
+    }
+
     pub fn next_change(&self, now: Time) -> Option<Time> {
         let peek = (self.place.sf != Sf7).then(|| {
             let phase = now.as_secs() % PEEK_EVERY_S;
@@ -356,6 +361,11 @@ impl Locator {
         });
         let search = self.search.map_or(self.relay_heard + SILENCE_MAX, |search| search.next);
         let answer = self.search.and_then(|search| search.listening).map(|(_, until)| until);
-        [peek, Some(search), answer, self.tell_at].into_iter().flatten().filter(|&at| at > now).min()
+        [peek, Some(search), answer, self.tell_at]
+            .into_iter()
+            .chain(self.tell_again_at())
+            .flatten()
+            .filter(|&at| at > now)
+            .min()
     }
 }

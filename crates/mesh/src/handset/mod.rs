@@ -39,6 +39,8 @@ use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
 const CONTACTS_MAX: usize = 48;
+/// Relays that spend less than this share of their budget are idle.
+const IDLE_SHARE: f32 = 0.25;
 
 #[derive(Clone, Copy)]
 enum Name {
@@ -216,7 +218,9 @@ impl Handset {
         if self.in_crowd(now) {
             self.locator.call_off_search(now);
         }
-        for place in self.locator.poll_places_to_tell(now) {
+        let (neighbours, is_in_crowd) = (&self.core.neighbours, self.in_crowd(now));
+        let is_idle = || !is_in_crowd && neighbours.usual_scarcity(now).share() < IDLE_SHARE;
+        for place in self.locator.poll_places_to_tell(now, is_idle) {
             self.tell_move(now, place);
         }
     }

@@ -151,7 +151,8 @@ impl Relay {
     fn overhear(&mut self, now: Time, speaker: Speaker, hop: Hop, piece: &Piece) {
         let is_relayed = matches!(speaker, Speaker::Relay { .. });
         if let (Speaker::Relay { id, .. }, Port::Post, End::Nearby) = (speaker, piece.port, piece.to) {
-            return self.links.hear_advertisement(&self.core.atlas, now, id, &piece.bytes);
+            self.hear_advertisement(now, id, &piece.bytes);
+            return;
         }
         if is_relayed {
             self.learn_from(now, piece);

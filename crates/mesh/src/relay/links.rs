@@ -1,6 +1,9 @@
 //! A relay measures its links, *advertises* those that are not as surveyed, and routes by an atlas of its own that has
 //! its own and its neighbours' corrections in it. An advertisement goes one loud hop, so its cost does not grow with the
 //! network. Further off the survey stands, and a piece's way is put right as it gets there (fisheye routing).
+//!
+//! It is believed for a day, and any member can speak in a relay's name. So it ends in a code for each hearer, which only
+//! those two can make.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
@@ -15,7 +18,7 @@ use super::Relay;
 use crate::airtime::Allowance;
 use crate::hop::Draft;
 use crate::route::{Estimate, MISPLACED_DB};
-use crate::wire::{Advertisement, End, Hop, Opened, Piece, Speaker};
+use crate::wire::{Advertisement, End, Hop, Opened, Piece, STAMP_CYCLE, Speaker};
 use crate::{Atlas, Port};
 
 /// How often the atlas is brought up to date.
@@ -25,6 +28,10 @@ const REVIEW_GAP: Duration = Duration::from_secs(300);
 const ADVERTISING_GAP: Duration = Duration::from_secs(1200);
 const ADVERTISING_GAP_MAX: Duration = Duration::from_secs(7200);
 const ADVERTISING_SF: SpreadingFactor = SpreadingFactor::Sf10;
+/// It bears codes for so many of the relays that hear it best,
+const HEARERS_MAX: usize = 24;
+/// and those are good for the span of this length in which it is sent.
+const CODE_SPAN_S: u64 = 600;
 /// One that is busier than this share of its budget waits.
 const IDLE_SHARE: f32 = 0.5;
 /// What a relay no longer says is dropped after this long. That is how the end of a fade gets known.
@@ -58,12 +65,6 @@ impl Links {
         self.estimates.entry(site).or_default().miss(chance);
     }
 
-    pub fn hear_advertisement(&mut self, atlas: &Atlas, now: Time, relay: RelayId, bytes: &[u8]) {
-        if let Ok(advertisement) = Advertisement::parse(atlas, bytes) {
-            self.note(now, relay, advertisement);
-        }
-    }
-
     fn note(&mut self, now: Time, relay: RelayId, advertisement: Advertisement) {
         self.is_changed |=
             self.advertised.get(&relay).map_or(!advertisement.0.is_empty(), |old| old.0 != advertisement);
@@ -72,6 +73,27 @@ impl Links {
 }
 
 impl Relay {
+    pub(super) fn hear_advertisement(&mut self, now: Time, speaker: RelayId, bytes: &[u8]) -> Option<()> {
+        let hearers = hearers(&self.core.atlas, speaker);
+        let (text, codes) = bytes.split_at(bytes.len().checked_sub(2 * hearers.len())?);
+        let code = codes.chunks(2).zip(hearers).find(|&(_, hearer)| hearer == self.id)?.0;
+        // The speaker's date may be on the other side of the end of a span.
+        let is_sound = [now - STAMP_CYCLE, now + STAMP_CYCLE]
+            .into_iter()
+            .any(|at| self.code(at, speaker, speaker, text) == code);
+        let advertisement = Advertisement::parse(&self.core.atlas, text).ok().filter(|_| is_sound)?;
+        self.links.note(now, speaker, advertisement);
+        Some(())
+    }
+
+    /// `peer` is the speaker or a hearer, whichever this relay is not.
+    fn code(&mut self, at: Time, peer: RelayId, speaker: RelayId, text: &[u8]) -> [u8; 2] {
+        let digest = blake3::Hasher::new().update(&speaker.0.to_le_bytes()).update(text).finalize();
+        let (key, span) =
+            (&self.core.atlas.charter().relay(peer).key, self.core.clock.date(at).as_secs() / CODE_SPAN_S);
+        self.posers.proofs.make(peer, key, span, digest.into()).to_le_bytes()
+    }
+
     pub(super) fn measure(&mut self, heard: Heard, frame: &Opened) {
         let (atlas, speaker) = (self.core.atlas.surveyed(), frame.speaker.site());
         let from = match (frame.copies_left, frame.body.echo, frame.speaker) {
@@ -139,7 +161,10 @@ impl Relay {
         worst.sort_unstable();
         let channel = self.core.dice.random_range(self.trunks.clone());
         let mut draft = self.empty_draft(Tuning { channel, sf: ADVERTISING_SF });
-        let bytes = Advertisement(worst).emit();
+        let text = Advertisement(worst).emit();
+        let codes =
+            hearers(&self.core.atlas, self.id).into_iter().flat_map(|it| self.code(now, it, self.id, &text));
+        let bytes = text.iter().copied().chain(codes).collect();
         draft.body.pieces.push((
             Hop::All,
             Piece::new(Port::Post, Urgency::Errand, End::Relay(self.id), End::Nearby, bytes),
@@ -151,4 +176,10 @@ impl Relay {
         self.links.advertise_at = now + wait;
         fits.then_some(draft)
     }
+}
+
+fn hearers(atlas: &Atlas, speaker: RelayId) -> Vec<RelayId> {
+    let mut links = atlas.surveyed().relay_links(speaker.into()).to_vec();
+    links.sort_by(|one, other| other.snr_db.total_cmp(&one.snr_db));
+    links.iter().take(HEARERS_MAX).map(|link| RelayId(link.to.0)).collect()
 }

@@ -205,6 +205,9 @@ impl Relay {
             return self.core.arrive(now, held.piece);
         } else if self.spent.contains(now, &held.piece) {
             return;
+        } else if !held.own && held.piece.to == End::Nearby {
+            // Its hearers would take it for this relay's own word.
+            return;
         }
         self.sort_for_market(now, &mut held);
         held.due = now + self.company_wait(held.urgency);

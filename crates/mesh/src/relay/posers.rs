@@ -27,7 +27,7 @@ const WARY_MEMORY: Duration = Duration::from_secs(3600);
 
 pub struct Posers {
     id: RelayId,
-    proofs: Proofs<RelayId>,
+    pub proofs: Proofs<RelayId>,
     wary_until: Time,
     /// Until when each relay that said so is taken to be wary.
     wary_neighbours: BTreeMap<RelayId, Time>,

@@ -1,8 +1,10 @@
 //! Links are measured, and the survey is only the first guess.
 
+use harrow_base::Start;
 use harrow_base::radio::SpreadingFactor::Sf10;
-use harrow_charter::SiteId;
 use harrow_charter::Urgency::Text;
+use harrow_charter::{RelayId, SiteId};
+use harrow_mesh::Role;
 use harrow_mesh::wire::{self, Advertisement, End};
 
 use crate::valley::*;
@@ -138,16 +140,28 @@ fn texts_cross_a_weak_link_to_a_handset_that_was_surveyed_as_strong() {
     }
 }
 
+/// Relay 2 starts afresh, so all that it knows of its link with relay 1 is what relay 1 says.
 #[test]
-fn faint_frames_that_a_member_forged_stop_mattering_within_an_hour() {
-    always(|valley| {
-        for _ in 0..200 {
-            for (name, node) in [(2, 3), (4, 3), (3, 4), (5, 4), (0, ANN)] {
-                valley.hear(node, &valley.beacon(name, valley.now), Sf10, -14.0);
-            }
-            valley.run(1);
+fn a_true_advertisement_is_believed() {
+    let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), 0);
+    late_of(valley, 100);
+    let advertisement = loop {
+        valley.frames.clear();
+        valley.run(10);
+        if let Some((.., frame)) = valley.frames.iter().find(|it| it.1 == 1 && it.2.tuning.sf == Sf10) {
+            break frame.bytes.clone();
         }
-        valley.run(3600);
-        assert!(valley.delivers(ANN, EVE, Text, 1200, 2) && valley.delivers(EVE, ANN, Text, 1200, 2));
-    });
+    };
+    (0..RELAYS).for_each(|relay| valley.switch_off(relay));
+    let sf_after = |valley: &mut Valley, heard: &[u8]| {
+        valley.start(2, Role::Relay { id: RelayId(2), secret: secret(2) }, Start::Founding);
+        valley.hear(2, heard, Sf10, 6.0);
+        valley.run(301);
+        valley.frames.clear();
+        valley.send(2, address(1), Text, b"how loud?");
+        valley.run(2);
+        valley.switch_off(2);
+        valley.frames.iter().find(|it| it.1 == 2).unwrap().2.tuning.sf
+    };
+    assert!(sf_after(valley, &advertisement) > sf_after(valley, &[]));
 }

@@ -1,0 +1,95 @@
+//! What a member forges stops mattering within an hour of their stopping. Forged dates are in `dates`.
+
+use harrow_base::radio::SpreadingFactor::{Sf7, Sf10};
+use harrow_charter::Urgency::{Errand, Text};
+use harrow_charter::{HandsetId, RelayId, SiteId};
+use harrow_mesh::Port;
+use harrow_mesh::wire::{self, Advertisement, Body, End, Header, Hint, Hop, Piece, Speaker};
+
+use crate::valley::*;
+
+/// That a relay has lost all its links to other relays, with a guess at the codes for three hearers.
+fn false_advertisement(relay: u16) -> Vec<u8> {
+    let links = (0..8).filter(|&it| it != relay).map(|it| (SiteId(it), -127));
+    [Advertisement(links.collect()).emit(), vec![0; 6]].concat()
+}
+
+/// They are in the names of the two relays that the west is reached by.
+#[test]
+fn two_false_advertisements_change_no_route() {
+    always(|valley| {
+        for name in [0, 1] {
+            let piece = Piece::new(
+                Port::Post,
+                Errand,
+                End::Relay(RelayId(name)),
+                End::Nearby,
+                false_advertisement(name),
+            );
+            let body = Body { pieces: vec![(Hop::All, piece)], ..Body::default() };
+            let speaker = Speaker::Relay { id: RelayId(name), scarcity: Default::default() };
+            let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+            (0..4).for_each(|relay| valley.hear(relay, &frame, Sf7, 6.0));
+        }
+        valley.run(3600);
+        valley.send(EVE, address(ANN), Text, b"westward");
+        valley.run(600);
+        valley.assert_arrived(EVE, ANN, Text, b"westward");
+    });
+}
+
+/// A relay says aloud whatever piece it is handed for those nearby, and its hearers take that for its own word.
+#[test]
+fn a_member_cannot_have_a_true_relay_advertise_for_them() {
+    let valley = &mut Valley::new(0);
+    valley.run(600);
+    let relay = RelayId(1);
+    let speaker = Speaker::Handset { id: HandsetId(1), spot: WEST, hint: Hint::NONE };
+    let (mut body, bytes) = (Body::default(), false_advertisement(relay.0));
+    let piece = Piece::new(Port::Post, Text, body.speakers_end(speaker), End::Nearby, bytes);
+    // Alf's own proof, as in `hop/proof.rs`.
+    let key = secret(ALF).shared_with(&valley.atlas.charter().relay(relay).key, "harrow 2027 uplink");
+    let digest = blake3::hash(&piece.name(piece.gist()).to_le_bytes());
+    let ticks = Header::new(speaker, valley.now).ticks(valley.now);
+    let code =
+        blake3::Hasher::new_keyed(&key).update(&ticks.to_le_bytes()).update(digest.as_bytes()).finalize();
+    body.proofs = vec![u16::from_le_bytes([code.as_bytes()[0], code.as_bytes()[1]])];
+    body.pieces = vec![(Hop::Relay { near: relay, far: None }, piece)];
+    let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+    valley.hear(1, &frame, Sf7, -6.0);
+    valley.run(120);
+
+    let said = valley.frames.iter().filter(|(_, node, _)| *node == 1);
+    let said = said.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
+    let mut pieces = said.flat_map(|frame| frame.body.pieces);
+    assert!(!pieces.any(|(_, it)| (it.port, it.to) == (Port::Post, End::Nearby)), "the relay advertised it");
+}
+
+#[test]
+fn a_handset_that_is_away_and_was_said_to_be_home_is_found_an_hour_later() {
+    always(|valley| {
+        valley.carry(ANN, EAST);
+        valley.run(3000);
+        let speaker = Speaker::Handset { id: HandsetId(0), spot: WEST, hint: Hint::NONE };
+        let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &Body::default());
+        (0..2).for_each(|relay| valley.hear(relay, &frame, Sf7, 6.0));
+        valley.run(3600);
+        valley.send(0, address(ANN), Text, b"where are you?");
+        valley.run(600);
+        valley.assert_arrived(0, ANN, Text, b"where are you?");
+    });
+}
+
+#[test]
+fn faint_frames_that_a_member_forged_stop_mattering_within_an_hour() {
+    always(|valley| {
+        for _ in 0..200 {
+            for (name, node) in [(2, 3), (4, 3), (3, 4), (5, 4), (0, ANN)] {
+                valley.hear(node, &valley.beacon(name, valley.now), Sf10, -14.0);
+            }
+            valley.run(1);
+        }
+        valley.run(3600);
+        assert!(valley.delivers(ANN, EVE, Text, 1200, 2) && valley.delivers(EVE, ANN, Text, 1200, 2));
+    });
+}

@@ -1,0 +1,23 @@
+# 49. Two forged frames from any member cut a village off for a day
+**State:** fixed.
+
+## How it showed
+A member advertised, in the names of two relays, that all their links were gone. Their neighbours believed it for 24 hours. A member could also hand such a piece to a true relay, which said it aloud as its own.
+
+## Cause
+An advertisement was proved only by the network key, which every member has.
+
+## Fix
+An advertisement ends in a code for each hearer, under the key that the two relays share, and over the time (`relay/links.rs`). A relay says nothing to those nearby on another's behalf.
+Believing advertisements for under an hour was the other way, but a busy relay sends none, so market day would have lost its corrections.
+
+Two other forgeries lasted as long. Faint frames in a relay's name are now outweighed by a few true ones (42). A false word that a handset is home lasted four hours, and a handset that is away now repeats its word every 50 minutes while its relays are idle.
+
+## Tests
+`crates/mesh/tests/mesh/forgeries.rs`, which has the first two cases, and `links::a_true_advertisement_is_believed`.
+
+## Cost
+An advertisement is up to 48 bytes longer, which is 0.4 s at SF10, and only the 24 relays that hear it best use it. Old and new relays cannot read each other's. A handset that is away sends up to five times as many words while the relays are idle.
+
+## What is left
+A guess at a code is right once in 32,768 frames for each hearer. Where the relays near a handset are busy, a false word that it is home lasts until it next sends, or four hours at most. Neither has a test.
