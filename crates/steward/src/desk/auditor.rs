@@ -18,8 +18,8 @@ use harrow_ledger::papers::{
 };
 use harrow_ledger::{Backoff, Turn, position};
 
-use super::Asker;
 use super::reckoning::{Audit, Verdict, reckon};
+use super::{Asker, own_relay};
 use crate::message::{Page, Question, Summary, short};
 use crate::pace::{after_patience, if_idle};
 
@@ -126,8 +126,8 @@ impl Auditor {
 
     fn begin_pass(&mut self, turn: &Turn) {
         self.summaries.clear();
-        let first = |ward| (WardId::at(ward), Visit::new(0, self.moment(), turn.now));
-        self.visits = (0..turn.charter.wards.len()).map(first).collect();
+        let first = |ward| (ward, Visit::new(itinerary(turn.charter, ward)[0], self.moment(), turn.now));
+        self.visits = (0..turn.charter.wards.len()).map(WardId::at).map(first).collect();
     }
 
     fn moment(&self) -> Position {
@@ -156,7 +156,7 @@ impl Auditor {
                 None => {
                     let has_shown_all = visit.stretches.is_empty() && visit.copying.is_none();
                     self.summaries.extend(visit.said.map(|said| ((ward, visit.seat), (said, has_shown_all))));
-                    let Some(next) = self.next_visit(turn.now, ward, &visit) else { continue };
+                    let Some(next) = self.next_visit(turn, ward, &visit) else { continue };
                     visit = next;
                 }
             }
@@ -183,15 +183,17 @@ impl Auditor {
         }
     }
 
-    fn next_visit(&self, now: Time, ward: WardId, last: &Visit) -> Option<Visit> {
-        let proven = self.settled(ward, self.moment());
+    fn next_visit(&self, turn: &Turn, ward: WardId, last: &Visit) -> Option<Visit> {
+        let (now, seats, proven) =
+            (turn.now, itinerary(turn.charter, ward), self.settled(ward, self.moment()));
         let differs = |&seat: &Seat| {
             matches!(self.verdict(ward, seat, proven), Verdict::Behind | Verdict::Disagrees { .. })
         };
-        if let Some(seat) = (last.seat + 1..SEATS).find(|seat| last.round == 0 || differs(seat)) {
+        let mut rest = seats.into_iter().skip_while(|&seat| seat != last.seat).skip(1);
+        if let Some(seat) = rest.find(|seat| last.round == 0 || differs(seat)) {
             return Some(Visit { round: last.round, ..Visit::new(seat, self.moment(), now) });
         }
-        let seat = (0..SEATS).find(differs).filter(|_| last.round < RECHECKS)?;
+        let seat = seats.into_iter().find(differs).filter(|_| last.round < RECHECKS)?;
         Some(Visit { round: last.round + 1, ..Visit::new(seat, self.moment(), now + RECHECK_WAIT) })
     }
 
@@ -275,7 +277,7 @@ impl Auditor {
         CLOSED.put(turn.writes(), &ward, &closed);
         self.closed.insert(ward, closed);
         self.summaries.retain(|(of, _), _| *of != ward);
-        self.visits.insert(ward, Visit::new(0, self.moment(), turn.now));
+        self.visits.insert(ward, Visit::new(itinerary(turn.charter, ward)[0], self.moment(), turn.now));
     }
 
     /// Keeps a certificate if it is new and proves something, and returns its place in the log.
@@ -304,8 +306,9 @@ impl Auditor {
         let mut is_complete = is_finished;
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
             let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));
+            let place = |seat| itinerary(charter, ward).iter().position(|&it| it == seat);
             let verdicts: [_; SEATS] = core::array::from_fn(|seat| match visit {
-                Some(visit) if visit.round == 0 && visit.seat <= seat => Verdict::Waiting,
+                Some(visit) if visit.round == 0 && place(visit.seat) <= place(seat) => Verdict::Waiting,
                 _ => self.verdict(ward, seat, proven),
             });
             is_complete &= verdicts.iter().filter(|&&it| it == Verdict::Agrees).count() >= QUORUM;
@@ -316,4 +319,14 @@ impl Auditor {
         let sums = reckon(charter, is_complete, &self.had_left, &self.closed, certificates);
         Some(Audit { as_of, is_finished, witnesses, ..sums })
     }
+}
+
+/// A ward's seats, the nearest to the desk first. The first sends nearly all the certificates, a page for each round
+/// trip, and a page can wait a minute at every hop.
+fn itinerary(charter: &Charter, ward: WardId) -> [Seat; SEATS] {
+    let desk = own_relay(charter).into();
+    let km = |seat: Seat| charter.survey.km(desk, charter.ward(ward).seats[seat].into());
+    let mut seats = core::array::from_fn(|seat| seat);
+    seats.sort_by(|&a, &b| km(a).total_cmp(&km(b)));
+    seats
 }
