@@ -45,6 +45,8 @@ pub enum Prank {
     LieAboutTime(i32),
     /// The steward gives their desk the one of [`Mischief::tasks`] at this place.
     Task(usize),
+    /// A member presses “Ask the network for new members”.
+    Refresh,
     /// From its next start the node has the steward's present charter, and the keys that it lists.
     Refit,
 }

@@ -163,3 +163,49 @@ fn texts_to_and_from_a_household_that_has_been_joined_arrive_whichever_end_misse
         assert_eq!(inbox.len(), 1, "{laggard} lagged, and m{sender} wrote");
     }
 }
+
+/// Ben takes in a lodger, and writes to Cat. She then loses her handset, and sets up a blank one where no relay is in
+/// reach for a while. Later each writes to the other, which works only if both know of the lodger.
+#[test]
+fn a_new_handset_that_starts_out_of_reach_learns_of_a_lodger_and_its_texts_arrive() {
+    let play = |out_of_reach_s: u64| {
+        let sites = vec![draft([]).handsets[2].home.clone()];
+        let before = Verb::Text {
+            id: "before".into(),
+            body: "before".into(),
+            sender: "m1".into(),
+            recipient: "m2".into(),
+        };
+        let events = [
+            (3600, before),
+            (10_000, Verb::Destroy { node: "h2".into() }),
+            (14_000, Verb::Cut { sites }),
+            (14_001, Verb::Recover { handset: "h2".into() }),
+            (14_002 + out_of_reach_s, Verb::Heal),
+            (60_000, text("m1", "m2")),
+            (60_000, text("m2", "m1")),
+        ];
+        let scenario = found(&draft(events), 1);
+        let (charter, household) = (&scenario.charter, scenario.charter.member(BEN).handset);
+        let (member, _) = charter.vacancies().find(|it| it.1 == charter.handset(household).home).unwrap();
+        let (limit, application) = (0.try_into().unwrap(), scenario.member_words(member).apply());
+        let join = Change::Join { member, household, name: "lodger".into(), limit, application };
+        let mut simulation = Simulation::new(&scenario, amendments(&scenario, [(10, join)]), ());
+        play_until(&mut simulation, 80_000);
+        let [ben, cat] = [BEN, CAT].map(|it| handset(&scenario, &simulation, it));
+        (cat.charter().edition(), ben.inbox().len(), cat.inbox().len())
+    };
+    assert_eq!([0, 1800, 3600, 3 * 3600, 8 * 3600].map(play), [(1, 1, 1); 5]);
+}
+
+#[test]
+fn a_member_who_asks_the_network_is_heeded_however_often_they_have_asked_in_vain() {
+    let scenario = found(&draft(deaf("h2", 9000, 9400)), 0);
+    let mut mischief = amendments(&scenario, [(9010, Change::Freeze { member: BEN, is_frozen: true })]);
+    let presses = [1000, 2000, 3000, 4500, 6500, 8900, 9500];
+    mischief.pranks.extend(presses.map(|at| (Time::from_secs(at), scenario.handset_of(CAT), Prank::Refresh)));
+    mischief.pranks.sort_by_key(|&(at, ..)| at);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_until(&mut simulation, 9900);
+    assert_eq!(handset(&scenario, &simulation, CAT).charter().edition(), 1);
+}

@@ -37,6 +37,8 @@ pub struct Reader {
     source: Option<(Address, u32)>,
     /// It is in no hurry to ask.
     is_leisurely: bool,
+    /// No relay has said since the start that it holds no more. Peers that knew this handset before will not tell it.
+    may_be_behind: bool,
     /// When to wonder why the handset is still waiting.
     impatient_at: Option<Time>,
     /// Whether the household has a key that the founding charter lacks.
@@ -65,6 +67,7 @@ impl Reader {
             doubts: Doubts::default(),
             source: None,
             is_leisurely: false,
+            may_be_behind: start == Start::Restart,
             impatient_at: None,
             is_newcomer: false,
             joined: BTreeSet::new(),
@@ -99,6 +102,9 @@ impl Reader {
         let charter = match *message {
             Message::Edition { edition, is_question } => {
                 self.gossip.hear_edition(turn, from, edition, is_question);
+                if let Address::Relay(_) = from {
+                    self.may_be_behind &= edition > turn.charter.edition();
+                }
                 if let Address::Handset(peer) = from
                     && edition >= turn.charter.edition()
                     && self.acquainted.len() < ACQUAINTED_MAX
@@ -167,12 +173,23 @@ impl Reader {
         }
     }
 
-    /// Something has failed that an amendment might explain, or a member wants today's directory.
+    /// Something has failed that an amendment might explain.
     pub fn doubt(&mut self, turn: &mut Turn) {
-        let is_at_it = self.gossip.is_fetching() || self.is_asking() && !self.is_leisurely;
-        if !is_at_it && self.doubts.heeds(turn) {
+        if !self.gossip.is_fetching() && !self.is_asking_now() && self.doubts.heeds(turn) {
             self.ask(turn, Duration::ZERO);
         }
+    }
+
+    /// A member wants today's directory. Unlike a doubt, that cannot be faked from afar, so it is always heeded.
+    pub fn refresh(&mut self, turn: &mut Turn) {
+        self.may_be_behind = true;
+        if !self.is_asking_now() {
+            self.ask(turn, Duration::ZERO);
+        }
+    }
+
+    fn is_asking_now(&self) -> bool {
+        self.is_asking() && !self.is_leisurely
     }
 
     /// Something is not getting through. In a jam that is true of everyone, and asking would only add to it.
@@ -184,7 +201,8 @@ impl Reader {
 
     /// `is_waiting` while the handset waits for something that an amendment may bring: a payment, or the stewardship.
     pub fn watch(&mut self, now: Time, is_waiting: bool) {
-        self.impatient_at = is_waiting.then(|| self.impatient_at.unwrap_or(now + PATIENCE));
+        self.impatient_at =
+            (is_waiting || self.may_be_behind).then(|| self.impatient_at.unwrap_or(now + PATIENCE));
     }
 
     fn is_asking(&self) -> bool {

@@ -25,10 +25,10 @@ impl Handset {
         self.reader.iter().flat_map(Reader::notices).cloned().collect()
     }
 
-    /// Asks a relay for any amendments that were missed, unless that was done lately.
+    /// Asks a relay for any amendments that were missed.
     pub fn refresh_charter(&mut self, now: Time) {
         if let Some(reader) = &mut self.reader {
-            self.chassis.with_turn(now, |turn| reader.doubt(turn));
+            self.chassis.with_turn(now, |turn| reader.refresh(turn));
         }
     }
 
@@ -102,7 +102,7 @@ impl Handset {
         reader.watch(now, is_heir || !self.wallet.is_settled());
         self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
         if self.chassis.verifier.take_failure() {
-            self.refresh_charter(now);
+            self.chassis.with_turn(now, |turn| reader.doubt(turn));
         }
     }
 

@@ -71,6 +71,7 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::LieAboutTime(seconds) => station.lie_about_time(seconds),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
             Prank::Task(task) => self.play_task(id, task),
+            Prank::Refresh => self.refresh(id),
             Prank::Refit => self.refit(id),
         }
     }

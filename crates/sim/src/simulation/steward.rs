@@ -36,6 +36,15 @@ impl<W: Watcher> Simulation<'_, W> {
         self.drive(id);
     }
 
+    pub(super) fn refresh(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        let clock = station.clock(self.now);
+        if let Some(Machine::Handset(handset)) = station.running() {
+            handset.refresh_charter(clock);
+            self.drive(id);
+        }
+    }
+
     /// The charter goes by hand, as a file.
     pub(super) fn refit(&mut self, id: NodeId) {
         let mut desks = self.scenario.node_ids().filter_map(|id| self.handset(id));
