@@ -22,7 +22,7 @@ use self::cards::{Fingerprint, Words};
 pub use self::growth::{HOUSEHOLD_MAX, NewRelay};
 pub use self::leaving::Membership;
 pub use self::slips::{BadSlip, Slip};
-pub use self::succession::Successor;
+pub use self::succession::{Candidacy, Successor};
 use crate::keys::{PublicKey, Secret};
 use crate::{Amount, Charter, HandsetId, Member, MemberId, RelayId, SEATS, SiteId, WardId};
 

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::cards::{Application, Card};
-use super::{Move, Successor};
+use super::{Candidacy, Move};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadSlip {
@@ -47,6 +47,6 @@ impl Slip for Card {
     const KIND: &'static str = "relay";
 }
 
-impl Slip for Successor {
+impl Slip for Candidacy {
     const KIND: &'static str = "steward";
 }

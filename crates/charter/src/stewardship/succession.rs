@@ -10,7 +10,7 @@ use super::amendment::demand;
 use super::cards::Card;
 use crate::keys::{PublicKey, Secret};
 use crate::signature::{Signature, Verifier};
-use crate::{Charter, HandsetId};
+use crate::{Charter, HandsetId, MemberId};
 
 /// A key's offer to be the steward's. A handover cannot be taken back, so the key itself signs for the exchange and
 /// the handset: a slip that was mistyped, or meant for something else, cannot leave the exchange without a steward.
@@ -26,6 +26,33 @@ impl Successor {
         let card = Card::of(secret);
         Self { handset, signature: secret.sign(&message(handset, &card, charter)), card }
     }
+}
+
+/// A successor's slip. Anyone can make a key that names a member's handset, so the member's own key signs for it too.
+/// Only the desk checks that, since a steward may hand over to whom they like.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidacy {
+    pub successor: Successor,
+    consent: Signature,
+}
+
+impl Candidacy {
+    /// `member` is the key of the handset's first member.
+    pub fn sign(successor: Successor, member: &Secret, charter: &Charter) -> Self {
+        Self { consent: member.sign(&consent(&successor, charter)), successor }
+    }
+
+    /// The member who would work the desk, if they have agreed to it, by a key that is not known to be stolen.
+    pub fn candidate(&self, charter: &Charter, verifier: &dyn Verifier) -> Option<MemberId> {
+        let handset = Some(self.successor.handset).filter(|it| it.index() < charter.handsets.len())?;
+        let first = charter.residents(handset).next().filter(|&it| !charter.is_frozen(it))?;
+        let key = &charter.member(first).key.signing;
+        key.has_signed(consent(&self.successor, charter), &self.consent, verifier).then_some(first)
+    }
+}
+
+fn consent(Successor { handset, card, .. }: &Successor, charter: &Charter) -> Vec<u8> {
+    [&b"harrow consent\0"[..], &charter.id, &handset.0.to_be_bytes(), &card.0].concat()
 }
 
 fn message(handset: HandsetId, card: &Card, charter: &Charter) -> Vec<u8> {

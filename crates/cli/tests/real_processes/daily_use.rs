@@ -2,6 +2,10 @@
 
 use std::process::Command;
 
+use harrow_charter::keys::Secret;
+use harrow_charter::stewardship::{Candidacy, Slip, Successor};
+use harrow_daemon::Folder;
+
 use crate::{Running, eventually, fails, harrow, succeeds};
 
 #[test]
@@ -78,6 +82,12 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
         let said = fails(&mut on(node, arguments));
         assert!(said.ends_with(cure), "{arguments:?}: {said}");
     }
+    // A stranger needs only the charter to make a key that names Bruno's handset.
+    let (charter, stranger) = (Folder::at(nodes.join(ada)).charter().unwrap(), Secret::from_seed(&[66; 32]));
+    let brunos = charter.member(charter.named("Bruno").unwrap()).handset;
+    let forged = Candidacy::sign(Successor::sign(brunos, &stranger, &charter), &stranger, &charter).to_slip();
+    assert!(fails(&mut on(sam, &["steward", "hand-over", "Bruno", &forged])).contains("has not signed it"));
+
     // Starting it twice has not cut the running handset off.
     assert!(succeeds(&mut on(ada, &["directory", "--recent"])).starts_with("paid: Bruno\n"));
 

@@ -6,8 +6,9 @@ use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::Start;
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::{AmendmentError, Change, Membership, NewRelay, Slip, Successor};
-use harrow_charter::{Charter, SiteId};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{AmendmentError, Candidacy, Change, Membership, NewRelay, Slip, Successor};
+use harrow_charter::{Charter, MemberId, SiteId};
 use harrow_node::Handset;
 use serde::{Deserialize, Serialize};
 
@@ -144,26 +145,43 @@ async fn leave(steward: Steward, form: Form<Leave>) -> Reply<forms::Entry> {
 
 /// Signs nothing. It lets the steward see whose slip it is before the step that cannot be undone.
 async fn name_successor(steward: Steward, form: Form<Offer>) -> Reply<Heir> {
-    let (successor, charter) = (slip::<Successor>("slip", &form?.slip)?, steward.0.charter());
-    let is_listed = successor.handset.index() < charter.handsets.len();
-    let first = is_listed.then(|| charter.residents(successor.handset).next()).flatten();
-    let first = first
-        .ok_or_else(|| Problem::invalid("slip: it is from no member's handset: have them make it again"))?;
+    let charter = steward.0.charter();
+    let (_, member) = candidate(&form?.slip, &charter)?;
+    Ok(Json(Heir { member: charter.member(member).name.clone() }))
+}
+
+fn candidate(text: &str, charter: &Charter) -> Result<(Successor, MemberId), Problem> {
+    let candidacy: Candidacy = slip("slip", text)?;
+    let member = candidacy.candidate(charter, &Pairings).ok_or_else(|| {
+        Problem::invalid(
+            "slip: the member whom it names has not signed it, or is frozen: have them make it again on their own handset",
+        )
+    })?;
+    let successor = candidacy.successor;
     if charter.residents(successor.handset).all(|member| charter.membership(member) != Membership::Staying) {
         return Err(Problem::invalid(
             "slip: everyone on that handset is leaving: let one of them stay, or choose another successor",
         ));
     }
-    Ok(Json(Heir { member: charter.member(first).name.clone() }))
+    Ok((successor, member))
 }
 
 async fn hand_over(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
-    steward.amend(Change::HandOver(slip("slip", &form?.slip)?)).await
+    let (successor, _) = candidate(&form?.slip, &steward.0.charter())?;
+    steward.amend(Change::HandOver(successor)).await
 }
 
 /// On any handset. A key that has been offered is never dropped, and is offered again until it is taken up.
 async fn offer(Steward(caller): Steward) -> Reply<Offered> {
-    let (folder, first) = (caller.folder.clone(), caller.members()[0]);
+    let (folder, charter) = (caller.folder.clone(), caller.charter());
+    let handset = charter.member(caller.members()[0]).handset;
+    let first = charter.residents(handset).next().map(|member| &charter.member(member).key);
+    let own = folder.keys()?.secrets().map(|(_, secret)| secret).find(|it| Some(&it.enrol().key) == first);
+    let own = own.ok_or_else(|| {
+        Problem::invalid(
+            "the steward must be the first member of their handset: have that member enter their words here",
+        )
+    })?;
     // On the node's thread, so that two requests cannot each write the file.
     let ask = move |turn: Turn<Handset>| {
         let charter = turn.node.charter().clone();
@@ -178,7 +196,7 @@ async fn offer(Steward(caller): Steward) -> Reply<Offered> {
             }
         };
         turn.node.open_desk(turn.now, secret.clone(), &turn.store.disk()?, Start::Restart)?;
-        anyhow::Ok(Successor::sign(charter.member(first).handset, &secret, &charter).to_slip())
+        anyhow::Ok(Candidacy::sign(Successor::sign(handset, &secret, &charter), &own, &charter).to_slip())
     };
     let slip = caller.handle.ask(ask).await??;
     Ok(Json(Offered { code: code(&format!("/#/succeed?slip={slip}")), slip }))
