@@ -16,6 +16,7 @@ mod folder;
 pub mod format;
 mod journal;
 pub mod money;
+pub mod names;
 pub mod phones;
 pub mod pins;
 mod radio_watch;

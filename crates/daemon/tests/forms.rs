@@ -21,6 +21,39 @@ fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
 }
 
 #[test]
+fn a_name_that_is_drawn_like_a_members_is_refused() {
+    let beside = |member: &str, name: &str| {
+        let mut names = harrow_daemon::names::Names::default();
+        names.add(member).unwrap();
+        names.add(name).is_ok()
+    };
+    let doubles = [
+        "rené lee",
+        "René  Lee",
+        "René\u{a0}Lee",
+        "René Lee\u{200b}",
+        "Rene\u{301} Lee",
+        "\u{202e}eeL éneR",
+        "René L\u{435}e",
+        "René Lee\u{3164}",
+        "René Lee\u{2800}",
+        "René Lee\u{fe0f}",
+        "Ｒené Lee",
+        "René\u{200a}Lee.",
+        "\u{200b}",
+    ];
+    assert_eq!(Vec::from_iter(doubles.into_iter().filter(|name| beside("René Lee", name))), [""; 0]);
+    for (member, name) in
+        [("Ian", "lan"), ("Ian", "ian"), ("Tom", "Torn"), ("Bob", "\u{412}ob"), ("Ola", "0la")]
+    {
+        assert!(!beside(member, name) && !beside(name, member), "{name}");
+    }
+    for name in ["Rene Lee", "René Lee 2", "Renée Lee", "Рене Ли", "李雷"] {
+        assert!(beside("René Lee", name), "{name}");
+    }
+}
+
+#[test]
 fn a_lapsed_payment_is_called_neither_pending_nor_unpaid() {
     assert_eq!(state(None, Some(Waiting::Lapsed)), r#""lapsed""#);
     assert_eq!(state(None, Some(Waiting::Witnesses)), r#""pending""#);

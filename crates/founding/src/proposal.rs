@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use harrow_base::radio::Band;
 use harrow_charter::Amount;
 use harrow_charter::stewardship::{AmendmentError, is_fit_name};
+use harrow_daemon::names::{NameError, Names};
 use harrow_daemon::{FileError, write_durably};
 use serde::{Deserialize, Serialize};
 
@@ -148,13 +149,16 @@ impl Proposal {
                 "“{name}” uses the market “{market}”, which is not on the map: put it there, or choose another"
             );
         }
-        let mut names = BTreeSet::new();
+        let mut names = Names::default();
         for Member { name, village, limit, .. } in &self.members {
             ensure!(is_fit_name(name), "“{name}” cannot name a member: {}", AmendmentError::BadName);
-            ensure!(
-                names.insert(name.to_lowercase()),
-                "two members are called “{name}”: add something to tell them apart"
-            );
+            match names.add(name) {
+                Err(NameError::Taken) => bail!(
+                    "two members are called “{name}”, or look as if they were: add something to tell them apart"
+                ),
+                Err(error) => bail!("“{name}” cannot name a member: {error}"),
+                Ok(()) => {}
+            }
             ensure!(
                 Amount::try_from(*limit).is_ok(),
                 "the limit of “{name}” is more than an account can hold: lower it"

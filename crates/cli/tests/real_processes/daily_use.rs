@@ -88,6 +88,10 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
     let forged = Candidacy::sign(Successor::sign(brunos, &stranger, &charter), &stranger, &charter).to_slip();
     assert!(fails(&mut on(sam, &["steward", "hand-over", "Bruno", &forged])).contains("has not signed it"));
 
+    let slip = harrow_charter::keys::Words([7; 32]).apply().to_slip();
+    let double = ["steward", "admit", "Brun\u{43e}", &slip, "--home", "cottages"];
+    assert!(fails(&mut on(sam, &double)).contains("looks like it"));
+
     // Starting it twice has not cut the running handset off.
     assert!(succeeds(&mut on(ada, &["directory", "--recent"])).starts_with("paid: Bruno\n"));
 

@@ -98,9 +98,14 @@ fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
 }
 
 #[test]
-fn members_whose_names_differ_only_in_capitals_are_refused() {
-    let exchange = Exchange::with(SEVENTH, "ann lee,Fell Foot,0\n");
-    assert!(fails(&mut exchange.run("found", &["--now"])).contains("two members are called “ann lee”"));
+fn members_whose_names_differ_only_in_capitals_or_look_alike_are_refused() {
+    for name in ["ann lee", "Ann L\u{435}e"] {
+        let exchange = Exchange::with(SEVENTH, &format!("{name},Fell Foot,0\n"));
+        assert!(
+            fails(&mut exchange.run("found", &["--now"]))
+                .contains(&format!("two members are called “{name}”"))
+        );
+    }
 }
 
 #[test]

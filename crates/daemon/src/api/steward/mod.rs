@@ -24,6 +24,7 @@ use harrow_steward::desk::{Task, TaskError};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::journal::journal;
+use crate::names::Names;
 
 type Form<T> = Result<Json<T>, JsonRejection>;
 
@@ -146,11 +147,11 @@ fn none_called<'a>(field: &str, name: &str, names: impl Iterator<Item = &'a str>
     Problem::invalid(format!("{field}: no village is called {name:?}: pick one of {names}"))
 }
 
-/// A payer could not tell “ann lee” from “Ann Lee”, though the charter can.
 fn distinct_name(name: String, charter: &Charter) -> Result<String, Problem> {
-    let folded = name.to_lowercase();
-    let is_taken = charter.accounts().any(|(_, member)| member.name.to_lowercase() == folded);
-    if is_taken { Err(problem(AmendmentError::NameTaken.into())) } else { Ok(name) }
+    let mut names = Names::default();
+    // Two that were admitted before names were compared in this way may clash already.
+    charter.accounts().for_each(|(_, member)| _ = names.add(&member.name));
+    names.add(&name).map(|()| name).map_err(|error| Problem::invalid(format!("name: {error}")))
 }
 
 fn amount(limit: u64) -> Result<Amount, Problem> {

@@ -1,0 +1,52 @@
+//! A payer knows the payee only by name, so no two members may have names that are drawn alike.
+//!
+//! The charter itself demands only that names differ, so that it reads the same under any version of Unicode's tables.
+
+use std::collections::BTreeSet;
+
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+use unicode_security::skeleton;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    #[error("a name needs a letter or a digit, and no hidden mark that turns its text round: type it afresh")]
+    Illegible,
+    #[error(
+        "a member has that name already, or one that looks like it, or had it and has left: if this is someone else, add something to tell them apart"
+    )]
+    Taken,
+}
+
+/// The ways in which the names so far can be read.
+#[derive(Default)]
+pub struct Names(BTreeSet<String>);
+
+impl Names {
+    pub fn add(&mut self, name: &str) -> Result<(), NameError> {
+        let readings = readings(name);
+        let is_taken = readings.iter().any(|reading| self.0.contains(reading));
+        let is_illegible = readings.iter().any(String::is_empty) || name.contains(sets_direction);
+        self.0.extend(readings);
+        match (is_illegible, is_taken) {
+            (true, _) => Err(NameError::Illegible),
+            (_, true) => Err(NameError::Taken),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The name's skeletons by Unicode's TS #39, without spaces or punctuation. “I” is both the capital of “i” and the
+/// double of “l”, so capitals are dropped before in one reading and afterwards in the other.
+fn readings(name: &str) -> [String; 2] {
+    let shape = |text: &str| String::from_iter(skeleton(text));
+    let plain = |text: &str| {
+        let shaped = shape(&String::from_iter(text.nfkd()).to_lowercase());
+        shaped.chars().filter(|&it| it.is_alphanumeric() || is_combining_mark(it)).collect()
+    };
+    [plain(name), plain(&shape(name))]
+}
+
+fn sets_direction(letter: char) -> bool {
+    matches!(letter, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
