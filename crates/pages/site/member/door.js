@@ -25,22 +25,37 @@ export function withOnePin({ again, ...typed }) {
 }
 
 export async function enter(path, values, then = location.href) {
-  Object.assign(sessionStorage, await post(path, values));
+  Object.assign(sessionStorage, await post(path, values), { touchedAt: Date.now() });
   history.replaceState(null, "", then);
   location.reload();
 }
 
 export async function lock() {
-  await post("/v1/lock").catch(() => {});
+  // The page forgets the session at once, since the handset may be out of reach and slow to fail.
+  const ended = post("/v1/lock").catch(() => {});
   sessionStorage.clear();
+  document.body.replaceChildren();
+  await ended;
   history.replaceState(null, "", "/");
   location.reload();
 }
 
+/** Says whether it has locked already. The last touch is kept beside the session, which outlives the page. */
 export function lockWhenIdle() {
-  let touchedAt = Date.now();
-  for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => (touchedAt = Date.now()));
-  setInterval(() => Date.now() - touchedAt > IDLE_MS && !WATCHED.test(location.hash) && lock(), 1000);
+  // A clock that is set back must not hold the lock off.
+  const isIdle = () => Math.abs(Date.now() - (sessionStorage.touchedAt ?? 0)) > IDLE_MS;
+  const touch = () => (sessionStorage.touchedAt = Date.now());
+  // Only a till that has stayed in sight is spared, and not one that is typed into the address afterwards.
+  let wasWatched = WATCHED.test(location.hash) && (!isIdle() || sessionStorage.wasWatched === "true");
+  function check() {
+    if (!sessionStorage.session) return true;
+    if (isIdle() && !wasWatched) return lock() && true;
+    sessionStorage.wasWatched = wasWatched = WATCHED.test(location.hash);
+    return false;
+  }
+  for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => check() || touch());
+  setInterval(check, 1000);
+  return check();
 }
 
 /** The address is left alone, so that a stall's code still leads on to its payment. */

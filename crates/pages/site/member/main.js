@@ -62,7 +62,7 @@ async function start() {
   if (!own) return run({ views: { door: () => door(household), lost } });
 
   Object.assign(me, { name: own.member, hasPin: own.has_pin, clock: household.clock });
-  if (own.has_pin) lockWhenIdle();
+  if (own.has_pin && lockWhenIdle()) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
   return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });

@@ -1,5 +1,6 @@
 // The steward's desk. It is behind the PIN of its handset's first member, which the member's pages ask for.
 
+import { lockWhenIdle } from "../member/door.js";
 import { LOCKED, download, post } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
@@ -52,4 +53,6 @@ function log() {
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");
 const corner = h("a", { href: "/" }, "My account");
-run({ views: { members, admit, welcome, member, move, relays, relay, replace, notices, audit, log, ...growthViews }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });
+// Only a member who has a PIN has been through the door.
+const isLocked = sessionStorage.touchedAt && lockWhenIdle();
+if (!isLocked) run({ views: { members, admit, welcome, member, move, relays, relay, replace, notices, audit, log, ...growthViews }, tabs: TABS, corner, refresh: refreshDesk, onRefusal });
