@@ -12,6 +12,8 @@ test("a locked handset receives and finishes, and one of a household cannot read
   await expect(heading(farm, "Who is it?")).toBeVisible();
   await inspect(farm, "who");
   await press(farm, "Cleo");
+  expect((await valley.api("Dan", "/v1/pin", { member: "Cleo", new_pin: "0000" })).status).toBe(403);
+  await farm.getByLabel("Your recovery words").fill(await valley.words("Cleo"));
   await choosePin(farm, "12");
   await expect(problem(farm)).toContainText("4 to 12 digits");
   await inspect(farm, "choose-pin");

@@ -225,6 +225,16 @@ fn after_a_handover_only_the_new_key_signs_and_the_old_one_never_comes_back() {
     assert_eq!(by_heir(Change::HandOver(offer(0, key(100)))), Some(KeyTaken));
 }
 
+/// Such a node holds just what it would hold if there had been no handover, and the steward had signed this.
+#[test]
+#[should_panic(expected = "a retired key has misled it")]
+fn a_copy_of_a_retired_key_does_not_mislead_a_node_that_missed_the_handover() {
+    let lagging = amend(&charter(), admit(VACANCY, "Ben", BENS.apply())).unwrap();
+    amend(&lagging, Change::HandOver(Successor::sign(HandsetId(1), &key(101), &lagging))).unwrap();
+    let rival = amend(&lagging, Change::Freeze { member: ANN, is_frozen: true });
+    assert!(rival.is_err(), "a retired key has misled it");
+}
+
 #[test]
 fn a_slip_is_found_in_a_link_and_one_that_is_cut_is_told_from_one_of_another_kind() {
     let slip = BENS.apply().to_slip();

@@ -218,6 +218,17 @@ impl Folder {
         write_durably(&self.0.join(STEWARD_KEY), lines.join("\n").as_bytes())
     }
 
+    pub(crate) fn erase_steward_keys(&self, is_retired: impl Fn(&Secret) -> bool) -> Result<()> {
+        let seeds = self.steward_seeds()?;
+        let kept: Vec<_> =
+            seeds.iter().filter(|seed| !is_retired(&Secret::from_seed(seed))).map(hex::encode).collect();
+        if kept.len() == seeds.len() {
+            Ok(())
+        } else {
+            write_durably(&self.0.join(STEWARD_KEY), kept.join("\n").as_bytes())
+        }
+    }
+
     pub fn set_steward_key(&self, seed: &[u8; 32]) -> Result<()> {
         write_durably(&self.0.join(STEWARD_KEY), hex::encode(seed).as_bytes())
     }

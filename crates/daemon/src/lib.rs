@@ -21,6 +21,7 @@ pub mod phones;
 pub mod pins;
 mod radio_watch;
 mod restore;
+mod retired_keys;
 mod run;
 mod server;
 pub mod settings;

@@ -2,11 +2,15 @@
 //!
 //! A PIN guards the API and not the disk. The keys stay usable without it, since a locked handset must
 //! still store texts, send receipts and finish what was signed.
+//!
+//! Waits and sessions go by [`Pins::uptime_s`], since whoever can set the system clock could skip or stretch them.
+//! A restart therefore begins a wait again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use harrow_charter::MemberId;
@@ -49,17 +53,19 @@ struct Pin {
     #[serde(with = "hex")]
     hash: [u8; 32],
     misses: u32,
-    missed_unix_s: u64,
+    #[serde(skip)]
+    missed_s: u64,
 }
 
 struct Session {
     /// Hashes compare in constant time.
     key: blake3::Hash,
-    ends_unix_s: u64,
+    ends_s: u64,
 }
 
 pub struct Pins {
     path: PathBuf,
+    loaded: Instant,
     pins: BTreeMap<MemberId, Pin>,
     sessions: BTreeMap<MemberId, VecDeque<Session>>,
 }
@@ -72,7 +78,11 @@ impl Pins {
             Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
             bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure)?,
         };
-        Ok(Self { path, pins, sessions: BTreeMap::new() })
+        Ok(Self { path, loaded: Instant::now(), pins, sessions: BTreeMap::new() })
+    }
+
+    pub fn uptime_s(&self) -> u64 {
+        self.loaded.elapsed().as_secs()
     }
 
     pub fn has(&self, member: MemberId) -> bool {
@@ -85,23 +95,23 @@ impl Pins {
             return Err(PinError::Malformed);
         }
         let salt = entropy();
-        self.save(member, Pin { salt, hash: hash(pin, &salt), misses: 0, missed_unix_s: 0 })?;
+        self.save(member, Pin { salt, hash: hash(pin, &salt), misses: 0, missed_s: 0 })?;
         self.sessions.remove(&member);
         Ok(())
     }
 
     /// Any PIN will do for a member who has none.
-    pub fn check(&mut self, member: MemberId, guess: &str, unix_s: u64) -> Result<(), PinError> {
+    pub fn check(&mut self, member: MemberId, guess: &str, uptime_s: u64) -> Result<(), PinError> {
         let Some(pin) = self.pins.get(&member).cloned() else { return Ok(()) };
         if let Some(beyond) = pin.misses.checked_sub(FREE_GUESSES) {
             let wait_s = FIRST_WAIT_S.saturating_mul(2_u64.saturating_pow(beyond)).min(WAIT_S_MAX);
-            let left_s = (pin.missed_unix_s + wait_s).saturating_sub(unix_s);
+            let left_s = (pin.missed_s + wait_s).saturating_sub(uptime_s);
             if left_s > 0 {
                 return Err(PinError::Wait(left_s));
             }
         }
         // The miss is on the disk before the guess is looked at, so that pulling the battery gains nothing.
-        self.save(member, Pin { misses: pin.misses.saturating_add(1), missed_unix_s: unix_s, ..pin })?;
+        self.save(member, Pin { misses: pin.misses.saturating_add(1), missed_s: uptime_s, ..pin })?;
         if blake3::Hash::from(hash(guess, &pin.salt)) != pin.hash {
             return Err(PinError::Wrong);
         }
@@ -109,16 +119,16 @@ impl Pins {
     }
 
     /// Returns the new session's key. Sessions end with the process.
-    pub fn open_session(&mut self, member: MemberId, unix_s: u64) -> String {
+    pub fn open_session(&mut self, member: MemberId, uptime_s: u64) -> String {
         let (key, sessions) = (hex::encode(entropy()), self.sessions.entry(member).or_default());
         sessions.truncate(SESSIONS_PER_MEMBER_MAX - 1);
-        sessions.push_front(Session { key: blake3::hash(key.as_bytes()), ends_unix_s: unix_s + SESSION_S });
+        sessions.push_front(Session { key: blake3::hash(key.as_bytes()), ends_s: uptime_s + SESSION_S });
         key
     }
 
-    pub fn holder(&self, key: &[u8], unix_s: u64) -> Option<MemberId> {
+    pub fn holder(&self, key: &[u8], uptime_s: u64) -> Option<MemberId> {
         let key = blake3::hash(key);
-        let is_it = |session: &Session| session.key == key && unix_s < session.ends_unix_s;
+        let is_it = |session: &Session| session.key == key && uptime_s < session.ends_s;
         self.sessions.iter().find(|(_, sessions)| sessions.iter().any(is_it)).map(|(&member, _)| member)
     }
 

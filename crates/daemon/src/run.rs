@@ -115,6 +115,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
          and that this user may open it"
     );
     crate::radio_watch::start(handle.clone(), cure)?;
+    crate::retired_keys::watch(folder.clone(), handle.clone())?;
     let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
     let household = api::Household {
         handle,

@@ -18,19 +18,24 @@ fn a_guesser_gets_sixteen_tries_in_a_day_however_often_they_restart_the_handset(
     restart().set(CLEO, "2468").unwrap();
     restart().set(DAN, "1357").unwrap();
 
-    let (mut now_s, mut guesses) = (0, 0);
-    while now_s < 86_400 {
-        match restart().check(CLEO, "0000", now_s) {
-            Err(PinError::Wrong) => guesses += 1,
-            Err(PinError::Wait(wait_s)) => now_s += wait_s,
-            other => panic!("{other:?}"),
-        }
+    // Each guess has a start of its own, and waits out what it is told to.
+    let (mut spent_s, mut guesses) = (0, 0);
+    while spent_s < 86_400 {
+        let mut pins = restart();
+        let mut guess = |uptime_s| pins.check(CLEO, "0000", uptime_s);
+        let wait_s = if let Err(PinError::Wait(wait_s)) = guess(0) { wait_s } else { 0 };
+        assert!(wait_s == 0 || matches!(guess(wait_s), Err(PinError::Wrong)));
+        spent_s += wait_s;
+        guesses += u32::from(spent_s < 86_400);
         assert!(guesses <= 16);
     }
-    assert!(matches!(restart().check(CLEO, "2468", now_s - 1), Err(PinError::Wait(1))));
-    restart().check(DAN, "1357", 0).unwrap();
-    restart().check(CLEO, "2468", now_s).unwrap();
-    assert!(matches!(restart().check(CLEO, "1357", now_s), Err(PinError::Wrong)));
+    // Nothing that the system clock reads, before a start or after it, shortens the wait.
+    let mut pins = restart();
+    assert!(matches!(pins.check(CLEO, "2468", pins.uptime_s()), Err(PinError::Wait(80_000..))));
+    assert!(matches!(pins.check(CLEO, "2468", 86_399), Err(PinError::Wait(1))));
+    pins.check(DAN, "1357", 0).unwrap();
+    pins.check(CLEO, "2468", 86_400).unwrap();
+    assert!(matches!(restart().check(CLEO, "1357", 0), Err(PinError::Wrong)));
 }
 
 #[test]

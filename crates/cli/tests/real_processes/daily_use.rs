@@ -92,6 +92,19 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
     let double = ["steward", "admit", "Brun\u{43e}", &slip, "--home", "cottages"];
     assert!(fails(&mut on(sam, &double)).contains("looks like it"));
 
+    let first_pin = fails(on(farm, &["pin", "--member", "Cleo"]).env("HARROW_NEW_PIN", "0000"));
+    assert!(first_pin.contains("takes the member's recovery words"), "{first_pin}");
+
+    // The key that a handover retires does not stay on the handset.
+    let offered: serde_json::Value =
+        serde_json::from_str(&succeeds(&mut on(sam, &["keys", "steward", "--json"]))).unwrap();
+    let keys = || {
+        Vec::from_iter(Folder::at(nodes.join(sam)).steward_keys().unwrap().iter().map(|it| it.enrol().key))
+    };
+    let new_key = keys().split_off(1);
+    succeeds(&mut on(sam, &["steward", "hand-over", "Sam", offered["slip"].as_str().unwrap()]));
+    eventually("only the new key is left", || keys() == new_key);
+
     // Starting it twice has not cut the running handset off.
     assert!(succeeds(&mut on(ada, &["directory", "--recent"])).starts_with("paid: Bruno\n"));
 

@@ -123,7 +123,7 @@ impl FromRequestParts<Arc<Household>> for Caller {
             *hold(&home.charter) = latest;
         }
         let pins = home.pins();
-        let holder = |key: &[u8]| pins.holder(key, Clock::unix_now().as_secs()).ok_or_else(locked);
+        let holder = |key: &[u8]| pins.holder(key, pins.uptime_s()).ok_or_else(locked);
         let session = request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?;
         let is_unlocked = |&own: &MemberId| session.map_or(!pins.has(own), |holder| holder == own);
         let unlocked: Vec<_> = home.members().into_iter().filter(is_unlocked).collect();

@@ -41,7 +41,8 @@ pub struct Knock {
     pub pin: String,
 }
 
-/// A PIN that is set is replaced only for whoever knows it, or the member's recovery words.
+/// A PIN that is set is replaced only for whoever knows it, or the member's recovery words. On a shared handset
+/// the first takes the words too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NewPin {
@@ -86,7 +87,14 @@ async fn lock(State(home): Home, headers: HeaderMap) -> Json<()> {
 async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -> Reply<Session> {
     let Json(NewPin { member, pin, words, new_pin }) = form?;
     let member = match words {
-        None => admit(&home, &Knock { member, pin })?,
+        None => {
+            let member = admit(&home, &Knock { member, pin })?;
+            if home.members().len() > 1 && !home.pins().has(member) {
+                let sentence = "words: on a shared handset a first PIN takes the member's recovery words, so that no housemate can choose it: give them, as with `harrow pin --forgotten`";
+                return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
+            }
+            member
+        }
         Some(words) => {
             let member = home.resident("member", member.as_deref())?;
             if home.charter().seed_from(member, &read_words(&words)?).is_none() {
@@ -105,12 +113,15 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
 
 fn admit(home: &Household, knock: &Knock) -> Result<MemberId, Problem> {
     let member = home.resident("member", knock.member.as_deref())?;
-    let checked = home.pins().check(member, &knock.pin, Clock::unix_now().as_secs());
+    let mut pins = home.pins();
+    let uptime_s = pins.uptime_s();
+    let checked = pins.check(member, &knock.pin, uptime_s);
     checked.map(|()| member).map_err(|error| pin_problem("pin", &error))
 }
 
 fn open_session(home: &Household, member: MemberId) -> Json<Session> {
-    let session = home.pins().open_session(member, Clock::unix_now().as_secs());
+    let uptime_s = home.pins().uptime_s();
+    let session = home.pins().open_session(member, uptime_s);
     Json(Session { member: home.name(member), session })
 }
 

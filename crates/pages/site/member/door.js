@@ -79,7 +79,8 @@ export function door({ exchange, members }) {
     someoneElse());
 
   const pick = ({ member, has_pin }) =>
-    has_pin ? askPin(member) : choosePin(member, h("p", {}, "Choose a PIN, so that only you can read your texts and spend your money."));
+    has_pin ? askPin(member) : choosePin(member, h("p", {}, "Choose a PIN, so that only you can read your texts and spend your money."),
+      members.length > 1 && wordsField("Your recovery words"));
 
   const who = () => turnTo(h("h2", {}, "Who is it?"),
     ...members.map((own) => h("button.plain.who", { onclick: () => pick(own) }, avatar(own.member), theirs(own.member))));

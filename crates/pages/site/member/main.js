@@ -61,7 +61,7 @@ async function start() {
   const own = household.members.find(({ member }) => member === sessionStorage.member);
   if (!own) return run({ views: { door: () => door(household), lost } });
 
-  Object.assign(me, { name: own.member, hasPin: own.has_pin, clock: household.clock });
+  Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
   if (own.has_pin && lockWhenIdle()) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };

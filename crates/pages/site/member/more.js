@@ -3,6 +3,7 @@
 import { download, get } from "../shared/api.js";
 import { action, form, h } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
+import { wordsField } from "../shared/words.js";
 import { enter, newPinFields, pinField, withOnePin } from "./door.js";
 import { me } from "./me.js";
 import { chime, isMuted, setMuted } from "./news.js";
@@ -44,7 +45,7 @@ export async function more() {
 
 export function pin() {
   const submit = (typed) => enter("/v1/pin", { member: me.name, ...withOnePin(typed) }, link("more"));
-  const old = me.hasPin && pinField("Old PIN", "pin", { autofocus: true });
+  const old = me.hasPin ? pinField("Old PIN", "pin", { autofocus: true }) : me.isSharing && wordsField("Your recovery words");
   return { title: "PIN", back: link("more"), tab: "more", body: form(submit, old, newPinFields(), h("button", {}, "Set PIN")) };
 }
 

@@ -183,6 +183,12 @@ impl Desk {
         self.in_office.is_some()
     }
 
+    /// Whether the key has been handed over, and the desk has no more use for it.
+    pub fn has_retired(&self, key: &PublicKey, charter: &Charter) -> bool {
+        let is_stewards = charter.steward().is_some_and(|steward| steward.key == *key);
+        charter.has_had_steward(key) && !is_stewards && self.asking_as.as_ref() != Some(key)
+    }
+
     /// Whether it has offered a key that has yet to be taken up.
     pub fn awaits_handover(&self, charter: &Charter) -> bool {
         self.keys.iter().any(|(key, _)| !charter.has_had_steward(key))
