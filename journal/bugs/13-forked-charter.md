@@ -23,7 +23,8 @@ relays beyond the cut. The last is the first case.
 ## Cost
 An amendment leaves one round trip to the nearest ward later, and takes up to 14 more questions and answers. It does not leave while the desk
 can reach only three relays. A desk that starts while most of any ward is cut off signs nothing until the cut heals, or the steward runs
-`harrow steward proceed`. The times were not measured. A question and a field of the report are new on the air, so upgrade the desk and the
+`harrow steward proceed`. In the simulator a desk that restarts is ready after 9 to 11 minutes with one ward, and after 29 or 30 with 70 relays (three seeds each), since it has little
+airtime then. It now puts only the questions that it can afford, as their repeats had starved it. A question and a field of the report are new on the air, so upgrade the desk and the
 relays together. There is one new row on a relay and one on the desk.
 
 ## What is left

@@ -1,7 +1,8 @@
 //! An exchange that changes its shape while it runs, over the simulated radio.
 
 use harrow_base::Time;
-use harrow_charter::stewardship::{Change, Membership};
+use harrow_charter::keys::Secret;
+use harrow_charter::stewardship::{Change, Membership, Successor};
 use harrow_charter::{HandsetId, MemberId};
 use harrow_node::Handset;
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
@@ -208,4 +209,25 @@ fn a_member_who_asks_the_network_is_heeded_however_often_they_have_asked_in_vain
     let mut simulation = Simulation::new(&scenario, mischief, ());
     play_until(&mut simulation, 9900);
     assert_eq!(handset(&scenario, &simulation, CAT).charter().edition(), 1);
+}
+
+#[test]
+fn a_steward_who_changes_only_the_key_and_restarts_at_once_gets_that_and_all_before_it_into_force() {
+    // The cut keeps both amendments on the desk until it has restarted, so it must reserve them with the old key.
+    let (node, sites) = (|| "h0".to_string(), vec![draft([]).handsets[0].home.clone()]);
+    let events = [
+        (90, Verb::Cut { sites }),
+        (101, Verb::Off { node: node() }),
+        (105, Verb::Heal),
+        (110, Verb::On { node: node() }),
+    ];
+    let scenario = found(&draft(events), 0);
+    let successor = Successor::sign(HandsetId(0), &Secret::from_seed(&[9; 32]), &scenario.charter);
+    let changes = [(100, ben_is(Membership::Leaving)), (100, Change::HandOver(successor))];
+    let heir = Some((scenario.handset_of(STEWARD), [9; 32]));
+    let mut simulation = Simulation::new(&scenario, Mischief { heir, ..amendments(&scenario, changes) }, ());
+    play_until(&mut simulation, 3600);
+    let steward = handset(&scenario, &simulation, STEWARD);
+    let (desk, charter) = (steward.desk().unwrap(), steward.charter());
+    assert!(charter.has_left(BEN) && desk.progress(&charter.amendments()[1], charter).is_in_force);
 }

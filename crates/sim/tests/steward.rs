@@ -404,3 +404,11 @@ fn an_audit_brings_forward_what_the_wards_have_closed_their_books_on() {
     assert!(audit.is_in_order(), "{audit:?}");
     assert_eq!((audit.brought_forward[&BEN], audit.payments.len(), audit.balances[&BEN]), (195, 2, 205));
 }
+
+/// It has little airtime then, and must not bury its questions under their own repeats.
+#[test]
+fn a_desk_that_restarts_in_a_valley_of_seventy_relays_can_sign_within_the_hour() {
+    let valley = Recipe { relays: 70, members: 70, handsets: 70, ..QUIET }.draw(1);
+    let scenario = scenario_in(valley, restart_desk(HOUR, 0.0));
+    assert_eq!(refusals(&scenario, &[(2 * HOUR, freeze(BEN))]), [""; 0]);
+}

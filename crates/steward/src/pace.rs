@@ -10,6 +10,21 @@ const WHEN_SPENT: Duration = Duration::from_secs(300);
 /// Below this scarcity nothing queues for long.
 const EASY: f32 = 0.5;
 
+/// A question is put for each so much airtime that the handset has in hand. That leaves room for a long frame.
+const IN_HAND_PER_QUESTION: Duration = Duration::from_secs(1);
+/// With less in hand a handset holds its texts back, for up to 12 hours.
+const IN_HAND_FOR_TEXTS: Duration = Duration::from_secs(4);
+/// A handset earns the airtime of a short frame in about this long.
+pub const EARNING: Duration = Duration::from_secs(10);
+
+/// How many questions the desk can send at once, and as what. In the hour after a start it has little airtime.
+/// Questions that it could not send would queue, and their repeats behind them, until no answer came in time.
+pub fn affordable(turn: &Turn) -> (usize, Urgency) {
+    let in_hand = turn.carrier.reserve();
+    let count = in_hand.div_duration_f32(IN_HAND_PER_QUESTION) as usize;
+    if in_hand < IN_HAND_FOR_TEXTS { (count.min(1), Urgency::Payment) } else { (count, Urgency::Text) }
+}
+
 /// When to ask again: after about `wait`, or later if airtime is short.
 pub fn after_patience(turn: &mut Turn, wait: Duration) -> Time {
     let pressure = ((turn.carrier.scarcity() - EASY) / (1.0 - EASY)).clamp(0.0, 1.0);

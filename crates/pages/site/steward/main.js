@@ -43,7 +43,7 @@ function notices() {
 function log() {
   const [state, list] = [h("div"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
   function refresh() {
-    show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take a quarter of an hour, and it needs four relays of every ward."));
+    show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take half an hour, and it needs four relays of every ward."));
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }
   const saving = action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain");

@@ -8,12 +8,12 @@
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, MemberId, RelayId, SEATS, Urgency, WardId};
+use harrow_charter::{Charter, MemberId, RelayId, SEATS, WardId};
 use harrow_ledger::{Backoff, NetPosition, Turn};
 
 use super::Asker;
 use crate::message::Question;
-use crate::pace::after_patience;
+use crate::pace::{EARNING, affordable, after_patience};
 
 const AGREEING_MIN: usize = SEATS - 1;
 /// The wards are asked one after another, which also gives the amendment time to reach them.
@@ -84,12 +84,17 @@ impl Departures {
         }
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
-        let now = turn.now;
+    /// A desk that is not ready could do nothing with the answers, and needs its airtime to become so.
+    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, is_ready: bool) {
+        let (now, (count, urgency)) = (turn.now, affordable(turn));
         let due = self.0.iter_mut().filter(|(_, poll)| poll.due <= now && poll.agreed().is_none());
         for (&(member, since, ward), poll) in due {
+            if !is_ready || count == 0 {
+                poll.due = now + EARNING;
+                continue;
+            }
             for relay in turn.charter.ward(ward).seats.into_iter().filter(|&relay| poll.should_ask(relay)) {
-                asker.ask(turn, relay, Question::Position { member, since, ward }, Urgency::Text);
+                asker.ask(turn, relay, Question::Position { member, since, ward }, urgency);
             }
             (poll.due, poll.tries) = (after_patience(turn, AGAIN.after(poll.tries)), poll.tries + 1);
         }

@@ -63,7 +63,7 @@ pub enum TaskError {
     )]
     NotTheSteward,
     #[error(
-        "the relays have yet to confirm that this desk knows every amendment, which can take a quarter of an hour after a start: try again then, and check that the radio is plugged in and that four relays of every ward are on. If that can never be, see `harrow steward proceed --help`"
+        "the relays have yet to confirm that this desk knows every amendment, which can take half an hour after a start: try again then, and check that the radio is plugged in and that four relays of every ward are on. If that can never be, see `harrow steward proceed --help`"
     )]
     CatchingUp,
     #[error(
@@ -200,9 +200,11 @@ impl Desk {
         let known = self.known_key(turn.charter, reader).cloned();
         let before = core::mem::replace(&mut self.asking_as, known.as_ref().map(|(key, _)| key.clone()));
         if let Some((_, secret)) = known.filter(|_| before != self.asking_as) {
-            // Like a desk that has restarted, it signs nothing until its witnesses answer to the new key.
             self.asker.secret = secret;
-            self.reports.begin(turn, Start::Restart);
+            // Unless it has only changed its own key, it is like a desk that has restarted.
+            if before.is_none() || !self.reports.is_level(turn.charter) {
+                self.reports.begin(turn, Start::Restart);
+            }
         }
         self.reports.enrol_relays(turn);
         self.departures.follow(turn);
@@ -374,8 +376,10 @@ impl Desk {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, reader: &Reader) {
         self.notices.handle_timeout(turn);
-        self.departures.handle_timeout(turn, &mut self.asker);
-        self.reports.handle_timeout(turn, &mut self.asker, reader.gossip.withheld_from().is_some());
+        let is_withholding = reader.gossip.withheld_from().is_some();
+        let is_ready = self.is_ready(turn.charter);
+        self.departures.handle_timeout(turn, &mut self.asker, is_ready && !is_withholding);
+        self.reports.handle_timeout(turn, &mut self.asker, is_withholding);
         self.auditor.handle_timeout(turn, &mut self.asker);
     }
 

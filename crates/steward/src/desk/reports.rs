@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Asker, own_ward, wards_concerned};
 use crate::message::{LogHead, Question, Report};
-use crate::pace::after_patience;
+use crate::pace::{EARNING, affordable, after_patience};
 
 const HEARD: Table<RelayId, Heard> = Table::new(0x73);
 
@@ -60,11 +60,14 @@ pub struct Reports {
     rounds: Vec<Round>,
     /// The desk may be an old backup, and must not use an amendment's number twice.
     may_lag: bool,
+    /// While it is short of airtime.
+    rests_until: Time,
 }
 
 impl Reports {
     pub fn load(turn: &mut Turn, disk: &Disk, start: Start) -> Result<Self, Damaged> {
-        let mut reports = Self { heard: HEARD.load(disk)?, rounds: Vec::new(), may_lag: false };
+        let mut reports =
+            Self { heard: HEARD.load(disk)?, rounds: Vec::new(), may_lag: false, rests_until: Time::ZERO };
         reports.begin(turn, start);
         Ok(reports)
     }
@@ -154,12 +157,20 @@ impl Reports {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, is_withholding: bool) {
+        if turn.now < self.rests_until {
+            return;
+        }
         let (now, is_reserving) = (turn.now, is_withholding && self.is_level(turn.charter));
-        for (relay, round) in (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, round)| round.due <= now) {
+        let mut due =
+            Vec::from_iter((0..).map(RelayId).zip(&mut self.rounds).filter(|(_, it)| it.due <= now));
+        due.sort_by_key(|(_, round)| (round.tries, round.due));
+        let (count, urgency) = affordable(turn);
+        self.rests_until = if due.len() > count { now + EARNING } else { now };
+        for (relay, round) in due.into_iter().take(count) {
             let serial = if is_reserving {
                 asker.ask(turn, relay, Question::Reserve(LogHead::of(turn.charter)), Urgency::Payment)
             } else {
-                asker.ask(turn, relay, Question::Report, Urgency::Text)
+                asker.ask(turn, relay, Question::Report, urgency)
             };
             round.open.push_back((serial, turn.date()));
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
@@ -169,7 +180,7 @@ impl Reports {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.rounds.iter().map(|round| round.due).min()
+        self.rounds.iter().map(|round| round.due.max(self.rests_until)).min()
     }
 
     /// Whether every ward, asked since the start, knows of no amendment that the desk lacks. Five seats allow for one
