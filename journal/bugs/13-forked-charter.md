@@ -33,5 +33,8 @@ answer. If the desk is lost before the number is reserved, and that node stays o
 must be wiped. After losing a desk, first switch on whatever was given a charter by hand.
 `a_blank_desk_signs_over_no_amendment_that_left_only_by_hand` shows it. A cure needs nodes that can take an amendment back.
 
+A backup that was taken while an amendment was withheld brings that amendment back. If its number has been used since, the desk never becomes ready and shows
+every relay as differing: start it blank again, without that backup.
+
 The rule also assumes that only one desk is at work, that at most one seat of the ward hides a reservation (none, with three dead), and that
 `proceed` is used truthfully.

@@ -19,7 +19,7 @@ enum Unit {
     Desk,
     /// They have rules of their own.
     Texts,
-    /// Amendments and the steward's notices, each of which stands alone.
+    /// Amendments and the steward's notices, each of which stands alone, and the mark on amendments that are withheld.
     Signed,
 }
 
@@ -27,7 +27,7 @@ impl Unit {
     fn of(table: u8) -> Self {
         match table {
             0x30..=0x3f => Self::Texts,
-            0x70 | 0x71 => Self::Signed,
+            0x70 | 0x71 | 0x77 => Self::Signed,
             0x72.. => Self::Desk,
             _ => Self::Money,
         }

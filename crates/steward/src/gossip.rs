@@ -199,8 +199,10 @@ impl Gossip {
     pub fn hear_amendment(&mut self, turn: &mut Turn, amendment: &Amendment) -> Option<Charter> {
         let charter = accept(turn, amendment).ok()?;
         self.misses = 0;
-        // It follows on from whatever was withheld, so that is out already.
-        self.withhold_from(turn, None);
+        if let Change::HandOver(_) = amendment.change {
+            // No relay answers the key that would have reserved what was withheld.
+            self.withhold_from(turn, None);
+        }
         self.want_after(turn, charter.edition());
         Some(charter)
     }
