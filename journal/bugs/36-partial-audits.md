@@ -13,7 +13,7 @@ The slow audits fetched the whole log from the ward's first seat, however far of
 ## Fix
 Each witness says where its log ends, and is asked for all of it. An audit is *complete* only if five witnesses of each ward have shown everything and agree.
 Otherwise it says so, clears nobody, and reports no gap or passed limit. The desk reports those only after a second pass, and holds them only against what the first
-gathered, so no date has a part. A witness that only lacks certificates is *behind*. A folder with no database is not a witness. Seats are visited nearest first.
+gathered, so no date has a part. A witness that only lacks certificates is *behind*. A relay that is waking does not answer the audit, and a folder with no database, or a wiped one, is not a witness. Seats are visited nearest first.
 
 ## Tests
 `sim/tests/steward.rs`: `an_audit_that_has_not_heard_a_ward…` and `an_audit_that_is_begun_before_the_desk_has_the_time…`, which are the first cases.

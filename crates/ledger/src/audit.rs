@@ -16,9 +16,11 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, RelayId, WardId};
 
+use crate::message::Memory;
 use crate::papers::{Carried, Certificate, ClosedBooks, Order, Record};
 use crate::rules::{Round, Seq};
 use crate::witness::books::{CLOSED, LOG};
+use crate::witness::catch_up::memory_on;
 use crate::witness::locks::LOCKS;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -130,6 +132,11 @@ pub fn bring_forward(books: &ClosedBooks, balances: &mut BTreeMap<MemberId, i128
 /// What a member's ward has closed of their account, if it has closed anything.
 pub fn carried(books: Option<&ClosedBooks>, member: MemberId) -> Carried {
     books.map(|books| books.totals.account(member)).unwrap_or_default()
+}
+
+/// Whether the relay's disk holds its seat's whole past, as far as the relay knows. A wiped one does not.
+pub fn remembers(disk: &Disk, ward: WardId, is_successor: bool) -> bool {
+    memory_on(disk, ward, is_successor).is_ok_and(|memory| memory != Memory::Lost)
 }
 
 /// The closed books that a relay holds, unchecked.

@@ -25,6 +25,7 @@ use harrow_base::radio::{self, Answer, Heard};
 use harrow_base::{Start, Time};
 use harrow_charter::signature::Verifier;
 pub use harrow_ledger::audit::Audit;
+pub use harrow_ledger::audit::remembers;
 pub use harrow_ledger::open_seats;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{

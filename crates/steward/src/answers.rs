@@ -98,9 +98,14 @@ impl Answerer {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
                 Answer::Report(report(charter, witnesses, load), self.head(charter), vitals)
             }
-            Question::Books { ward, from, until, ref held } => {
-                Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref()))
-            }
+            // One that is waking may have been wiped, and five such would agree that there is nothing.
+            Question::Books { ward, from, until, ref held } => Answer::Books(page(
+                charter,
+                witness_of(ward).filter(|it| it.is_awake())?,
+                from,
+                until,
+                held.as_deref(),
+            )),
             Question::Totals { ward, page } => {
                 let closed = witness_of(ward)?.closed_books()?;
                 Answer::Totals { ward, until: closed.closing.until, page, bytes: closed.page(page) }

@@ -2,8 +2,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use harrow_charter::QUORUM;
 use harrow_charter::signature::Pairings;
+use harrow_charter::{QUORUM, WardId};
 use harrow_daemon::{Folder, Snapshot, money, relay_of};
 use serde_json::json;
 
@@ -37,8 +37,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
     audit.findings.append(&mut unread);
     let unheard = charter.wards.iter().enumerate().filter_map(|(number, ward)| {
-        let read = ward.seats.iter().filter(|seat| disks.contains_key(seat)).count();
-        (read < QUORUM).then(|| format!("only {read} witnesses of ward {number} were read: it takes {QUORUM}, so name more of their folders"))
+        let read = ward.seats.iter().filter(|seat| disks.get(seat).is_some_and(|disk| harrow_node::remembers(disk, WardId::at(number), charter.was_replaced(**seat)))).count();
+        (read < QUORUM).then(|| format!("only {read} witnesses of ward {number} were read and have their records: it takes {QUORUM}, so name more of their folders"))
     });
     let unheard = Vec::from_iter(unheard);
     let is_complete = unheard.is_empty();

@@ -109,13 +109,15 @@ fn members_whose_names_differ_only_in_capitals_or_look_alike_are_refused() {
 }
 
 #[test]
-fn an_audit_of_folders_that_hold_no_database_clears_nothing() {
+fn an_audit_of_folders_that_hold_no_database_or_a_wiped_one_clears_nothing() {
     let exchange = Exchange::with(SEVENTH, "");
     succeeds(&mut exchange.run("found", &["--now"]));
     let relays =
         Vec::from_iter(fs::read_dir(exchange.at("founded/relays")).unwrap().map(|it| it.unwrap().path()));
     relays.iter().for_each(|relay| drop(fs::remove_file(Folder::at(relay).database())));
-    assert!(fails(harrow(&["audit"]).args(relays)).contains("no relay's disk could be read"));
+    assert!(fails(harrow(&["audit"]).args(&relays)).contains("no relay's disk could be read"));
+    relays.iter().for_each(|relay| fs::write(Folder::at(relay).database(), "").unwrap());
+    assert!(fails(harrow(&["audit"]).args(&relays)).contains("is incomplete"));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use harrow_charter::{SEATS, WardId};
 
 use self::answers::Gist;
 use self::comparison::Comparison;
-pub(super) use self::sources::memory_on;
+pub(crate) use self::sources::memory_on;
 pub use self::sources::{Sources, open_seats};
 use super::locks::Paper;
 use crate::message::{Memory, Question};
