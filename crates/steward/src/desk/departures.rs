@@ -8,7 +8,7 @@
 use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, MemberId, RelayId, SEATS, WardId};
+use harrow_charter::{MemberId, RelayId, SEATS, WardId};
 use harrow_ledger::{Backoff, NetPosition, Turn};
 
 use super::Asker;
@@ -19,6 +19,7 @@ const AGREEING_MIN: usize = SEATS - 1;
 /// The wards are asked one after another, which also gives the amendment time to reach them.
 const WARD_PACE: Duration = Duration::from_secs(30);
 const AGAIN: Backoff = Backoff::secs(60, 1800);
+const TRIES_WHILE_CHANGING: u32 = 2;
 
 /// How far the check on a member who is leaving has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,14 +74,18 @@ impl Departures {
 
     pub fn hear(
         &mut self,
-        charter: &Charter,
+        turn: &mut Turn,
         relay: RelayId,
         poll: (MemberId, u32, WardId),
         answer: NetPosition,
     ) {
-        let is_seated = || charter.ward(poll.2).seats.contains(&relay);
-        if let Some(poll) = self.0.get_mut(&poll).filter(|it| it.agreed().is_none() && is_seated()) {
-            poll.answers.insert(relay, answer);
+        let is_seated = || turn.charter.ward(poll.2).seats.contains(&relay);
+        if let Some(poll) = self.0.get_mut(&poll).filter(|it| it.agreed().is_none() && is_seated())
+            && poll.answers.insert(relay, answer) != Some(answer)
+        {
+            // The longest waits are for a ward in which nothing changes.
+            poll.tries = poll.tries.min(TRIES_WHILE_CHANGING);
+            poll.due = poll.due.min(after_patience(turn, AGAIN.after(poll.tries)));
         }
     }
 

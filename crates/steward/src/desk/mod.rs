@@ -350,7 +350,7 @@ impl Desk {
                 }
             }
             Answer::Position { member, since, ward, position } => {
-                self.departures.hear(turn.charter, relay, (member, since, ward), position)
+                self.departures.hear(turn, relay, (member, since, ward), position)
             }
             Answer::Books(ref page) => self.auditor.hear(turn, relay, serial, page),
             Answer::Totals { ward, until, page, ref bytes } => {
