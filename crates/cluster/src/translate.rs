@@ -66,7 +66,7 @@ pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
                 State::Completed => Outcome::Completed,
                 State::Refused => Outcome::Refused,
                 State::Released => Outcome::Released,
-                State::Pending | State::Lapsed => {
+                State::Pending | State::Lapsed | State::Unreceipted => {
                     bail!("a handset gave {state:?} as the outcome of payment {id}")
                 }
             };

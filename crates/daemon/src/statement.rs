@@ -33,12 +33,12 @@ pub struct Line {
 }
 
 impl Statement {
-    /// Oldest first. Whatever is not completed has a column of its own, so that no sum can take it for paid.
+    /// Oldest first. Whatever has not been paid has a column of its own, so that no sum can take it for paid.
     /// So has a lapsed payment, which may well have been.
     pub fn to_csv(&self, clock: &Clock) -> String {
         let sums = |amount: i128, state| {
             let column = match state {
-                State::Completed => usize::from(amount < 0),
+                State::Completed | State::Unreceipted => usize::from(amount < 0),
                 State::Lapsed => 3,
                 _ => 2,
             };

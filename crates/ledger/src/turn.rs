@@ -53,6 +53,10 @@ pub trait Carrier {
     fn is_in_crowd(&self) -> bool {
         false
     }
+    /// Whether this is a handset that places itself in a market square, however quiet.
+    fn is_in_square(&self) -> bool {
+        false
+    }
     /// For how long this handset has been listening where the crowd does.
     fn listened_for(&self) -> Duration {
         Duration::MAX

@@ -228,6 +228,11 @@ impl Mesh {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
     }
 
+    /// Whether this is a handset that places itself in a market square, however quiet.
+    pub fn is_in_square(&self) -> bool {
+        matches!(&self.0, Kind::Handset(handset) if handset.is_in_square())
+    }
+
     /// For how long a handset has been neither in a room nor waiting for a ward's answer.
     pub fn listened_for(&self, now: Time) -> Duration {
         if let Kind::Handset(handset) = &self.0 { handset.listened_for(now) } else { Duration::MAX }

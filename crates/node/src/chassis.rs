@@ -57,6 +57,10 @@ impl Carrier for MeshAt<'_> {
         self.0.reserve(self.1)
     }
 
+    fn is_in_square(&self) -> bool {
+        self.0.is_in_square()
+    }
+
     fn is_in_crowd(&self) -> bool {
         self.0.is_in_crowd(self.1)
     }

@@ -93,6 +93,8 @@ pub struct OutboxEntry {
     pub delivered: bool,
     /// It came back with an old disk, after the recipient had stored a later text. It will not be sent.
     pub overtaken: bool,
+    /// Its recipient has left the exchange without acknowledging it. It is given up after a few more tries.
+    pub recipient_left: bool,
 }
 
 /// What a call leaves for the node to do. The writes reach the disk before anything else happens.

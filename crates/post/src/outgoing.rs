@@ -10,7 +10,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
-use crate::pace::{ERRAND_PROBES_MAX, PROBE_REVIEW, Pace, STRANDED_WAIT};
+use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
 use crate::store::{ACKED, OUTBOX, OVERTAKEN, Pair, Written, fingerprint};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
@@ -31,6 +31,7 @@ pub struct Outgoing {
     timer: Option<Timer>,
     /// The last challenge that came with something else, and was answered.
     answered: Option<u32>,
+    recipient_left: bool,
 }
 
 /// The retransmission timer. Its length follows the load, so it is kept as when it began.
@@ -73,6 +74,7 @@ impl Outgoing {
             flights: VecDeque::new(),
             timer: None,
             answered: None,
+            recipient_left: false,
         }
     }
 
@@ -82,6 +84,19 @@ impl Outgoing {
 
     pub fn is_settled(&self) -> bool {
         self.acked == self.written()
+    }
+
+    pub fn note_membership(&mut self, has_left: bool) {
+        if core::mem::replace(&mut self.recipient_left, has_left) != has_left
+            && let Some(timer) = &mut self.timer
+        {
+            timer.probes = 0;
+        }
+    }
+
+    /// Whether the recipient has left the exchange and is silent. The texts are kept, in case they come back.
+    pub fn has_given_up(&self) -> bool {
+        self.recipient_left && self.timer.as_ref().is_some_and(|timer| timer.probes >= PARTING_PROBES)
     }
 
     pub fn is_on_its_way(&self, position: u64) -> bool {
@@ -210,7 +225,8 @@ impl Outgoing {
 
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
         let (unacked, is_holding_up) = (self.unacked()?, self.sent().position < self.written());
-        let timer = self.timer.as_mut().filter(|timer| timer.review_at <= now)?;
+        let has_given_up = self.has_given_up();
+        let timer = self.timer.as_mut().filter(|timer| timer.review_at <= now && !has_given_up)?;
         if self.pace.has_eased_since(timer.pace) {
             timer.probes = 0;
         }
@@ -225,7 +241,7 @@ impl Outgoing {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let review_at = self.timer.as_ref().map(|timer| timer.review_at);
+        let review_at = self.timer.as_ref().map(|timer| timer.review_at).filter(|_| !self.has_given_up());
         self.flights.iter().filter_map(|flight| flight.due).chain(review_at).min()
     }
 

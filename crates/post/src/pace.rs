@@ -18,6 +18,8 @@ const PROBE_TIMEOUTS: [u32; 4] = [1, 2, 6, 15];
 /// After so many unanswered probes, the next and its answer travel as fast as texts. Errands can starve, and the
 /// promise must not.
 pub const ERRAND_PROBES_MAX: u32 = 3;
+/// A recipient who has left the exchange is probed so often, which is most of a day, in case their handset is still on.
+pub const PARTING_PROBES: u32 = 12;
 /// A probe that is not yet due is considered again this often, in case the load has fallen.
 pub const PROBE_REVIEW: Duration = Duration::from_secs(300);
 

@@ -59,7 +59,8 @@ impl Post {
             effects: Effects::default(),
         };
         post.load(disk)?;
-        for conversation in post.conversations.values_mut() {
+        for (pair, conversation) in &mut post.conversations {
+            conversation.outgoing.note_membership(post.charter.has_left(pair.peer));
             conversation.outgoing.fill_window(now);
         }
         post.find_timeout();
@@ -111,11 +112,13 @@ impl Post {
     pub fn adopt(&mut self, charter: Arc<Charter>) {
         for (&pair, conversation) in &mut self.conversations {
             conversation.readdress(&charter, pair);
+            conversation.outgoing.note_membership(charter.has_left(pair.peer));
             if charter.member(pair.peer).key != self.charter.member(pair.peer).key {
                 conversation.reseal(&charter, &self.household[&pair.own], pair);
             }
         }
         self.charter = charter;
+        self.find_timeout();
     }
 
     pub fn write(&mut self, now: Time, request: RequestId, text: Text) -> Result<(), TextError> {
@@ -273,12 +276,13 @@ impl Post {
             on_its_way: outgoing.is_on_its_way(position as u64),
             delivered: (position as u64) < outgoing.acked && !overtaken,
             overtaken,
+            recipient_left: position as u64 >= outgoing.acked && self.charter.has_left(pair.peer),
         }
     }
 
-    /// Whether every text has been acknowledged.
+    /// Whether every text has been acknowledged, but for those to members who have left.
     pub fn is_settled(&self) -> bool {
-        self.conversations.values().all(|conversation| conversation.outgoing.is_settled())
+        self.conversations.values().all(|it| it.outgoing.is_settled() || it.outgoing.has_given_up())
     }
 
     fn find_timeout(&mut self) {

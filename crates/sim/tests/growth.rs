@@ -4,7 +4,7 @@ use harrow_base::Time;
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Change, Membership, Successor};
 use harrow_charter::{HandsetId, MemberId};
-use harrow_node::Handset;
+use harrow_node::{Handset, Node, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::{Draft, Scenario};
@@ -230,4 +230,40 @@ fn a_steward_who_changes_only_the_key_and_restarts_at_once_gets_that_and_all_bef
     let steward = handset(&scenario, &simulation, STEWARD);
     let (desk, charter) = (steward.desk().unwrap(), steward.charter());
     assert!(charter.has_left(BEN) && desk.progress(&charter.amendments()[1], charter).is_in_force);
+}
+
+/// Ben pays Cat and switches off for good. Cat pays him back and writes to him, and then he leaves.
+fn after_ben_has_gone(leaves: bool) -> (Scenario, Mischief) {
+    let deeds = [
+        (20, pay("m1", "m2")),
+        (600, Verb::Off { node: "h1".into() }),
+        (700, pay("m2", "m1")),
+        (701, text("m2", "m1")),
+    ];
+    let scenario = found(&draft(deeds), 0);
+    let mischief = amendments(&scenario, leaves.then_some((2000, ben_is(Membership::Leaving))));
+    (scenario, mischief)
+}
+
+#[test]
+fn a_payment_and_a_text_to_a_member_who_has_left_do_not_stay_pending() {
+    let (scenario, mischief) = after_ben_has_gone(true);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_until(&mut simulation, 60_000);
+    let cat = handset(&scenario, &simulation, CAT);
+    assert!(cat.charter().has_left(BEN));
+    assert!(cat.is_settled(), "Cat still waits for Ben");
+    let (payment, text) = (&cat.payments()[0], &cat.outbox()[0]);
+    assert_eq!((payment.outcome, payment.waiting), (None, Some(Waiting::PayeeLeft)));
+    assert!(text.recipient_left && !text.delivered);
+}
+
+/// Its payer must keep the certificate for them, and so must the witnesses, with all that payer's later ones.
+#[test]
+#[should_panic(expected = "Cat still waits for Ben")]
+fn a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending() {
+    let (scenario, mischief) = after_ben_has_gone(false);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_until(&mut simulation, 60_000);
+    assert!(handset(&scenario, &simulation, CAT).is_settled(), "Cat still waits for Ben");
 }

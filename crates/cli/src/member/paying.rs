@@ -137,6 +137,7 @@ fn state(state: State) -> &'static str {
             "refused, since there was not that much left to spend, the key was frozen, or one of the two is leaving the exchange or has left: `harrow account` shows the first two, and the steward knows the last"
         }
         State::Released => "released",
+        State::Unreceipted => "paid, but the payee left the exchange without confirming it",
         State::Lapsed => {
             "lapsed: it is from an old backup and will not be paid now, so ask the payee whether it was"
         }
@@ -149,7 +150,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Market => " (the market is overloaded, and it will go by itself later)",
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Witnesses => " (waiting for five witnesses)",
-        Waiting::Lapsed => "",
+        Waiting::Lapsed | Waiting::PayeeLeft => "",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });

@@ -108,9 +108,10 @@ fn recent(Recent { paid, texted, customers }: &Recent) -> String {
     format!("paid: {}\ntexted: {}\ncustomers: {}", paid.join(", "), texted.join(", "), customers.join(", "))
 }
 
-fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, .. }: &Outgoing) -> String {
+fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .. }: &Outgoing) -> String {
     let state = match (delivered, on_its_way) {
         _ if *overtaken => "not sent, since a later text has arrived: write it again if it still matters",
+        _ if *recipient_left => "not confirmed, and its recipient has left the exchange",
         (true, _) => "delivered",
         (false, true) => "on its way",
         (false, false) => "waiting",

@@ -157,7 +157,8 @@ pub(super) fn payments_of(handset: &Handset, member: MemberId) -> Vec<Payment> {
 
 /// The balance falls when the witnesses sign, which is a little before the payee's receipt comes.
 fn is_spent(payment: &Payment) -> bool {
-    payment.outcome == Some(Outcome::Completed) || payment.waiting == Some(Waiting::Receipt)
+    payment.outcome == Some(Outcome::Completed)
+        || matches!(payment.waiting, Some(Waiting::Receipt | Waiting::PayeeLeft))
 }
 
 fn sum<'a>(payments: impl Iterator<Item = &'a Payment>) -> i128 {

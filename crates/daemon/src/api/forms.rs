@@ -116,6 +116,9 @@ pub struct Outgoing {
     pub delivered: bool,
     /// It came back with an old disk, after the recipient had stored a later text. It will not be sent.
     pub overtaken: bool,
+    /// Its recipient has left the exchange without acknowledging it.
+    #[serde(default)]
+    pub recipient_left: bool,
 }
 
 impl Outgoing {
@@ -127,6 +130,7 @@ impl Outgoing {
             written_s,
             written_after: entry.written_after,
             overtaken: entry.overtaken,
+            recipient_left: entry.recipient_left,
             on_its_way: entry.on_its_way,
             delivered: entry.delivered,
         }
@@ -142,6 +146,8 @@ pub enum State {
     Released,
     /// It came back with a backup older than the witnesses' records. Only the payee knows whether it was paid.
     Lapsed,
+    /// It is final and the money has moved, but its payee left the exchange without confirming it.
+    Unreceipted,
 }
 
 impl State {
@@ -149,6 +155,7 @@ impl State {
         match payment.outcome {
             Some(outcome) => outcome.into(),
             None if payment.waiting == Some(Waiting::Lapsed) => Self::Lapsed,
+            None if payment.waiting == Some(Waiting::PayeeLeft) => Self::Unreceipted,
             None => Self::Pending,
         }
     }

@@ -112,6 +112,7 @@ fn move_seen(turn: Turn<Handset>, form: &Move, sees: impl Fn(MemberId) -> bool) 
     }
     let numbers = received.iter().map(|entry| entry.number).collect();
     turn.node.move_texts(turn.now, form.to, &numbers, &sent.iter().map(|entry| entry.request).collect());
-    let undelivered = sent.iter().filter(|entry| !entry.delivered && !entry.overtaken).count();
+    let undelivered =
+        sent.iter().filter(|entry| !entry.delivered && !entry.overtaken && !entry.recipient_left).count();
     Ok(Moved { moved: received.len() + sent.len() - undelivered, undelivered })
 }

@@ -108,7 +108,10 @@ impl Purse {
         let is_held = if is_at_home {
             let is_pressed =
                 turn.carrier.strain() > HOME_STRAIN_MAX || turn.carrier.scarcity() > HOME_SCARCITY_MAX;
+            // A square that has gone quiet sounds like home. One who has gone home has by now placed themselves there.
+            let is_market_over = turn.carrier.is_in_square() && !bustle.has_just_left(turn) && !is_pressed;
             visit.had_line
+                && !is_market_over
                 && keyed.keyed_at < visit.at + LOOK
                 && (now < visit.at + limits.home_wait || is_pressed && bustle.is_aftermath(now))
         } else if self.account.signed.is_some() {

@@ -86,6 +86,8 @@ pub enum Waiting {
     /// The payee's word. It came back with a backup older than the witnesses' records, so only the payee can say
     /// whether it was paid. It will not be paid now.
     Lapsed,
+    /// Nothing. It is final, and its payee has left the exchange without saying that they hold the certificate.
+    PayeeLeft,
 }
 
 /// A payment that was keyed in on this handset.

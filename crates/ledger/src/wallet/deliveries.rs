@@ -59,6 +59,8 @@ const LINK_CALLS: u32 = 3;
 /// Elsewhere it goes by relays. Some relays never stop queueing, so it is put off for them only so often.
 const LINK_PUT_OFFS_MAX: u32 = 6;
 const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
+/// A payee who has left the exchange is tried so many times more, which is most of a day, in case their handset is still on.
+const PARTING_TRIES: u32 = 48;
 
 struct Delivery {
     order: Order,
@@ -85,6 +87,8 @@ struct Delivery {
     link_put_offs: u32,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
+    /// The tries since the payee was heard to have left.
+    parting_tries: u32,
 }
 
 impl Delivery {
@@ -306,6 +310,7 @@ impl Deliveries {
                     put_offs: 0,
                     link_put_offs: 0,
                     has_asked: false,
+                    parting_tries: 0,
                 },
             );
         }
@@ -363,7 +368,20 @@ impl Deliveries {
             }
             let wait = delivery.try_again(turn, self.payer, seq, bustle);
             delivery.due = turn.after_about(wait);
+            delivery.parting_tries =
+                if turn.charter.has_left(delivery.payee) { delivery.parting_tries + 1 } else { 0 };
         }
+    }
+
+    /// Lets go of what is owed to members who have left and are silent, and returns its requests. A member leaves only
+    /// at a balance of zero, which counted these payments. Should they come back, a statement has them.
+    pub fn give_up_on_leavers(&mut self, turn: &mut Turn) -> Vec<RequestId> {
+        let mut requests = Vec::new();
+        for (seq, delivery) in self.open.extract_if(.., |_, it| it.parting_tries > PARTING_TRIES) {
+            DELIVERIES.remove(turn.writes(), &(self.payer, seq));
+            requests.extend(delivery.request);
+        }
+        requests
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -23,6 +23,8 @@ pub enum Stage {
     Done(Outcome),
     /// The books were closed before this device learnt what became of it. Its payee may yet tell.
     Lapsed,
+    /// Final, and its payee has left without a receipt.
+    PayeeLeft,
 }
 
 impl Stage {

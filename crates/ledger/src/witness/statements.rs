@@ -82,7 +82,11 @@ impl Witness {
         if self.is_awake() && !stands_aside || self.is_lying() {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);
-            let figures = match (self.is_lying(), is_signed) {
+            // Nor does one signer's claim to certificates that this witness knows nothing of. If it is true, later
+            // signers widen the figures again. If not, one liar would spoil every statement that it begins.
+            let is_lone_claim =
+                statement.endorsement.count() == 1 && drafted.least > self.figures(member, scope).most;
+            let figures = match (self.is_lying(), is_signed && !is_lone_claim) {
                 (true, _) => drafted,
                 (false, true) => self.widened(member, scope, drafted),
                 (false, false) => self.figures(member, scope),

@@ -110,3 +110,12 @@ fn a_clerk_who_goes_home_does_not_send_the_batch_that_its_payers_would_never_hea
     exchange.wait_s(600);
     assert_eq!(batches(&exchange), 0);
 }
+
+/// On a narrow band a crowd that is quiet for twenty seconds seems to have gone.
+#[test]
+fn one_who_stays_in_a_square_that_has_gone_quiet_is_not_held_as_if_at_home() {
+    let (mut exchange, request) = turned_away();
+    (exchange.market, exchange.is_in_square) = (None, true);
+    exchange.wait_s(4200);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}

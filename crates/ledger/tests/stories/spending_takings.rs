@@ -186,3 +186,11 @@ fn a_till_asks_each_seat_in_turn_so_that_one_which_spoils_statements_is_not_aske
     asked.sort();
     assert_eq!(asked, seats);
 }
+
+#[test]
+fn a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins() {
+    let mut exchange = stall(0, true);
+    exchange.start_lying(exchange.witnesses(ANN)[0]);
+    exchange.wait_s(600);
+    assert_eq!(checked_balance(&mut exchange), Some(400));
+}

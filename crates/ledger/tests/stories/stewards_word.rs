@@ -326,3 +326,23 @@ fn a_handset_whose_key_has_been_moved_no_longer_vouches_for_the_balance() {
     amend(&mut exchange, Change::Move(proof), &[]);
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
 }
+
+/// Until then no order of hers could say so, and her witnesses could drop none of her certificates.
+#[test]
+fn once_a_silent_payee_has_left_the_payers_orders_say_again_that_nothing_is_owed_a_receipt() {
+    let mut exchange = exchange();
+    exchange.pay(BEN, ANN, 800);
+    exchange.wait_s(300);
+    exchange.switch_off(handset(BEN));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(300);
+    amend(&mut exchange, ben_leaves(), &[]);
+    amend(&mut exchange, Change::Membership { member: BEN, membership: Membership::Left }, &[]);
+    exchange.wait_s(86_400);
+    exchange.switch_on(handset(ANN));
+    exchange.said.clear();
+    exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(60);
+    let says_so = |(.., it): &(_, _, Message)| matches!(it, Message::Submit { submission } if submission.batch.orders[0].all_receipted);
+    assert!(exchange.said.iter().any(says_so));
+}

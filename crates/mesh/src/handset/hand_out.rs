@@ -29,9 +29,12 @@ impl Handset {
         self.core.atlas.market_in_earshot(self.locator.place().spot)
     }
 
+    pub fn is_in_square(&self) -> bool {
+        self.core.atlas.markets.contains(&self.locator.place().spot)
+    }
+
     pub(super) fn is_text_in_market(&self, now: Time, held: &Held) -> bool {
-        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
-        held.piece.port == Port::Post && (is_in_market || self.was_in_crowd(now))
+        held.piece.port == Port::Post && (self.is_in_square() || self.was_in_crowd(now))
     }
 
     /// The journey that would bring a text home, and how busy the relays are on that way.

@@ -30,6 +30,7 @@ const BADGES = {
   completed: ["good", "Paid"],
   refused: ["bad", "Refused"],
   released: ["quiet", "Released"],
+  unreceipted: ["quiet", "Paid, not confirmed"],
   lapsed: ["quiet", "Too old to trace"],
 };
 

@@ -21,6 +21,7 @@ const VERDICTS = {
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
   released: ["quiet", "Released, not paid", "It was cancelled in time, by you or because another handset of yours took over while it was pending. No money has moved."],
   lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then. If their handset can tell, this will say so later."],
+  unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
 
 const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";

@@ -22,8 +22,9 @@ export function showUnread() {
   document.querySelector("nav [data-view=texts]").dataset.count = me.inbox.filter(isUnread).length || "";
 }
 
-function progress({ delivered, overtaken, on_its_way }) {
+function progress({ delivered, overtaken, recipient_left, on_its_way }) {
   if (overtaken) return "Not sent: a later text got there first. Write it again if it still matters.";
+  if (recipient_left) return "Not confirmed: they have left the exchange.";
   if (delivered) return "Delivered";
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
 }
@@ -71,7 +72,7 @@ export const write = () => ({
 
 /** Gives each request a payment that names its sale and is of its amount. The oldest request has first call. */
 function markRequests(conversation, payments) {
-  const unclaimed = payments.filter(({ state }) => state === "pending" || state === "completed");
+  const unclaimed = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
   for (const text of conversation) {
     const [, price, note, sale] = (!text.progress && text.body.match(REQUEST)) || [];
     if (!price) continue;

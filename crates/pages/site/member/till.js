@@ -32,7 +32,7 @@ function keypad() {
     h("button", { name: "how", value: "radio" }, "Ask by radio")));
 }
 
-const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "Refund pending"], lapsed: ["quiet", "Refund too old to trace"] };
+const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "Refund pending"], unreceipted: ["quiet", "Refunded"], lapsed: ["quiet", "Refund too old to trace"] };
 
 function waitingSale({ id, amount, customer, order_from, at_s }) {
   const who = order_from ?? customer;

@@ -266,6 +266,9 @@ impl Purse {
         }
         self.telling.handle_timeout(turn, self.account.next, bustle.is_thronged(turn));
         self.deliveries.handle_timeout(turn, bustle);
+        for request in self.deliveries.give_up_on_leavers(turn) {
+            self.payments.move_to(turn, request, Stage::PayeeLeft);
+        }
         self.tend_suspicion(turn);
         self.till.handle_timeout(turn, &self.secret);
     }
@@ -414,6 +417,7 @@ impl Purse {
             let (outcome, waiting) = match keyed.stage {
                 Stage::Done(outcome) => (Some(outcome), None),
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
+                Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),

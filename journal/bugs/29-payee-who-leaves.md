@@ -1,0 +1,19 @@
+# 29. A payment or a text to a member who then left stayed pending for ever
+**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending.
+## How it showed
+It was found by reading, and then shown in the simulator: the payee switches off, is paid and written to, and leaves. The payer's handset tried both for ever.
+None of its later orders could say that all before were receipted, so its witnesses could drop none of its certificates.
+## Cause
+Only the payee's receipt or ack ended a delivery, and nothing heeded the charter.
+## Fix
+Once the payee has left they are tried for most of a day more, by a count of tries, in case their handset is still on.
+- The payment then ends as `unreceipted`, "Paid, not confirmed". It is not called *completed*, which promises that the payee holds the certificate. A member leaves only at zero, and that sum counted the payment.
+- A text shows `recipient_left` at once, and is no longer counted as waiting. Its probes stop, and begin again if the steward undoes the leaving.
+## Tests
+`a_payment_and_a_text_to_a_member_who_has_left_do_not_stay_pending` in `crates/sim/tests/growth.rs`, and `once_a_silent_payee_has_left_the_payers_orders_say_again…` in `stories/stewards_word.rs`.
+## Cost
+The API has one more state of a payment, and one more field of a text. The count of tries begins again at each start. A member who is brought back after that gets the money by a statement, and no certificate.
+## What is left
+Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So the payment stays pending and the payer's books stay open.
+The steward should let such a member leave, which takes a balance of zero. A handset that missed that amendment goes on trying until it fetches the charter.
+`a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` is expected to fail.

@@ -1,0 +1,17 @@
+# 45. Other seeds of the swarm failed
+**State:** partly fixed. One cause is mended. The other seeds were not traced here.
+## How it showed
+Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
+## Cause
+Of those four: a lying witness inflated each draft that it began, and honest signers could only widen the bounds round its figures. The handset asked the nearest seat first and then drew one by chance,
+with waits that grow to an hour, so it could ask the liar again and again.
+## Fix
+- A witness gives no weight to a lone signer's claim to certificates that it neither holds nor has voted for. A true claim is restored by later signers (`witness/statements.rs`).
+- A handset asks the seats in turn (`wallet/till.rs`).
+## Tests
+`stories/spending_takings.rs`: `a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins` and `a_till_asks_each_seat_in_turn…`.
+SEEDS45
+## Cost
+None measured. A statement that a lagging witness signs second may be drafted once more.
+## What is left
+A liar that lowers or widens the figures of every draft that passes it still keeps a balance unchecked until a tour goes round it. It cannot make a wrong balance checked.
