@@ -23,8 +23,16 @@
   Two tests that counted three summaries now count four, and a third was renamed.
 - `stories/lost_handsets.rs`: `a_replacement_learns_what_the_lost_handset_has_since_paid_and_been_paid`.
 - `stories/stewards_word.rs`: `a_handset_whose_key_has_been_moved_no_longer_vouches_for_the_balance`.
+- The first cases of 1, 4 and 5 were run again on real processes, and every checked balance was true.
 ## Cost
 A fourth summary after each start, and one short question every half hour to four hours from each replacement handset. A check needs four of the ward's witnesses, not three.
+
+| `market-day --seed 902 --rough`, one run each | payments p50, p99 | slowest | texts p50 | relays' airtime |
+|---|---|---|---|---|
+| without fixes 1 and 2 | 65.9 s, 350 s | 15,429 s | 77 s | 42,259 s |
+| with them | 69.4 s, 628 s | 25,603 s | 89 s | 43,231 s |
+
+Every promise was kept in both.
 ## What is left
 A second handset with the same key is found out only at the next question, and only once it has signed something. Takings that it receives and does not spend show on the other after its next start.
 No message can prevent that, since either handset may be out of reach. The steward should move the account of any lost handset to a new key.

@@ -9,4 +9,4 @@ The hold ends if the handset still places itself in a market square ten minutes 
 ## Tests
 `one_who_stays_in_a_square_that_has_gone_quiet_is_not_held_as_if_at_home` in `stories/narrow_band.rs`. Both seeds pass, but other changes had already moved their dice.
 ## Cost
-COST44
+None was seen. On `market-day-one-channel --seed 901`, one run each, 4 payments were pending at 36 hours with this and bug 33's summaries, and 268 with neither. Both runs left over 2,000 texts undelivered.

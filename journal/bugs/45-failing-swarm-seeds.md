@@ -10,7 +10,7 @@ with waits that grow to an hour, so it could ask the liar again and again.
 - A handset asks the seats in turn (`wallet/till.rs`).
 ## Tests
 `stories/spending_takings.rs`: `a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins` and `a_till_asks_each_seat_in_turn…`.
-SEEDS45
+Seed 5830 and the seven `--growth` seeds now pass, but any change moves their dice, so that proves little. The `--days 12` seeds were not run again.
 ## Cost
 None measured. A statement that a lagging witness signs second may be drafted once more.
 ## What is left

@@ -356,3 +356,25 @@ fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
     let is_stale = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != -950;
     assert!(!is_stale, "a stale balance is called checked");
 }
+
+#[test]
+fn a_blank_handsets_payment_goes_ahead_though_a_guest_finishes_the_lost_ones_long_after() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(30);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(3600);
+    exchange.lose(|from, _, it| from == handset(ANN) && matches!(it, Message::Open { .. }));
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 5);
+    exchange.wait_s(1800);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::Purse;
 use super::checking::{ASK_SPREAD, spread};
 use crate::message::Message;
-use crate::papers::{Order, Stamp};
+use crate::papers::{Batch, Order};
 use crate::turn::Turn;
 use crate::wallet::payments::Keyed;
 
@@ -48,9 +48,10 @@ impl Rivals {
 
 impl Purse {
     /// Notes the date, once the radio has given it, if a request has been keyed in since that was last done.
+    /// A device that knows that it is behind does not, since it expects old orders, and they may be finished late.
     pub(super) fn date_requests(&mut self, turn: &mut Turn) {
         let keyed = self.payments.last_in_line().map_or(0, |keyed| keyed.place + 1);
-        if keyed > self.rivals.dated && turn.carrier.has_time() {
+        if keyed > self.rivals.dated && !self.account.must_read_first && turn.carrier.has_time() {
             self.save_dated(turn, keyed);
         }
     }
@@ -88,23 +89,24 @@ impl Purse {
     }
 
     /// The open number has been settled by an order that this device does not know.
-    pub(super) fn meet_foreign_order(&mut self, turn: &mut Turn, order: &Order, stamp: Stamp) {
-        if order.mark.is_none_or(|mark| mark.is_guest) {
+    pub(super) fn meet_foreign_order(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
+        // A guest works beside the member's own handset, and replaces nothing.
+        if self.is_guest || order.mark.is_none_or(|mark| mark.is_guest) {
             return;
         }
         self.expect_rival(turn);
         // The order is not from a forgotten life, so payers may have given their certificates to that other handset.
-        if !self.is_unfenced && !self.is_guest {
+        if !self.is_unfenced {
             self.till.forget_ceilings();
             self.till.prove_all(turn);
         }
         let Rivals { dated, date, .. } = self.rivals;
-        let came_first = |keyed: &Keyed| match self.payments.is_fresh(keyed) {
+        // A replacement reads before it writes, so its order is in a later round. A mere restart's is in the first.
+        let is_later = batch.round > 0 && date + STAMP_SLACK < batch.stamp.time();
+        let came_first = |keyed: &Keyed| {
             // It was keyed in while the device knew that it was at the head of the account.
-            false if !keyed.must_mark => true,
-            // The member's own handset goes on working beside a guest that is in use.
-            true if self.is_guest => false,
-            _ => keyed.place < dated && date + STAMP_SLACK < stamp.time(),
+            let is_certain = !keyed.must_mark && !self.payments.is_fresh(keyed);
+            is_certain || keyed.place < dated && is_later
         };
         let overtaken = self.payments.line().filter(|(_, keyed)| came_first(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {

@@ -63,7 +63,7 @@ impl Purse {
             .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
         let last_was_foreign = known.is_none() && !is_own_fence;
         if last_was_foreign {
-            self.meet_foreign_order(turn, &order, certificate.batch.stamp);
+            self.meet_foreign_order(turn, &order, &certificate.batch);
         }
         if last_was_foreign && !self.is_guest {
             self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
