@@ -7,6 +7,7 @@ use harrow_charter::{Charter, HandsetId, MemberId, RelayId};
 use harrow_node::{Handset, Relay};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
+use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Trial, replay_command};
@@ -368,6 +369,39 @@ fn two_new_relays_that_have_both_died_do_not_block_each_others_replacement() {
     let mut simulation = Simulation::new(&scenario, mischief, ());
     play_on(&mut simulation, 13 * HOUR);
     assert_eq!(simulation.take_stock().troubles, [""; 0]);
+}
+
+/// No new relay can catch up with three peers alone, so the steward has to overrule the wait for it.
+#[test]
+fn a_ward_with_four_relays_dead_pays_again_once_two_of_them_are_replaced() {
+    let founded = scenario([]);
+    let dead = &founded.charter.witnesses(STEWARD)[3..];
+    let node = |relay| founded.charter.relay_name(relay).to_string();
+    let pay = |id: &str| Verb::Pay {
+        id: id.into(),
+        payer: "m0".into(),
+        payee: "m1".into(),
+        amount: 100,
+        handset: None,
+    };
+    let seated = [(dead[0], 2 * HOUR), (dead[1], 4 * HOUR)];
+    let mut events = vec![(600, pay("before")), (5 * HOUR, pay("after"))];
+    events.extend(dead.iter().map(|&relay| (HOUR, Verb::Destroy { node: node(relay) })));
+    events.extend(seated.map(|(relay, at)| (at + 20, Verb::On { node: node(relay) })));
+    let scenario = scenario(events);
+
+    let successor = |relay| Card::of(&Secret::from_seed(&successor_seed(&scenario, relay)));
+    let tasks = seated.map(|(relay, at)| {
+        [(at - 10, Task::Proceed), (at, Task::Amend(Change::Replace { relay, card: successor(relay) }))]
+    });
+    let mut mischief = mischief(&scenario, &tasks.concat());
+    mischief.pranks.extend(seated.map(|(relay, at)| (Time::from_secs(at + 10), relay.into(), Prank::Refit)));
+    mischief.pranks.sort_by_key(|&(at, ..)| at);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 8 * HOUR);
+    let run = simulation.take_stock();
+    assert_eq!(run.troubles, [""; 0]);
+    assert!(Fates::of(&scenario, &run.record).payments.iter().all(|it| it.arrived.is_some()));
 }
 
 #[test]

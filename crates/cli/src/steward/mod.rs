@@ -93,6 +93,9 @@ enum Command {
     /// It is for when four relays of one ward are dead for good, or when the last amendment was lost together with the
     /// old handset. First check that `harrow steward log` has every change that you made. If one is missing, and some
     /// relay or handset that is out of reach still has it, the charter forks, and those nodes must be wiped.
+    ///
+    /// It also lets one more relay of a ward be replaced while the last new one cannot catch up, because too many of
+    /// the others are dead.
     Proceed(Handset),
     /// List the amendments, how far each has got, and the vacancies
     Log(Handset),

@@ -67,7 +67,7 @@ pub enum TaskError {
     )]
     CatchingUp,
     #[error(
-        "the new {0} has not reported that it has caught up, and only one relay of a ward at a time can be replaced: start it with today's charter, and wait until the log shows it in force. If it has died, replace it again first"
+        "the new {0} has not reported that it has caught up, and only one relay of a ward at a time can be replaced: start it with today's charter, and wait until the log shows it in force. If it has died, replace it again first. If it cannot catch up because too many others are dead, see `harrow steward proceed --help`"
     )]
     SeatChanging(String),
     #[error("a notice holds 1 to {NOTICE_BYTES_MAX} bytes: reword it")]
@@ -116,8 +116,8 @@ pub struct Desk {
     in_office: Option<PublicKey>,
     /// The key that the relays know, which is still the old one while a handover is withheld.
     asking_as: Option<PublicKey>,
-    /// See [`Task::Proceed`].
-    is_overruled: bool,
+    /// The charter's edition when the steward last gave [`Task::Proceed`].
+    overruled_at: Option<u32>,
     asker: Asker,
     departures: Departures,
     reports: Reports,
@@ -142,7 +142,7 @@ impl Desk {
             keys: [(secret.enrol().key, secret.clone())].into(),
             in_office: None,
             asking_as: None,
-            is_overruled: false,
+            overruled_at: None,
             asker: Asker::new(turn, secret),
             departures: Departures::default(),
             reports: Reports::load(turn, disk, start)?,
@@ -243,7 +243,7 @@ impl Desk {
             Task::AskForReports => self.reports.ask_all(turn),
             Task::Audit => self.auditor.begin(turn),
             Task::Proceed => {
-                self.is_overruled = true;
+                self.overruled_at = Some(turn.charter.edition());
                 self.reports.assume_level();
                 self.release(turn, reader, turn.charter.edition());
             }
@@ -269,7 +269,7 @@ impl Desk {
         if let Change::Replace { relay, .. } = amendment.change {
             self.reports.forget(turn, relay);
         }
-        if self.is_overruled {
+        if self.overruled_at.is_some() {
             self.spread(turn, reader, &amendment, &charter);
         } else {
             reader.gossip.withhold_from(turn, reader.gossip.withheld_from().or(Some(amendment.number)));
@@ -305,13 +305,15 @@ impl Desk {
 
     /// A new relay counts as its ward's one faulty witness until it has caught up. Only a ward's last replacement can
     /// be in that state, since it waited for the one before, even if this desk has no record of that.
+    /// With four seats dead no new relay can catch up alone, so the steward may overrule the wait, each time afresh.
     fn changing_seat_beside(&self, relay: RelayId, charter: &Charter) -> Option<RelayId> {
         charter.wards.iter().filter(|ward| ward.seats.contains(&relay)).find_map(|ward| {
             let (last, other) = charter.amendments().iter().rev().find_map(|it| match it.change {
                 Change::Replace { relay: other, .. } if ward.seats.contains(&other) => Some((it, other)),
                 _ => None,
             })?;
-            (other != relay && !self.progress(last, charter).is_in_force).then_some(other)
+            let is_overruled = self.overruled_at >= Some(last.number);
+            (other != relay && !is_overruled && !self.progress(last, charter).is_in_force).then_some(other)
         })
     }
 
