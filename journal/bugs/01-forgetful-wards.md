@@ -37,11 +37,24 @@ The review's test that five wiped relays wake from the other two is replaced by 
 - Format. Two new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
 - Protocol. One more bit in `Compare`, and two in `Compared`.
 
+## Review
+A second reader broke the fix in three places, and mended each.
+
+- The 15 minutes ran from a witness's own start. A restored relay that had started early woke on two others before they had found out that their disks were old, and a payment
+  was spent twice. They now run from the fourth peer's answer (`restored_relays_that_find_their_own_votes_forgotten…`).
+- A first start that failed used up `new-relay`. A second founding, done as the guide says, left a ward that never woke. The file now stays until a database has taken the mark
+  (`a_new_relay_is_not_taken_for_a_wiped_one_after_a_first_start_that_failed`).
+- A survivor's disk, copied to a relay that also sits in another ward, claimed to remember that ward too (`a_disk_from_another_ward_is_no_better_than_an_empty_one`).
+
+The guide's way out of a halt did not work with a seat dead, and said nothing of seven lost disks. It is rewritten, and `a_halted_ward_returns_once_its_keepers…` follows it.
+Bug 66 was found on the way. Wiping all seven in turn lost nothing (`a_payment_outlives_the_wiping_of_every_relay_in_turn`). A ward of real processes was upgraded from c985e28
+with a payment half done, one relay wiped and one off, and finished that payment. The reader agrees that five wiped relays must not wake, and that the case below cannot be mended.
+
 ## What is left
 Three relays are put back to backups, two others missed all that those three have signed since, and the last two stay away for over 15 minutes.
 The five then see exactly what they would if they had only restarted and the two had died: the same disks, the same answers and the same silence.
 That ward must return, so this one does too, without the payment. No wait is long enough, and no mark helps, since a backup holds the marks as well.
-The same goes if one of the three was wiped and not restored, for four restored with one away, and for five or more. So a keeper must **never put an old disk back, but wipe it**, which is safe.
+The same goes if one of the three was wiped and not restored, for four restored with one away, and for five or more. Setting a relay up again from a copy of its founding folder, with `new-relay`, is a restore too. So a keeper must **never put an old disk back, but wipe it**, which is safe.
 `three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment` shows it, and is expected to fail.
 
 A vote that no peer had heard of when its witness was wiped cannot be taken up again. At that number the witness counts as faulty, as before.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::settings::Settings;
-use crate::store::Store;
+use crate::store::{Store, StoreError};
 
 const SETTINGS: &str = "settings.toml";
 const NEW_RELAY: &str = "new-relay";
@@ -238,18 +238,27 @@ impl Folder {
         write_durably(&self.0.join(NEW_RELAY), b"")
     }
 
-    /// Moves that mark into the first database, with which it is then lost.
-    pub(crate) fn take_new_relay_mark(&self) -> Result<()> {
+    /// Moves that mark into a database that has no rows yet, with which it is then lost. If the database cannot be
+    /// used the mark stays, since the relay has not run. A damaged one may be from a relay that has.
+    pub(crate) fn take_new_relay_mark(&self, exchange: [u8; 16]) -> Result<()> {
         let mark = self.0.join(NEW_RELAY);
         if !mark.exists() {
             return Ok(());
         }
-        if !self.database().exists() {
+        let moved = Store::open(&self.database()).and_then(|store| {
+            store.dedicate(exchange)?;
             let mut rows = Writes::default();
-            open_seats(&mut rows);
-            Store::open(&self.database())?.keep(&rows)?;
+            if store.disk()?.is_empty() {
+                open_seats(&mut rows);
+            }
+            store.keep(&rows)
+        });
+        match moved {
+            Ok(()) | Err(StoreError::Damaged(_)) => {
+                fs::remove_file(&mark).and_then(|()| sync_parent(&mark)).writing(&mark)
+            }
+            Err(error) => Err(error).with_context(|| self.0.display().to_string()),
         }
-        fs::remove_file(&mark).and_then(|()| sync_parent(&mark)).writing(&mark)
     }
 
     /// Answers [`Start::Founding`] once in the life of the keys. An empty database proves nothing, since

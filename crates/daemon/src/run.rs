@@ -54,7 +54,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         anyhow!("{place}: cannot listen on {} ({error}): {cure}", own.listen)
     })?;
 
-    folder.take_new_relay_mark()?;
+    folder.take_new_relay_mark(charter.id)?;
     let (tx_delay, patience) = (Duration::from_millis(own.tx_delay_ms), patience(&settings));
     let (shared, band) = (Arc::new(Atlas::new(charter.clone())), charter.band);
     let (driver, handle) = Driver::new(

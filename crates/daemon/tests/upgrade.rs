@@ -9,9 +9,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Writes};
+use harrow_charter::WardId;
 use harrow_charter::keys::Secret;
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
-use harrow_daemon::{Client, ClientError, Clock, Folder, Snapshot, run_handset, run_relay, write_charter};
+use harrow_daemon::{
+    Client, ClientError, Clock, Folder, Snapshot, Store, run_handset, run_relay, write_charter,
+};
 use redb::TableDefinition;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -100,6 +103,23 @@ fn a_relay_from_before_the_set_up_mark_is_not_taken_for_a_wiped_one() {
     assert!(is_marked(rows_in(&folder(&valley, "relay").database())));
     assert!(is_marked(upgrade(Disk::new(), 2, STEPS).unwrap()));
     assert!(!is_marked(rows_in(&valley.path().join("wiped.redb"))));
+}
+
+/// After a second founding the old database is refused, and is moved away. A power cut in the first start leaves an empty one.
+#[tokio::test]
+async fn a_new_relay_is_not_taken_for_a_wiped_one_after_a_first_start_that_failed() {
+    let valley = archives().remove(0);
+    let folder = folder(&valley, "relay");
+    fs::remove_file(folder.database()).unwrap();
+    Store::open(&folder.database()).unwrap().dedicate([7; 16]).unwrap();
+    folder.mark_as_new_relay().unwrap();
+    assert!(format!("{:#}", run_relay(&folder).unwrap_err()).contains("another exchange"));
+
+    fs::write(folder.database(), "").unwrap();
+    start(folder.clone(), run_relay).await;
+    let rows = Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
+    assert!(harrow_node::remembers(&rows, WardId(0), false));
+    assert!(!folder.path().join("new-relay").exists());
 }
 
 #[test]

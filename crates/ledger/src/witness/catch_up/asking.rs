@@ -71,6 +71,7 @@ impl Witness {
 
     /// Fetches what is known to be lacking, or else asks what is, or else has finished.
     fn go_on_comparing(&mut self, turn: &mut Turn) {
+        self.catch_up.note_sources(turn.now);
         let peers = self.peers_to_go_on_with(turn);
         if !self.is_awake() && !self.catch_up.sources().will_do(self.catch_up.memory) {
             self.await_the_forgetful(turn);

@@ -42,6 +42,8 @@ const WAKING_MEMORY: Duration = Duration::from_secs(120);
 pub struct CatchUp {
     memory: Memory,
     started: Time,
+    /// When it had first finished comparing with four peers.
+    heard_four_at: Option<Time>,
     /// One for each peer while waking, one in all for a routine comparison, and otherwise none.
     comparisons: BTreeMap<Seat, Comparison>,
     /// The latest first, each with the peer that it was addressed to.
@@ -67,6 +69,7 @@ impl CatchUp {
         Self {
             memory,
             started: turn.now,
+            heard_four_at: None,
             comparisons: BTreeMap::new(),
             asked: VecDeque::new(),
             fetching: None,

@@ -26,7 +26,8 @@ const SOURCES_MIN: usize = SEATS - QUORUM + 1;
 /// and so many include two, of whom one may lie.
 const SOURCES_WANTED: usize = SOURCES_MIN + 1;
 /// How long a ward that has restarted waits for two silent seats. They may be the only ones whose disks are not old,
-/// or they may be dead, and nothing tells which.
+/// or they may be dead, and nothing tells which. It runs from the fourth peer's answer, so that the last to start
+/// has that long to find out that its disk is old.
 const ABSENTEES_WAIT: Duration = Duration::from_secs(900);
 /// A witness that has been waking for longer tells its keeper why.
 const TROUBLE_AFTER: Duration = Duration::from_secs(1800);
@@ -40,7 +41,9 @@ pub fn open_seats(writes: &mut Writes) {
 pub fn memory_on(disk: &Disk, ward: WardId, is_successor: bool) -> Result<Memory, Damaged> {
     // A relay that takes over a seat is newly set up too, but the seat has a past.
     let is_set_up = SET_UP.load::<BTreeMap<_, _>>(disk)?.contains_key(&()) && !is_successor;
-    let is_whole = IS_WHOLE.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or(is_set_up);
+    // A disk that has served only in other wards was copied from another relay.
+    let seats: BTreeMap<_, _> = IS_WHOLE.load(disk)?;
+    let is_whole = seats.get(&ward).copied().unwrap_or(is_set_up && seats.is_empty());
     Ok(if is_whole { Memory::Unchecked } else { Memory::Lost })
 }
 
@@ -85,11 +88,18 @@ impl super::CatchUp {
         Sources { heard: with(Memory::Lost), sound: with(Memory::Unchecked), awake: with(Memory::Checked) }
     }
 
+    pub(super) fn note_sources(&mut self, now: Time) {
+        if self.sources().heard >= SOURCES_WANTED {
+            self.heard_four_at.get_or_insert(now);
+        }
+    }
+
     /// Whether a peer that the witness can do without is still worth asking.
     pub(super) fn is_worth_asking(&self, now: Time, peer: &Comparison) -> bool {
         let Sources { heard, awake, .. } = self.sources();
         let is_bare = heard == SOURCES_WANTED && awake < SOURCES_MIN;
-        peer.silences < SILENCES_MAX || is_bare && now.since(self.started) < ABSENTEES_WAIT
+        peer.silences < SILENCES_MAX
+            || is_bare && self.heard_four_at.is_none_or(|at| now.since(at) < ABSENTEES_WAIT)
     }
 }
 
