@@ -9,7 +9,7 @@ A cheat who moved the radio's date both ways could do the same to a true clock.
 A device that skipped closed numbers kept any request that the clocks made too young to be among them.
 
 ## Fix
-No date is asked. The device keeps only what it has keyed in since its start and never sent. A request from before the start lapses, and is never signed again.
+No date is asked. The device keeps only what it has keyed in since its start and never sent. A request from before the start is never signed again.
 One that it has sent since the start goes on only when its payee has said that it was not paid ([23](23-lapsed-with-no-outcome.md)). See `wallet/purse/closed.rs`.
 
 Saving the radio's date with the request cures the first route and not the second. Trusting a request's age within one start fails when the valley's date leaps.
@@ -23,4 +23,4 @@ takes its place: the request is completed if it had been paid, is released if no
 
 ## Cost
 A young request on a device that is behind the closed books is released where it used to be paid, and must be keyed in again. The first payment of a guest that was last used before
-a closing, or of an old disk that was put back unannounced, waits for its payee's answer, and lapses after a quarter of an hour without one. Neither was measured.
+a closing, or of an old disk that was put back unannounced, waits for its payee's answer, and is never signed again after a quarter of an hour without one. Neither was measured.

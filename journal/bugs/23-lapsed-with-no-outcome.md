@@ -1,5 +1,5 @@
 # 23. A pending payment lapsed with no outcome, even while its payee held the certificate
-**State:** partly fixed. It ends whenever its payee can tell, and stays lapsed when nobody can.
+**State:** partly fixed. It ends whenever its payee can tell, and lapses when nobody can.
 
 ## How it showed
 A payment in a backup older than the closed books stayed "too old to trace" for ever. So did one on a spare device that had been off for four days, and was never signed.
@@ -11,18 +11,19 @@ Only the witnesses were asked, and they had dropped the records.
 Books are closed only on payments that were receipted, so the payer asks the payee (`Trace`). It names the request by its mark, or if it may have had none, by the number that
 its place in the line gave it. The payee shows the certificate, and the payment is completed by a receipt as usual. Or it says, under the two members' shared key, that it was not paid,
 and the payment is released. It says that only if it knows that it has forgotten less than the sum, and the payer asks only after a fence, when nothing old can still be certified.
+The request is pending meanwhile, and is shown as lapsed only if the payee cannot tell, so no state but `pending` ever changes.
 
 ## Tests
 In `crates/ledger/tests/stories/closing_the_books.rs`: `each_request_in_an_old_backup_ends_as_it_did_marked_or_not`, `a_payment_on_a_spare_device…`, `only_its_payee_can_say…` and
 `a_payee_that_has_lost_its_disk…`. The first two are the first cases.
 
-`a_request_in_a_backup_older_than_the_records…` demanded that the request stay lapsed. It now demands that it is lapsed at first, and then completed.
+`a_request_in_a_backup_older_than_the_records…` demanded that the request stay lapsed. It now demands that it is completed, and not paid again.
 
 ## Cost
-Two new messages, and a table. In the API `lapsed` can now change, to `completed` (by way of `pending`) or to `released`. The airtime was not measured.
+Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away, even one who has left the exchange. The airtime was not measured.
 
 ## What is left
-A request stays lapsed, and is never paid again, if its payee has since lost or dropped takings that could hide it. So does an unmarked one that stood behind a request which was not paid,
+A request lapses, and is never paid again, if its payee has since lost or dropped takings that could hide it. So does an unmarked one that stood behind a request which was not paid,
 if the payee holds another payment of the same sum. The members must then settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
 The payer takes the payee's word for "not paid", as it did when it had to ask in person. A request that a forgotten life saw refused, in books that are now closed, is shown as released.

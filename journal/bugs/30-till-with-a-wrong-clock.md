@@ -1,5 +1,5 @@
 # 30. A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale
-**State:** fixed.
+**State:** partly fixed. The till's own clock no longer matters. A cheat's stamp still can, at an old disk that was put back unannounced and is not checked yet.
 
 ## How it showed
 With its clock ten minutes ahead, or set back, a till left paid sales unpaid and their money out of the day's total. With a lost date, or a stamp that a cheat had set ahead,
@@ -10,8 +10,11 @@ Sales, links and takings were ordered by the till's own clock, across restarts, 
 
 ## Fix
 - A counter on the disk, the *tick*, orders them (`wallet/sales.rs`).
-- A till that cannot tell that it has forgotten no taking sets the top bit of the sale's number. The payer then puts the number in the order's mark, and only
+- A till that is blank or restored, lacks takings, or has only just started sets the top bit of the sale's number. The payer then puts the number in the order's mark, and only
   such an order pays the sale. A challenge in every order had been tried, and jams market day.
+- Any other till that is still waiting for summaries takes a certificate whose stamp is since its start, both by the radio's date. A challenge was tried there too. On `market-day --rough --seed 901`,
+  with the simulator changed to ask each payee's till for the number, 38% of sales were challenges: payments' p90 went from 177 s to 791 s, and 117 payments and 3,163 texts never arrived, against none.
+  With the rule as it is, none of that day's 25,000 sales was a challenge.
 - The day's total goes by the radio's date alone: which day it is, on which day a taking came, and whether its stamp is since the start (`wallet/today.rs`).
 
 A search for other comparisons of clocks found two, which went wrong after a clock was set back. The statement was sorted by time, and now merges two lists that each keep their order.
@@ -27,8 +30,11 @@ Two tests asked for the old comparison of times, and now ask the new rule about 
 row "not with a recovered one" of `a_sale_is_paid_only_by_a_new_certificate…`, which became three.
 
 ## Cost
-A sale's number has 15 random bits, so a cheat's old order has one chance in 32,768 of bearing a challenge. Orders are marked for a till that has just started, until summaries
-have borne its disk out, and for good at one that has lost takings. A till that is switched on in a crowd may stay unsure all day. That was not measured, since the simulator opens no sales.
+A sale's number has 15 random bits, so a cheat's old order has one chance in 32,768 of bearing a challenge. Orders are marked for a till in its first five minutes, and for good at one that has lost takings.
 The disk's format changed (`daemon/src/format/ticks.rs`).
 
-A cheat can still tie a payment that *another copy* of the till took to a sale on this one, if both are in use at once or the sale came back unpaid with a backup. The money is the stallholder's all the same.
+## What is left
+A till's old disk is copied back by hand, and a sale is opened before its balance is checked. A cheat can then pay it with a forgotten payment, if they had that stamped ahead to a time
+between the start and the sale. A restore through Harrow is safe, so never copy a disk back. `nor_does_an_unchecked_till_take_one…` in `sale_links.rs` is expected to fail.
+
+A cheat can also tie a payment that *another copy* of the till took to a sale on this one, if both are in use at once or the sale came back unpaid with a backup. The money is the stallholder's all the same.

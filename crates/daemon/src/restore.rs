@@ -47,8 +47,9 @@ pub fn restore(
         }
     }
     // Takings that were fetched from the witnesses will be fetched again.
-    let has_traded =
-        |own: Handset| !own.payments().is_empty() || own.takings().iter().any(|it| !own.is_recovered(it));
+    let has_traded = |own: Handset| {
+        !own.payments().is_empty() || own.takings().iter().any(|it| own.recovered_from(it).is_none())
+    };
     let has_own_past =
         disk.keys().any(|key| key.starts_with(&[till::TABLE])) || try_out(disk).is_none_or(has_traded);
 

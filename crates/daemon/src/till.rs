@@ -41,8 +41,8 @@ impl Sale {
         linked.order.payment() == Some((self.seller, self.amount)) && self.opening.tick <= linked.heard
     }
 
-    fn is_paid_by(&self, linked: &LinkedOrder) -> bool {
-        self.is_named_by(linked) && self.opening.is_paid_by(linked)
+    fn is_paid_by(&self, linked: &LinkedOrder, recovered_from: Option<Time>) -> bool {
+        self.is_named_by(linked) && self.opening.is_paid_by(linked, recovered_from)
     }
 
     /// Sorts the oldest first. The clock only parts those between which the till heard nothing.
@@ -102,7 +102,7 @@ impl Till {
         sales: Vec<Sale>,
         takings: Vec<Taking>,
         mut links: Vec<LinkedOrder>,
-        is_recovered: impl Fn(&Taking) -> bool,
+        recovered_from: impl Fn(&Taking) -> Option<Time>,
     ) -> Self {
         let mut unpaid: BTreeMap<_, _> =
             sales.into_iter().map(|sale| (sale.number, Unpaid { sale, order_from: None })).collect();
@@ -118,7 +118,7 @@ impl Till {
             LinkedOrder::latest_for_sales(links.iter()).get(SALES_KEPT - 1).and_then(|it| it.certified);
 
         let unlinked = |taking| Paid {
-            is_recovered: is_recovered(&taking),
+            is_recovered: recovered_from(&taking).is_some(),
             taking,
             sale: None,
             payers_note: String::new(),
@@ -127,7 +127,10 @@ impl Till {
         for linked in links {
             let named = linked.memo.sale.and_then(|number| unpaid.get_mut(&number));
             if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
-                if let Some(number) = named.filter(|it| it.sale.is_paid_by(&linked)).and(linked.memo.sale) {
+                if let Some(number) = named
+                    .filter(|it| it.sale.is_paid_by(&linked, recovered_from(&paid.taking)))
+                    .and(linked.memo.sale)
+                {
                     (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
                 }
                 paid.payers_note = linked.memo.note;

@@ -30,7 +30,7 @@ pub struct Chassis {
     notices: VecDeque<Notice>,
 }
 
-struct MeshAt<'a>(&'a Mesh, Time);
+pub struct MeshAt<'a>(pub &'a Mesh, pub Time);
 
 impl Carrier for MeshAt<'_> {
     fn price_of(&self, relay: RelayId) -> Option<f32> {

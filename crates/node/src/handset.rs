@@ -18,7 +18,7 @@ use harrow_post::{InboxEntry, Load, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
-use crate::chassis::{Chassis, is_due};
+use crate::chassis::{Chassis, MeshAt, is_due};
 use crate::{Boot, Node, Output, Request, RequestError, TextFolder};
 
 /// Whose handset it is.
@@ -143,8 +143,8 @@ impl Handset {
         self.wallet.linked_orders(payee)
     }
 
-    pub fn is_recovered(&self, taking: &Taking) -> bool {
-        self.wallet.is_recovered(taking)
+    pub fn recovered_from(&self, taking: &Taking) -> Option<Time> {
+        self.wallet.recovered_from(taking)
     }
 
     pub fn may_have_refunded(&self, taking: &Taking) -> bool {
@@ -160,8 +160,8 @@ impl Handset {
         self.wallet.arrival(taking)
     }
 
-    pub fn open_sale(&self, seller: MemberId) -> Option<SaleOpening> {
-        self.wallet.open_sale(seller)
+    pub fn open_sale(&self, seller: MemberId, now: Time) -> Option<SaleOpening> {
+        self.wallet.open_sale(seller, now, &MeshAt(&self.chassis.mesh, now))
     }
 
     pub fn inbox(&self) -> Vec<InboxEntry> {

@@ -29,7 +29,7 @@ pub use harrow_ledger::audit::remembers;
 pub use harrow_ledger::open_seats;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
-    LinkedOrder, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
+    LinkedOrder, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
     open_account,
 };
 pub use harrow_mesh::{Atlas, Trouble};

@@ -151,6 +151,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Witnesses => " (waiting for five witnesses)",
         Waiting::Lapsed | Waiting::PayeeLeft => "",
+        Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });

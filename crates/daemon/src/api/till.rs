@@ -62,7 +62,7 @@ pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, 
     let sales = load_sales(turn)?.into_values().filter(|sale| sale.seller == seller);
     let takings = turn.node.takings().into_iter().filter(|taking| taking.payee == seller);
     let links = turn.node.linked_orders(seller);
-    Ok(Till::pair(sales.collect(), takings.collect(), links, |taking| turn.node.is_recovered(taking)))
+    Ok(Till::pair(sales.collect(), takings.collect(), links, |taking| turn.node.recovered_from(taking)))
 }
 
 async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<forms::Till> {
@@ -77,7 +77,7 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
             (None, Some(since_s)) => taking.received_at.as_secs_f64() >= since_s,
             (None, None) => turn.node.arrival(taking).1 >= turn.node.date(turn.now) - into_day,
         };
-        let next_tick = turn.node.open_sale(own).map_or(0, |opening| opening.tick.0);
+        let next_tick = turn.node.open_sale(own, turn.now).map_or(0, |opening| opening.tick.0);
         let till = load_till(&turn, own)?;
         let are_todays: Vec<_> = till.paid.iter().map(|paid| is_today(&paid.taking)).collect();
         Ok::<_, Problem>((till, are_todays, since_s, next_tick, payments_of(turn.node, own), turn.now))
@@ -131,7 +131,7 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             }
             Some(_) => return Err(taken(id)),
             None => {
-                let opening = turn.node.open_sale(seller).expect("the seller is of this household");
+                let opening = turn.node.open_sale(seller, turn.now).expect("the seller is of this household");
                 let number = free_number(sales.values(), || opening.number(Client::fresh_id() as u16));
                 let (opened_at, cancelled_at) = (turn.now, None);
                 Sale { id, number, seller, amount, customer, note, opening, opened_at, cancelled_at }

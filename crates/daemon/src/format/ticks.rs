@@ -26,8 +26,8 @@ const SUSPICIONS: Table<MemberId, (bool, Vec<()>, Vec<()>)> = Table::new(0x27);
 const TICKS: Table<MemberId, Tick> = Table::new(0x28);
 /// With when the till had started, and when it was opened and cancelled.
 const OLD_SALES: Table<RequestId, (Terms, Time, Time, Option<Time>)> = Table::new(0x60);
-/// With its tick, and whether the till was unsure, in place of the first.
-const SALES: Table<RequestId, (Terms, Tick, bool, Time, Option<Time>)> = Table::new(0x60);
+/// With its tick, and a zero for a till whose memory was whole, in place of the first.
+const SALES: Table<RequestId, (Terms, Tick, u8, Time, Option<Time>)> = Table::new(0x60);
 
 pub fn step(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, mut next) = (Writes::default(), BTreeMap::<_, Tick>::new());
@@ -51,7 +51,7 @@ pub fn step(disk: &mut Disk) -> Result<(), Damaged> {
         let (_, number, seller, ..) = terms;
         starts.insert(number, Tick(started_at.as_micros()));
         let opened = tick(seller, opened_at.as_micros());
-        SALES.put(&mut writes, &id, &(terms, opened, false, opened_at, cancelled_at));
+        SALES.put(&mut writes, &id, &(terms, opened, 0, opened_at, cancelled_at));
     }
     for (key, mut linked) in LINKS.load::<Vec<_>>(disk)? {
         tick(key.0, linked.heard.0);

@@ -83,11 +83,13 @@ pub enum Waiting {
     Unlocking,
     /// It is final, and the payee has yet to say that they hold the certificate.
     Receipt,
-    /// The payee's word. It came back with a backup older than the witnesses' records, so only the payee can say
-    /// whether it was paid. It will not be paid now.
+    /// Nothing. It came back with a backup older than the witnesses' records, and the payee cannot tell whether it was
+    /// paid. It will not be paid now.
     Lapsed,
     /// Nothing. It is final, and its payee has left the exchange without saying that they hold the certificate.
     PayeeLeft,
+    /// The payee's word on whether it was paid, since the witnesses' records do not go back so far.
+    Payee,
 }
 
 /// A payment that was keyed in on this handset.

@@ -46,10 +46,11 @@ pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::open_account;
 pub use self::purse::restoring::mark_as_restored;
-pub use self::sales::{SALES_KEPT, SaleOpening, Tick};
+pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
+use self::today::STAMP_LEAD_MAX;
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
-use crate::turn::Turn;
+use crate::turn::{Carrier, Turn};
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
 const CLERKS_RESERVE: Duration = Duration::from_secs(2);
@@ -317,6 +318,16 @@ impl Wallet {
         self.held(taking).is_some_and(|held| held.is_recovered)
     }
 
+    /// If the taking is recovered, the date that its stamp gives, or zero where that cannot be true.
+    pub fn recovered_from(&self, taking: &Taking) -> Option<Time> {
+        let held = self.held(taking).filter(|held| held.is_recovered)?;
+        Some(
+            Some(held.stamp.time())
+                .filter(|&date| date <= held.received_on + STAMP_LEAD_MAX)
+                .unwrap_or_default(),
+        )
+    }
+
     /// The taking's tick, and the date by radio when it came.
     pub fn arrival(&self, taking: &Taking) -> (Tick, Time) {
         self.held(taking).map(|held| (held.arrived, held.received_on)).unwrap_or_default()
@@ -333,8 +344,11 @@ impl Wallet {
     }
 
     /// What a sale that is opened now must keep, to know its payment by. `None` for another handset's member.
-    pub fn open_sale(&self, seller: MemberId) -> Option<SaleOpening> {
-        self.purses.iter().find(|purse| purse.member == seller).map(|purse| purse.till.open_sale())
+    pub fn open_sale(&self, seller: MemberId, now: Time, carrier: &dyn Carrier) -> Option<SaleOpening> {
+        self.purses
+            .iter()
+            .find(|purse| purse.member == seller)
+            .map(|purse| purse.till.open_sale(now, carrier))
     }
 
     /// Whether nothing is pending, and the balances are known to be true.

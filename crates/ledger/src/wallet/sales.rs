@@ -1,11 +1,15 @@
-//! Whether a payment was made for a sale, or before it. No clock takes part in that.
+//! Whether a payment was made for a sale, or before it.
 //!
 //! A payer with altered firmware can link any order of theirs to a sale, so the certificate must be one that the till
 //! had never held. The till numbers what it hears, which tells that for all that is on its disk. Where the disk may
 //! have forgotten a taking, the sale's number is a *challenge*, and the order must bear it in its mark.
+//!
+//! There is one exception. So many stalls are switched on just before a market that their marks would jam it. So a disk
+//! that is only unchecked, with no sign of being old, goes by the certificate's stamp until the witnesses have borne it out.
 
 use alloc::collections::BTreeMap;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
@@ -45,24 +49,38 @@ impl Ticker {
     }
 }
 
+/// What a till knows of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memory {
+    /// It holds every taking that it ever had.
+    Whole,
+    InDoubt,
+    /// Nothing suggests that it has forgotten any. It started at this date by radio.
+    Unchecked(Time),
+}
+
 /// How the till stood when a sale was opened. It is kept with the sale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SaleOpening {
     /// What the till hears afterwards has this tick or a later one.
     pub tick: Tick,
-    /// It could not tell that it held every taking that it ever had.
-    pub is_unsure: bool,
+    pub memory: Memory,
 }
 
 impl SaleOpening {
     /// `random` must be one that no payer can foresee.
     pub fn number(self, random: u16) -> SaleNumber {
-        SaleNumber::new(random, self.is_unsure)
+        SaleNumber::new(random, self.memory == Memory::InDoubt)
     }
 
     /// For an order whose link names the sale: whether it was certified, and is no earlier payment.
-    pub fn is_paid_by(self, linked: &LinkedOrder) -> bool {
-        let is_answer = linked.memo.sale.is_some_and(|number| number.is_borne_by(&linked.order));
-        linked.certified.is_some_and(|certified| self.tick <= certified) && (is_answer || !self.is_unsure)
+    /// `recovered_from` is as [`super::Wallet::recovered_from`] gives it.
+    pub fn is_paid_by(self, linked: &LinkedOrder, recovered_from: Option<Time>) -> bool {
+        let is_unseen = match self.memory {
+            Memory::Whole => true,
+            Memory::InDoubt => linked.memo.sale.is_some_and(|number| number.is_borne_by(&linked.order)),
+            Memory::Unchecked(started_on) => recovered_from.is_none_or(|date| started_on <= date),
+        };
+        is_unseen && linked.certified.is_some_and(|certified| self.tick <= certified)
     }
 }

@@ -20,13 +20,13 @@ use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
 use super::open_votes::OpenVotes;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
-use super::sales::{SaleOpening, Ticker};
+use super::sales::{Memory, SaleOpening, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, SaleLink, Scope, Statement, Wire};
 use crate::rules::Seq;
-use crate::turn::{Backoff, Turn, earliest};
+use crate::turn::{Backoff, Carrier, Turn, earliest};
 
 const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
@@ -49,6 +49,8 @@ pub struct Till {
     pub(super) suspicion: Suspicion,
     ticker: Ticker,
     pub started_at: Time,
+    /// The handset started from a disk that was blank or restored.
+    pub is_known_stale: bool,
     today: Today,
     receipts: Receipts,
     paid_at: Option<Time>,
@@ -91,6 +93,7 @@ impl Till {
             suspicion: Suspicion::load(member, disk)?,
             ticker: Ticker::load(member, disk)?,
             started_at,
+            is_known_stale: false,
             today: Today::new(turn.now),
             receipts: Receipts::default(),
             paid_at: None,
@@ -105,9 +108,16 @@ impl Till {
         self.drawers.iter().find_map(|drawer| drawer.held.get(&(payer, seq)))
     }
 
-    pub fn open_sale(&self) -> SaleOpening {
-        let is_unsure = self.drawers.iter().any(|drawer| drawer.unseen() != Some(0));
-        SaleOpening { tick: self.ticker.next, is_unsure }
+    pub fn open_sale(&self, now: Time, carrier: &dyn Carrier) -> SaleOpening {
+        let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
+        let memory = if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
+            Memory::Whole
+        } else if self.is_known_stale || self.drawers.iter().any(lacks_takings) {
+            Memory::InDoubt
+        } else {
+            self.today.started_on(now, carrier).map_or(Memory::InDoubt, Memory::Unchecked)
+        };
+        SaleOpening { tick: self.ticker.next, memory }
     }
 
     pub fn at_least(&self) -> i128 {

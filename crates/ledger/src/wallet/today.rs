@@ -1,7 +1,7 @@
 //! Which takings count in the day's total, at a till that may be shown old ones again.
 //!
-//! This is the one thing that a till goes by a stamp's date for. It holds the stamp against the date by radio, which the
-//! clerk took it from, and never against its own clock. No sale and no refund rests on it.
+//! It holds the stamp against the date by radio, which the clerk took it from, and never against its own clock.
+//! No refund rests on that, and no sale but those that `sales.rs` excepts.
 
 use alloc::vec::Vec;
 
@@ -11,10 +11,10 @@ use harrow_charter::MemberId;
 use super::drawer::{Drawer, TAKINGS};
 use crate::papers::{Order, Stamp};
 use crate::rules::Seq;
-use crate::turn::Turn;
+use crate::turn::{Carrier, Turn};
 
-/// An honest clerk takes the time by radio, and is no further ahead than this.
-const STAMP_LEAD_MAX: Duration = Duration::from_secs(300);
+/// An honest clerk takes the time by radio, and is no further from it than this.
+pub const STAMP_LEAD_MAX: Duration = Duration::from_secs(300);
 
 pub struct Today {
     started_at: Time,
@@ -25,6 +25,12 @@ pub struct Today {
 impl Today {
     pub fn new(started_at: Time) -> Self {
         Self { started_at, undated: Vec::new() }
+    }
+
+    /// The date of the start, once every honest stamp is sure to be later.
+    pub fn started_on(&self, now: Time, carrier: &dyn Carrier) -> Option<Time> {
+        (carrier.has_time() && now.since(self.started_at) > STAMP_LEAD_MAX)
+            .then(|| carrier.date(self.started_at))
     }
 
     fn is_since_start(&self, turn: &Turn, stamp: Stamp) -> bool {

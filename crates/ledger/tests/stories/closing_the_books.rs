@@ -299,11 +299,9 @@ fn a_request_in_a_backup_older_than_the_records_is_neither_paid_again_nor_called
     exchange.restart_from(handset(ANN), backup);
     let new = exchange.pay(ANN, CAT, 500);
     exchange.wait_s(600);
-    assert_eq!((exchange.outcome(old), exchange.outcome(new)), (None, Some(Completed)));
-    exchange.switch_on(handset(ANN));
-    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    assert_eq!([old, new].map(|request| exchange.outcome(request)), [Some(Completed); 2]);
     exchange.settle();
-    assert_eq!((exchange.outcome(old), exchange.balance(CAT)), (Some(Completed), 1000));
+    assert_eq!(exchange.balance(CAT), 1000);
 }
 
 /// Ann keys in 500 for Cat so many times, and they are pending when the backup is made.
@@ -387,7 +385,7 @@ fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
     }
 }
 
-/// Ann's request was paid, and lapses at a handset that hears nothing from Cat.
+/// Ann's request was paid, and is traced by a handset that hears nothing from Cat.
 fn lapse() -> (Exchange, RequestId) {
     let mut exchange = Exchange::new();
     let (requests, backup) = pay_and_back_up(&mut exchange, 1);
@@ -397,7 +395,9 @@ fn lapse() -> (Exchange, RequestId) {
     exchange.lose(|from, to, _| (from, to) == (handset(CAT), handset(ANN)));
     exchange.restart_from(handset(ANN), backup);
     exchange.wait_s(3600);
-    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(600);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Payee));
     (exchange, requests[0])
 }
 
@@ -425,6 +425,7 @@ fn a_payee_that_has_lost_its_disk_does_not_call_a_lapsed_request_unpaid() {
     exchange.restart_from(handset(CAT), Disk::new());
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 500));
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
     exchange.said.clear();
     exchange.wait_s(86_400);
     assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Trace { .. })));

@@ -205,6 +205,41 @@ fn a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills_new_sale() {
     }
 }
 
+/// The till's disk is put back to before Ann's payment, and nobody tells it. She then ties that payment to a new sale.
+fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64) -> bool {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    exchange.pay(BEN, VENDOR, 1);
+    exchange.wait_s(60);
+    exchange.pay(VENDOR, BEN, 1);
+    exchange.wait_s(60);
+    let copy = exchange.disks[&handset(VENDOR)].clone();
+    let show =
+        exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(stamp_ahead_s)));
+    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.restart_from(handset(VENDOR), copy);
+    exchange.wait_s(600);
+
+    let sale = exchange.open_sale(VENDOR);
+    assert!(!sale.1.is_challenge(), "every stall that was switched on this morning would ask for marks");
+    tell(&mut exchange, anns_order(0), sale.1.0);
+    exchange.say(handset(ANN), handset(VENDOR), show);
+    exchange.wait_s(60);
+    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    exchange.is_sale_paid(VENDOR, sale)
+}
+
+#[test]
+fn an_unchecked_till_takes_no_payment_from_before_its_start_nor_from_the_future_for_a_new_sale() {
+    assert_eq!([0, 20 * 3600].map(does_an_unchecked_old_disk_take_an_old_payment), [false; 2]);
+}
+
+#[test]
+#[should_panic(expected = "an old payment paid a new sale")]
+fn nor_does_an_unchecked_till_take_one_whose_stamp_was_set_ahead_to_just_after_its_start() {
+    assert!(!does_an_unchecked_old_disk_take_an_old_payment(300), "an old payment paid a new sale");
+}
+
 #[test]
 fn a_till_that_has_lost_the_date_does_not_take_an_old_payment_for_a_new_sale() {
     let mut exchange = Exchange::new();
@@ -224,7 +259,7 @@ fn a_till_that_has_lost_the_date_does_not_take_an_old_payment_for_a_new_sale() {
 #[test]
 fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_is_of_its_disk() {
     let hour = Duration::from_secs(3600);
-    for (is_blank, started_s) in [(false, 3600), (false, 10), (true, 10), (true, 3600)] {
+    for (is_blank, started_s) in [(false, 3600), (false, 310), (false, 10), (true, 10), (true, 3600)] {
         for (lag_at_opening, lag_at_paying) in [(0, 0), (0, 4), (4, 0)] {
             // So many that an unprompted proof is days away.
             let mut exchange = Exchange::with_neighbours(150);

@@ -13,6 +13,7 @@ const WHY = {
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
   receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
+  payee: "It may have been paid already, longer ago than the witnesses remember. The handset is asking the payee’s, so do not pay again.",
 };
 
 const VERDICTS = {
@@ -20,7 +21,7 @@ const VERDICTS = {
   completed: ["good", "Paid", "They have confirmed it."],
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
   released: ["quiet", "Released, not paid", "It was cancelled in time, by you or because another handset of yours took over while it was pending. No money has moved."],
-  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then. If their handset can tell, this will say so later."],
+  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
   unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
 
@@ -76,7 +77,7 @@ export function payment({ id }) {
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
       clock.textContent = made.waiting ? outlook(made.keyed_s) : `Made at ${time(made.keyed_s)}`;
-      show(choices, [made.waiting && made.waiting !== "receipt", isReleasing], drawChoices);
+      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), isReleasing], drawChoices);
     },
   };
 }

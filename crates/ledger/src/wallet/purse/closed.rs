@@ -5,7 +5,7 @@
 //! knows it never sent, and *traces* the others: books are closed only on payments that were receipted, so it asks the payee.
 //!
 //! A request from before the start *lapses* meanwhile. A forgotten life may have shown it as released, so it is never signed
-//! again. One from since the start waits in line for a while, and goes ahead if it was not paid.
+//! again. It is shown as lapsed only once the payee cannot tell. One from since the start waits in line for a while, and goes ahead if it was not paid.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -28,7 +28,7 @@ use crate::wallet::payments::Stage;
 const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
 
 const ASK_AGAIN: Backoff = Backoff::secs(20, 6 * 3600);
-/// A request waits in line for so many questions. One that has lapsed holds nothing up, and is asked after at leisure.
+/// A request waits in line for so many questions.
 const PROMPT_TRIES: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +94,7 @@ impl Purse {
         self.payments.move_to(turn, request, Stage::Lapsed);
         self.fence_at = self.fence_at.or(Some(turn.now));
         if let Some(trace) = self.traces.get_mut(&request) {
-            (trace.tries, trace.due) = (PROMPT_TRIES, turn.after_about(ASK_AGAIN.after(PROMPT_TRIES)));
+            (trace.tries, trace.due) = (0, turn.now);
         }
     }
 

@@ -156,6 +156,7 @@ impl Purse {
         if is_known_stale {
             till.prove_all(turn);
         }
+        till.is_known_stale = is_known_stale;
         let credit_left = i128::from(turn.charter.member(member).credit_limit) - account.spent;
         let mut purse = Self {
             member,
@@ -301,7 +302,7 @@ impl Purse {
 
     pub fn is_settled(&self) -> bool {
         let is_idle = self.payments.first_in_line().is_none() && self.account.signed.is_none();
-        is_idle && self.deliveries.is_empty() && !self.is_in_doubt()
+        is_idle && self.deliveries.is_empty() && self.traces.is_empty() && !self.is_in_doubt()
     }
 
     /// Says whether the message was for this member.
@@ -416,9 +417,11 @@ impl Purse {
         let describe = |(request, keyed): (RequestId, &Keyed)| {
             let (outcome, waiting) = match keyed.stage {
                 Stage::Done(outcome) => (Some(outcome), None),
+                Stage::Lapsed if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
                 Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
+                Stage::InLine if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),
                 Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {
