@@ -18,6 +18,8 @@ The date is not used on a guest, or for a request keyed in on a device that knew
 ## Tests
 `stories/lost_handsets.rs`: `a_payment_that_a_blank_handset_released_is_not_paid_when_the_old_disk_comes_back` (the first case) and `what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over`.
 The controls are `a_blank_handsets_payment_goes_ahead_though_a_guest_finishes…`, `a_new_payment_on_an_old_backup_outlives_a_restart…` and `a_payment_that_is_keyed_in_after_another_handset_was_used_goes_ahead`.
+The outside check's M9 allowed no such release. A second reader replaced it with [one as strict](../../tests/outside/PROMISES.md#three-checks-that-were-replaced).
+
 ## Cost
 No message. One new row on the disk (table 0x2e), written with each request. A payment can be released that nobody cancelled, and the page says why.
 ## What is left

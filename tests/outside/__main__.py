@@ -1,0 +1,92 @@
+"""Checks the promises of PROMISES.md from outside, with every node its own process.
+
+    python3 tests/outside target/release/harrow [--only NAME ...] [--out FOLDER]
+
+It founds exchanges, plays stories and storms through the API while nodes fail, and records all that was sent and answered.
+It then holds each record against the promises, and forges the records to show that each check can fail.
+It exits with 1 if a promise was broken, and with 2 if a play could not be played out. All of it takes about half an hour.
+It needs Python 3.10, `cc`, and `harrow-verifier` beside the program. A play whose folder exists is only checked again.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+
+import argparse
+import multiprocessing
+import threading
+import traceback
+from collections import defaultdict
+from pathlib import Path
+
+import checks
+import disk_stories  # noqa: F401 (it adds to STORIES)
+import forgeries
+import radio_stories  # noqa: F401
+from history import History, read
+from stories import STORIES
+from storms import STORMS
+from valley import NotStaged, Valley
+
+PLAYS = STORMS | STORIES
+
+
+def play(options, name):
+    """What goes wrong with the playing itself is noted in the record."""
+    valleys, troubles = [], []
+
+    def make_valley(*plan, **more):
+        port = options.port + sum(130 if other in STORMS else 16 for other in list(PLAYS)[:list(PLAYS).index(name)])
+        valleys.append(Valley(options.harrow, options.out / name, options.speed, port, *plan, **more))
+        return valleys[0]
+
+    threading.excepthook = lambda failure: troubles.append("".join(traceback.format_exception(failure.exc_value)))
+    try:
+        PLAYS[name](make_valley, options.seed)
+    except NotStaged as wait:
+        troubles.append(f"gave up waiting until {wait}")
+    except Exception:
+        troubles.append(traceback.format_exc())
+    finally:
+        for valley in valleys:
+            valley.note(troubles=troubles)
+            valley.close()
+
+
+def play_and_check(task):
+    options, name = task
+    if not (options.out / name).exists():
+        play(options, name)
+    rows = read(options.out / name / "record.jsonl")
+    verifier = options.harrow.with_name("harrow-verifier")
+    history = History(rows, verifier)
+    verdicts = checks.judge(history)
+    print(f"{name}: {history.summary()}", *(f"    NOT PLAYED OUT: {it}" for it in history.troubles), sep="\n", flush=True)
+    return name, verdicts, forgeries.caught(rows, verifier, verdicts), history.troubles
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("harrow", type=lambda path: Path(path).resolve())
+    parser.add_argument("--out", type=lambda path: Path(path).resolve(), default="runs/outside")
+    parser.add_argument("--only", nargs="+", choices=PLAYS, default=list(PLAYS), metavar="NAME", help=", ".join(PLAYS))
+    for name, default in dict(seed=1, speed=50, jobs=12, port=15000).items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    options = parser.parse_args()
+    with multiprocessing.Pool(options.jobs, maxtasksperchild=1) as pool:
+        results = pool.map(play_and_check, [(options, name) for name in options.only], chunksize=1)
+    cases, breaches, can_fail = defaultdict(int), defaultdict(list), set()
+    for name, verdicts, caught, _ in results:
+        can_fail |= caught
+        for promise, (count, found) in verdicts.items():
+            cases[promise] += count
+            breaches[promise] += [f"{name}: {breach}" for breach in found[:3]] + [f"{name}: and {len(found) - 3} more"] * (len(found) > 3)
+    for promise in checks.IDS:
+        proof = "a forged breach was caught" if promise in can_fail else "NO FORGED BREACH WAS CAUGHT"
+        verdict = "BROKEN" if breaches[promise] else f"kept ({cases[promise]} cases; {proof})" if cases[promise] else "not checked"
+        print(f"{promise:4}{verdict}", *breaches[promise], sep="\n      ")
+    sys.exit(1 if any(breaches.values()) else 2 if any(troubles for *_, troubles in results) else 0)
+
+
+if __name__ == "__main__":
+    main()
