@@ -6,6 +6,9 @@ import subprocess
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+# A stamp is in units of 8 s, and the relays' date is good to a minute.
+STAMP_ERROR_S = 70
+
 
 @dataclass
 class Request:
@@ -54,6 +57,9 @@ class History:
         self.orders = [order for verdict in self.verdicts.values() for order in verdict.get("certified", [])]
         self.paid = {(self.names[order["payer"]], order["seq"]): (self.names[order["payer"]], self.names[order["target"]], order["sum"])
                      for order in self.orders if order["kind"] == 0}
+        for refund in (it for it in self.payments.values() if "refund_of" in it.sent and "released" in it.outcomes):
+            # A handset that may have forgotten a refund releases the next by itself.
+            refund.release_asked |= self.may_repeat_a_refund(refund.node, (refund.sent["payee"], refund.sent["refund_of"]), refund.when("released"))
 
     def read_request(self, row):
         if row["path"].endswith("/release"):
@@ -82,8 +88,7 @@ class History:
         key, node = (item["id"], item["keyed_s"]), row["node"]
         began = self.refunds_asked[node].get((item["payee"], item["refund_of"]))
         if key not in self.payments and began is not None:
-            # A handset that has forgotten its payments releases a refund by itself.
-            self.payments[key] = Request(node, item, began, release_asked=bool(self.losses[node]))
+            self.payments[key] = Request(node, item, began)
         if key in self.payments and item["state"] != "pending":
             self.payments[key].outcomes.setdefault(item["state"], row["t"])
 
@@ -95,6 +100,14 @@ class History:
 
     def lost_disk(self, node, since, until=math.inf):
         return any(since <= at <= until for at in self.losses[node])
+
+    def may_repeat_a_refund(self, node, slot, at):
+        """Whether that taking was keyed in before the till, on a new disk, had its balance checked."""
+        if not (losses := [it for it in self.losses[node] if it <= at]):
+            return False
+        checked = (look["t"] for look in self.looks[node, "/v1/balances"] if look["began"] > losses[-1] and all(it["amount"] is not None for it in look["answer"]))
+        keyed = min(request.began for request in self.payments.values() if request.purchase == self.paid[slot])
+        return keyed < min(checked, default=math.inf) + STAMP_ERROR_S
 
     def received(self):
         """When each (payer, seq) was first seen in its payee's takings."""

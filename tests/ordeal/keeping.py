@@ -70,7 +70,8 @@ def what_was_confirmed_stays_on_the_disk(history):
 def no_node_dies_or_turns_down_a_sound_request(history):
     for row in history.rows:
         is_forgotten_release = row.get("status") == 404 and row["path"].endswith("/release")
-        is_doubtful_refund = row.get("status") in (400, 404, 422) and row["path"] == "/v1/refunds" and history.lost_disk(row["node"], 0, row["t"])
+        is_doubtful_refund = row.get("status") in (400, 404, 422) and row["path"] == "/v1/refunds" \
+            and history.may_repeat_a_refund(row["node"], (row["sent"]["payer"], row["sent"]["seq"]), row["t"])
         if row.get("fault") == "died" or (row.get("status") not in (None, 200, 401) and not is_forgotten_release and not is_doubtful_refund):
             yield str(row)
 

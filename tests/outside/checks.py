@@ -394,7 +394,9 @@ def facts(path, item):
 
 
 def may_have_lapsed(history, sale, look):
-    """An unpaid sale leaves the list after 12 hours by the till's own clock, which may have been set since."""
+    """An unpaid sale leaves the list when it is cancelled, or after 12 hours by the till's own clock, which may have been set since."""
+    if any(row.get("path") == f"/v1/sales/{sale}/cancel" and row["began"] < look["t"] for row in history.rows):
+        return True
     starts = [row for row in history.rows if row.get("fault") in ("start", "clock") and row["node"] == look["node"] and row["t"] <= look["t"]]
     return look["t"] > history.sales[sale].began + 12 * 3600 - 60 or len({row["clock_error_s"] for row in starts}) > 1
 

@@ -67,6 +67,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("harrow: {error:#}");
+            #[cfg(feature = "trials")]
+            if error.is::<trial::Unsettled>() {
+                return ExitCode::from(trial::Unsettled::STATUS);
+            }
             ExitCode::FAILURE
         }
     }

@@ -36,7 +36,12 @@ pub enum Line {
         at: Time,
         disk: Disk,
     },
-    Balance(Time, MemberId, i128),
+    Balance {
+        at: Time,
+        member: MemberId,
+        amount: i128,
+        is_checked: bool,
+    },
     Used(Usage),
     Sent {
         at: Time,

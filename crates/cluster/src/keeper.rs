@@ -122,10 +122,11 @@ impl Keeper {
         if self.is_on() && matches!(part, Part::Handset(_)) {
             for balance in self.call(|client| async move { client.balances().await }).await? {
                 let member = translate::member(&self.stage.scenario.charter, &balance.member)?;
-                balance
-                    .amount
-                    .iter()
-                    .try_for_each(|&amount| self.diary.write(&Line::Balance(now, member, amount)))?;
+                // That list has no figure for a balance that is unchecked.
+                let name = &balance.member;
+                let account = self.call(|client| async move { client.account(name).await }).await?;
+                let (amount, is_checked) = (account.balance, account.checked);
+                self.diary.write(&Line::Balance { at: now, member, amount, is_checked })?;
             }
         }
         self.take(now, Step::Kill).await?;

@@ -56,8 +56,8 @@ pub fn merge(scenario: &Scenario, folders: &[PathBuf]) -> Result<(Record, Health
                     *taken_at = at.max(*taken_at);
                     disks.insert(RelayId::at(node.index()), disk);
                 }
-                (Line::Balance(at, member, amount), _) => {
-                    record.history.push((at, Seen::Balance(member, amount)))
+                (Line::Balance { at, member, amount, is_checked }, _) => {
+                    record.history.push((at, Seen::Balance { member, amount, is_checked }))
                 }
                 (Line::Used(usage), _) => {
                     let most = if is_relay { &mut health.relay } else { &mut health.handset };

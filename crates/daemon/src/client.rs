@@ -10,6 +10,7 @@ use tokio::net::TcpStream;
 
 use crate::Folder;
 use crate::api::SESSION_HEADER;
+use crate::api::account::Account;
 use crate::api::forms::{Balance, Feed, Incoming, NewPayment, NewText, Outgoing, Payment, Refusal, Status};
 
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +39,11 @@ impl Client {
 
     pub async fn balances(&self) -> Result<Vec<Balance>, ClientError> {
         self.get("/v1/balances").await
+    }
+
+    pub async fn account(&self, member: &str) -> Result<Account, ClientError> {
+        let member = String::from_iter(form_urlencoded::byte_serialize(member.as_bytes()));
+        self.get(&format!("/v1/account?member={member}")).await
     }
 
     pub async fn inbox(&self) -> Result<Vec<Incoming>, ClientError> {

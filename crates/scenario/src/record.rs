@@ -58,11 +58,23 @@ pub enum Seen {
     Notice(Notice),
     /// A member who is left out has a balance of 0.
     Audit(BTreeMap<MemberId, i128>),
-    /// What the member's own handset shows at the end.
-    Balance(MemberId, i128),
+    /// What the member's own handset shows at the end. Unless it is checked, the handset says that it may be wrong.
+    Balance {
+        member: MemberId,
+        amount: i128,
+        is_checked: bool,
+    },
 }
 
 impl Record {
+    /// The members whose handsets had not checked their balances by the end.
+    pub fn unchecked(&self) -> impl Iterator<Item = MemberId> {
+        self.history.iter().filter_map(|(_, seen)| match *seen {
+            Seen::Balance { member, is_checked: false, .. } => Some(member),
+            _ => None,
+        })
+    }
+
     /// Writes `witnesses.csv`, `air.csv` and `history.jsonl`.
     pub fn write(&self, scenario: &Scenario, folder: &Path) -> Result<(), ScenarioError> {
         let charter = &scenario.charter;
@@ -137,8 +149,8 @@ fn row(scenario: &Scenario, seen: &Seen) -> (&'static str, Value) {
                 .collect();
             ("audit", json!({ "balances": balances }))
         }
-        Seen::Balance(member, balance) => {
-            ("balance", json!({ "member": name(*member), "amount": amount(*balance) }))
+        &Seen::Balance { member, amount: balance, is_checked } => {
+            ("balance", json!({ "member": name(member), "amount": amount(balance), "checked": is_checked }))
         }
     }
 }

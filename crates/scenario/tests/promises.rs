@@ -40,9 +40,9 @@ impl Story {
         }
         let balances = [(ANN, -700), (BEN, 700)];
         story.history.push((Time::from_secs(100), Seen::Audit(balances.into())));
-        story
-            .history
-            .extend(balances.map(|(member, amount)| (Time::from_secs(100), Seen::Balance(member, amount))));
+        story.history.extend(balances.map(|(member, amount)| {
+            (Time::from_secs(100), Seen::Balance { member, amount, is_checked: true })
+        }));
         story
     }
 
@@ -110,7 +110,7 @@ fn an_honest_record_passes_and_its_waits_leave_out_what_could_not_be_afforded() 
 #[test]
 fn each_broken_promise_is_caught() {
     type Spoiler = fn(&mut Story);
-    let spoilers: [(&str, Spoiler); 19] = [
+    let spoilers: [(&str, Spoiler); 20] = [
         ("only what was sent arrives", |story| story.stored(50, "forged")),
         ("a text arrives at most once", |story| story.stored(50, "second")),
         ("texts arrive in the sender's order", |story| story.forget(31).stored(50, "first")),
@@ -141,7 +141,14 @@ fn each_broken_promise_is_caught() {
         }),
         ("an audit sums to zero", |story| story.history.push((Time::ZERO, Seen::Audit([(BEN, 1)].into())))),
         ("a handset shows the true balance", |story| {
-            story.history.push((Time::from_secs(101), Seen::Balance(BEN, 1400)))
+            story
+                .history
+                .push((Time::from_secs(101), Seen::Balance { member: BEN, amount: 1400, is_checked: true }))
+        }),
+        ("an unchecked balance catches up in the end", |story| {
+            story
+                .history
+                .push((Time::from_secs(101), Seen::Balance { member: BEN, amount: 1400, is_checked: false }))
         }),
     ];
     for (promise, spoil) in spoilers {

@@ -80,6 +80,8 @@ impl Machine {
 
 pub struct Station {
     pub machine: Option<Machine>,
+    /// When that machine was started.
+    pub started: Time,
     /// Its clock as the scenario has it.
     pub crystal: NodeClock,
     /// The same, with the extra skew that it had at its last start.
@@ -117,6 +119,7 @@ impl Station {
         let crystal = scenario.clock(id, Time::ZERO, scenario.node(id).clock_error_s.unwrap_or(skew_s));
         Self {
             machine: None,
+            started: Time::ZERO,
             crystal,
             clock: crystal,
             extra_skew_s: 0,
@@ -199,7 +202,7 @@ impl Station {
         (start, entropy): (Start, [u8; 32]),
         now: Time,
     ) -> Result<(), Damaged> {
-        self.clock = self.crystal.shifted(self.extra_skew_s.into());
+        (self.started, self.clock) = (now, self.crystal.shifted(self.extra_skew_s.into()));
         let now = self.clock(now);
         let (atlas, verifier) = (self.own_atlas.as_ref().unwrap_or(atlas), &self.meter);
         let start_from = |disk: &Disk| {

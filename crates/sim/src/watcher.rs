@@ -3,7 +3,7 @@
 use harrow_base::Time;
 use harrow_base::disk::{Disk, Writes};
 use harrow_base::radio::{Command, Frame};
-use harrow_node::Notice;
+use harrow_node::{Handset, Notice};
 use harrow_scenario::{Action, NodeId};
 
 use crate::mischief::Prank;
@@ -22,6 +22,9 @@ pub enum Happening<'a> {
 pub trait Watcher {
     /// `node` is `None` for what befalls the whole valley.
     fn watch(&mut self, now: Time, node: Option<NodeId>, happening: Happening);
+
+    /// A look at a handset each time that it has done something. It has been running since `started`.
+    fn inspect(&mut self, _now: Time, _node: NodeId, _handset: &Handset, _started: Time) {}
 }
 
 impl Watcher for () {
@@ -32,12 +35,21 @@ impl<W: Watcher> Watcher for &mut W {
     fn watch(&mut self, now: Time, node: Option<NodeId>, happening: Happening) {
         W::watch(self, now, node, happening);
     }
+
+    fn inspect(&mut self, now: Time, node: NodeId, handset: &Handset, started: Time) {
+        W::inspect(self, now, node, handset, started);
+    }
 }
 
 impl<A: Watcher, B: Watcher> Watcher for (A, B) {
     fn watch(&mut self, now: Time, node: Option<NodeId>, happening: Happening) {
         self.0.watch(now, node, happening);
         self.1.watch(now, node, happening);
+    }
+
+    fn inspect(&mut self, now: Time, node: NodeId, handset: &Handset, started: Time) {
+        self.0.inspect(now, node, handset, started);
+        self.1.inspect(now, node, handset, started);
     }
 }
 

@@ -446,3 +446,40 @@ fn a_desk_that_restarts_in_a_valley_of_seventy_relays_can_sign_within_the_hour()
     let scenario = scenario_in(valley, restart_desk(HOUR, 0.0));
     assert_eq!(refusals(&scenario, &[(2 * HOUR, freeze(BEN))]), [""; 0]);
 }
+
+/// The other stories start warm, as no real node does.
+#[test]
+fn after_a_real_start_the_steward_curbs_replaces_and_audits() {
+    let pay = |at, id: &str, payer: &str| {
+        (at, Verb::Pay { id: id.into(), payer: payer.into(), payee: "m3".into(), amount: 1, handset: None })
+    };
+    let mut valley = QUIET.draw(1);
+    valley.members.iter_mut().for_each(|member| member.credit_limit = 1000);
+    let scenario = scenario_in(
+        valley,
+        [pay(60, "early", "m1"), pay(4 * HOUR, "frozen", "m1"), pay(4 * HOUR, "free", "m2")],
+    );
+    let relay = scenario.charter.witnesses(BEN)[0];
+    let card = Card::of(&Secret::from_seed(&successor_seed(&scenario, relay)));
+    let tasks = [
+        (HOUR, freeze(BEN)),
+        (2 * HOUR, Task::Amend(Change::Replace { relay, card })),
+        (6 * HOUR, Task::Audit),
+    ];
+    let mut mischief = Mischief { is_warm: false, ..mischief(&scenario, &tasks) };
+    let refit = [Prank::Refit, Prank::Damage, Prank::Reboot]
+        .map(|prank| (Time::from_secs(2 * HOUR + 1), relay.into(), prank));
+    mischief.pranks.splice(2..2, refit);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 12 * HOUR);
+
+    let steward = handset(&scenario, &simulation, STEWARD);
+    let (desk, charter) = (steward.desk().unwrap(), steward.charter());
+    assert_eq!(
+        Vec::from_iter(charter.amendments().iter().map(|it| desk.progress(it, charter).is_in_force)),
+        [true; 2]
+    );
+    let audit = desk.audit(charter).unwrap();
+    assert!(audit.is_finished && audit.findings.is_empty(), "{:?}", audit.findings);
+    assert_eq!([1, 2, 3].map(|member| audit.balances[&MemberId(member)]), [-1, -1, 2]);
+}

@@ -125,3 +125,14 @@ fn a_payer_who_hears_only_the_keeper_of_its_spot_gets_its_receipts() {
     let complaints: Vec<_> = (1..=8u64).into_par_iter().flat_map_iter(complaints).collect();
     assert!(complaints.is_empty(), "{complaints:#?}");
 }
+
+#[test]
+fn the_promises_hold_among_clocks_that_are_never_put_right() {
+    let failed = |seed| {
+        let failures = Trial::draw_with_wrong_clocks(seed).play(()).failures;
+        (!failures.is_empty())
+            .then(|| format!("{failures:?}\n  replay: {} --wrong-clocks", replay_command(seed)))
+    };
+    let failures: Vec<_> = (1..=40u64).into_par_iter().filter_map(failed).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}

@@ -11,6 +11,8 @@ pub mod sim;
 mod summary;
 pub mod swarm;
 
+pub use self::summary::Unsettled;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),

@@ -11,7 +11,7 @@ use harrow_sim::mischief::Mischief;
 use harrow_sim::{Milestones, Run, Simulation, Trace};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::trial::summary::{Summary, title};
+use crate::trial::summary::{Summary, Unsettled, title};
 
 /// How many of a long list of names or troubles are printed.
 const LISTED_MAX: usize = 12;
@@ -119,7 +119,9 @@ fn play(args: &Args) -> anyhow::Result<()> {
     );
     println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
     print_health(&scenario, &run);
-    summary.verdict(&run.troubles)
+    summary.verdict(&run.troubles)?;
+    anyhow::ensure!(run.unsettled.is_empty(), Unsettled);
+    Ok(())
 }
 
 pub fn progress_bar(length: u64) -> ProgressBar {

@@ -11,9 +11,25 @@ use harrow_scenario::{Figures, Record, Scenario};
 /// How many cases of one broken promise are named.
 const CASES_LISTED_MAX: usize = 8;
 
+/// The end of a run that broke no promise, and did not come to rest. It has an exit status of its own.
+#[derive(Debug)]
+pub struct Unsettled;
+
+impl Unsettled {
+    pub const STATUS: u8 = 3;
+}
+
+impl fmt::Display for Unsettled {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "no promise was broken, but the run ended before all was settled: see the lines above")
+    }
+}
+
 pub struct Summary {
     pub figures: Figures,
     pub breaches: Vec<Breach>,
+    /// The names of those whose balances were still unchecked at the end.
+    unchecked: Vec<String>,
 }
 
 impl Summary {
@@ -24,13 +40,16 @@ impl Summary {
         let (path, page) =
             (out.join("report.html"), harrow_report::of_run(title, scenario, record, &figures, &breaches));
         fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { figures, breaches })
+        let unchecked =
+            record.unchecked().map(|member| scenario.charter.member(member).name.clone()).collect();
+        Ok(Self { figures, breaches, unchecked })
     }
 
-    /// An error if a promise was broken, or if the run met any `troubles`, such as an audit's findings.
+    /// An error if a promise was broken, a balance was left unchecked, or the run met `troubles`, such as an audit's findings.
     pub fn verdict(&self, troubles: &[String]) -> anyhow::Result<()> {
         ensure!(self.breaches.is_empty(), "a promise was broken: see BROKEN above");
         ensure!(troubles.is_empty(), "the run met trouble: {}", troubles[0]);
+        ensure!(self.unchecked.is_empty(), Unsettled);
         Ok(())
     }
 }
@@ -53,6 +72,10 @@ impl fmt::Display for Summary {
         for (promise, cases) in cases {
             let listed = cases[..cases.len().min(CASES_LISTED_MAX)].join(", ");
             write!(f, "\nBROKEN {} times: {promise} ({listed})", cases.len())?;
+        }
+        if !self.unchecked.is_empty() {
+            let listed = self.unchecked[..self.unchecked.len().min(CASES_LISTED_MAX)].join(", ");
+            write!(f, "\nUNCHECKED at the end: {} balances ({listed})", self.unchecked.len())?;
         }
         Ok(())
     }

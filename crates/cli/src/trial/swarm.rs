@@ -37,6 +37,9 @@ pub struct Args {
     /// After each storm, have several relays of a ward lose their disks while others are away for days
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths"])]
     calamities: bool,
+    /// Give relays and handsets clocks that are up to a month out, and are never put right
+    #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities"])]
+    wrong_clocks: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -50,6 +53,8 @@ impl Args {
             Trial::draw_with_deaths(seed)
         } else if self.calamities {
             Trial::draw_with_calamity(seed)
+        } else if self.wrong_clocks {
+            Trial::draw_with_wrong_clocks(seed)
         } else {
             Trial::draw_for(seed, self.business().0, self.days)
         }
@@ -112,9 +117,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match failed.first() {
         Some(&(seed, _)) => {
-            let flag = match (args.deaths, args.calamities) {
-                (true, _) => " --deaths",
-                (_, true) => " --calamities",
+            let flag = match (args.deaths, args.calamities, args.wrong_clocks) {
+                (true, ..) => " --deaths",
+                (_, true, _) => " --calamities",
+                (.., true) => " --wrong-clocks",
                 _ => args.business().1,
             };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();

@@ -137,9 +137,8 @@ fn a_machine_that_dies_carries_on_from_its_disk_and_the_diaries_make_one_record(
     // The handsets were given no time after their restart to check their balances. Nothing else may be amiss.
     let merged = rehearsal.cluster("merged", &["--merge"]).args(diaries).output().unwrap();
     let summary = String::from_utf8(merged.stdout).unwrap();
-    let broken: Vec<_> = summary.lines().filter(|line| line.starts_with("BROKEN")).collect();
-    assert!(broken.iter().all(|line| line.contains("a handset shows the true balance")), "{summary}");
-    assert_eq!(merged.status.success(), broken.is_empty(), "{summary}");
+    assert!(summary.contains("every promise was kept"), "{summary}");
+    assert_eq!(merged.status.success(), !summary.contains("UNCHECKED"), "{summary}");
     let history = std::fs::read_to_string(rehearsal.0.path().join("merged/history.jsonl")).unwrap();
     assert_eq!(
         (history.matches("\"received\"").count(), history.matches("\"completed\"").count()),
@@ -154,5 +153,28 @@ fn a_simulation_that_prints_broken_fails() {
     let mut sim = harrow(&["sim", "--stop", "600", "--out"]);
     let played = sim.args(["run", "scenario"]).current_dir(rehearsal.0.path()).output().unwrap();
     assert!(String::from_utf8_lossy(&played.stdout).contains("BROKEN"));
-    assert!(!played.status.success());
+    assert_eq!(played.status.code(), Some(1));
+}
+
+#[test]
+fn a_simulation_that_ends_with_a_node_unsettled_fails_and_still_writes_its_record() {
+    // A relay that has only just been switched on is still catching up, and has broken no promise.
+    let rehearsal = Rehearsal::of(&[(86_000.0, befall("off", "m1.w1")), (86_399.0, befall("on", "m1.w1"))]);
+    let mut sim = harrow(&["sim", "--stop", "86400", "--out"]);
+    let played = sim.args(["run", "scenario"]).current_dir(rehearsal.0.path()).output().unwrap();
+    let summary = String::from_utf8_lossy(&played.stdout);
+    assert!(summary.contains("every promise was kept") && summary.contains("UNSETTLED"), "{summary}");
+    assert!(played.status.code() == Some(3) && !summary.contains("UNCHECKED"), "{summary}");
+    let history = std::fs::read_to_string(rehearsal.0.path().join("run/history.jsonl")).unwrap();
+    assert_eq!(history.matches(r#""checked":true"#).count(), 12);
+}
+
+#[test]
+fn a_balance_that_is_still_unchecked_at_the_end_of_a_rehearsal_is_not_called_wrong() {
+    let cut = json!({"do": "cut", "sites": ["r0", "r1", "r2", "r3", "r4", "r5", "r6"]});
+    let rehearsal = Rehearsal::of(&[(0.0, cut)]);
+    let played = rehearsal.cluster("run", &["--speed", "60", "--until", "60"]).output().unwrap();
+    let summary = String::from_utf8_lossy(&played.stdout);
+    assert!(summary.contains("every promise was kept") && summary.contains("UNCHECKED"), "{summary}");
+    assert_eq!(played.status.code(), Some(3));
 }

@@ -77,18 +77,19 @@ impl Inquiry<'_> {
     }
 
     pub(super) fn check_balances(&mut self) {
-        let shown: BTreeMap<_, _> =
-            (self.record.history.iter())
-                .filter_map(|(_, seen)| {
-                    if let Seen::Balance(member, amount) = *seen { Some((member, amount)) } else { None }
-                })
-                .collect();
+        let shown: BTreeMap<_, _> = (self.record.history.iter())
+            .filter_map(|(_, seen)| match *seen {
+                Seen::Balance { member, amount, is_checked } => Some((member, (amount, is_checked))),
+                _ => None,
+            })
+            .collect();
         for (member, (balance, _)) in (0..).map(MemberId).zip(self.bounds(|_| true, self.scenario.end)) {
-            self.demand(
-                shown.get(&member) == Some(&balance),
-                "a handset shows the true balance",
-                Case::Member(member),
-            );
+            let (holds, promise) = match shown.get(&member) {
+                // The handset does not vouch for it, so it is late, and not a wrong answer.
+                Some(&(amount, false)) => (amount == balance, "an unchecked balance catches up in the end"),
+                shown => (shown == Some(&(balance, true)), "a handset shows the true balance"),
+            };
+            self.demand(holds, promise, Case::Member(member));
         }
     }
 

@@ -9,7 +9,7 @@ use harrow_scenario::{NodeId, Seen, Sent};
 use rand::Rng;
 
 use super::{Simulation, crowd};
-use crate::station::Machine;
+use crate::station::{Machine, Station};
 use crate::{Happening, Watcher};
 
 impl<W: Watcher> Simulation<'_, W> {
@@ -107,6 +107,10 @@ impl<W: Watcher> Simulation<'_, W> {
     fn follow_up(&mut self, id: NodeId) {
         while let Some(output) = self.stations[id.index()].outputs.pop_front() {
             self.carry_out(id, output);
+        }
+        if let Station { machine: Some(Machine::Handset(handset)), started, .. } = &self.stations[id.index()]
+        {
+            self.watcher.inspect(self.now, id, handset, *started);
         }
         if mem::take(&mut self.stations[id.index()].has_tripped) {
             self.watcher.watch(self.now, Some(id), Happening::Tripped);

@@ -151,7 +151,8 @@ impl<'a, W: Watcher> Simulation<'a, W> {
                 &self.stations[scenario.handset_of(member).index()].machine
                 && let Some(balance) = handset.balance(member)
             {
-                record.history.push((self.now, Seen::Balance(member, balance)));
+                let is_checked = handset.is_balance_checked(member);
+                record.history.push((self.now, Seen::Balance { member, amount: balance, is_checked }));
             }
         }
         let handsets = scenario.node_ids().filter(|&id| !scenario.is_relay(id));

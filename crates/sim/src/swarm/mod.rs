@@ -3,7 +3,9 @@
 //! When all is mended the valley is left in peace, and by then everything must have settled. Last, a coin
 //! goes round from member to member, to show that every account can still pay.
 
+mod balances;
 mod calamities;
+mod clocks;
 mod deaths;
 mod growth;
 mod pranks;
@@ -21,6 +23,7 @@ use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario, promises};
 use rand::{Rng, SeedableRng};
 
+use self::balances::Balances;
 use self::growth::Growth;
 use self::scrutineer::Scrutineer;
 use self::steward::Plot;
@@ -61,6 +64,7 @@ pub enum Business {
 enum Hardship {
     Deaths,
     Calamity,
+    WrongClocks,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -123,6 +127,11 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Calamity))
     }
 
+    /// The same storm, among clocks that stay wrong to the end.
+    pub fn draw_with_wrong_clocks(seed: u64) -> Self {
+        Self::draw_any(seed, Business::None, None, Some(Hardship::WrongClocks))
+    }
+
     fn draw_any(seed: u64, business: Business, days: Option<u32>, hardship: Option<Hardship>) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
@@ -151,6 +160,7 @@ impl Trial {
         match hardship {
             Some(Hardship::Deaths) => deaths::add(&mut draft, &mut dice),
             Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
+            Some(Hardship::WrongClocks) => clocks::add(&mut draft, &mut dice),
             None => {}
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
@@ -161,7 +171,7 @@ impl Trial {
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
-        mischief.cheats_split = hardship.is_none();
+        mischief.cheats_split = matches!(hardship, None | Some(Hardship::WrongClocks));
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);
@@ -181,7 +191,8 @@ impl Trial {
     }
 
     fn play_out(&self, watcher: impl Watcher) -> Verdict {
-        let insiders = (Scrutineer::new(&self.scenario), Wakes::new(&self.scenario));
+        let insiders =
+            (Scrutineer::new(&self.scenario), (Wakes::new(&self.scenario), Balances::new(&self.scenario)));
         let mut simulation = Simulation::new(&self.scenario, self.mischief.clone(), (insiders, watcher));
         while simulation.now() + MARGIN < self.coin_at {
             simulation.advance();
@@ -191,8 +202,12 @@ impl Trial {
         storm.events.retain(|event| event.at < self.coin_at);
         let mut run = simulation.take_stock();
         let mut failures = judge(&storm, &run, &simulation.watcher().0);
-        failures.extend(self.plot.iter().flat_map(|plot| plot.findings(&storm, &simulation, &run)));
-        failures.extend(self.growth.iter().flat_map(|growth| growth.findings(&storm, &simulation, &run)));
+        let ((scrutineer, _), _) = simulation.watcher();
+        failures
+            .extend(self.plot.iter().flat_map(|plot| plot.findings(&storm, &simulation, &run, scrutineer)));
+        failures.extend(
+            self.growth.iter().flat_map(|growth| growth.findings(&storm, &simulation, &run, scrutineer)),
+        );
 
         if failures.is_empty() {
             while simulation.advance() {}
@@ -251,7 +266,11 @@ fn send_coin_round(draft: &mut Draft) {
     draft.settings.end_s += COIN_GRACE_S;
 }
 
-fn judge(scenario: &Scenario, run: &Run, (scrutineer, wakes): &(Scrutineer, Wakes)) -> Vec<String> {
+fn judge(
+    scenario: &Scenario,
+    run: &Run,
+    (scrutineer, (wakes, balances)): &(Scrutineer, (Wakes, Balances)),
+) -> Vec<String> {
     let mut failures = scrutineer.findings(&run.record);
     failures.extend(wakes.findings.iter().chain(&run.troubles).cloned());
     failures.extend(
@@ -260,6 +279,9 @@ fn judge(scenario: &Scenario, run: &Run, (scrutineer, wakes): &(Scrutineer, Wake
             .filter(|it| !Plot::excuses(it))
             .map(ToString::to_string),
     );
+    failures.extend(balances.findings(&Fates::of(scenario, &run.record)));
+    let unchecked = run.record.unchecked().map(|member| &scenario.charter.member(member).name);
+    failures.extend(unchecked.map(|name| format!("broken: every balance is checked in the end ({name})")));
     let unsettled = run.unsettled.iter().map(|&node| &scenario.node(node).name);
     failures.extend(unsettled.map(|name| format!("broken: every node settles ({name})")));
     failures

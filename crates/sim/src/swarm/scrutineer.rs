@@ -22,6 +22,9 @@ type Votes = BTreeMap<(Round, Order), BTreeSet<RelayId>>;
 pub struct Scrutineer<'a> {
     scenario: &'a Scenario,
     votes: BTreeMap<(MemberId, Seq), Votes>,
+    /// When an order at each number first had five votes in one round.
+    quorums: BTreeMap<(MemberId, Seq), Time>,
+    now: Time,
     /// Who has written a certificate for which order.
     holders: BTreeSet<(RelayId, Order)>,
     /// The orders of every certificate that was ever written.
@@ -40,6 +43,8 @@ impl<'a> Scrutineer<'a> {
         Self {
             scenario,
             votes: BTreeMap::new(),
+            quorums: BTreeMap::new(),
+            now: Time::ZERO,
             holders: BTreeSet::new(),
             certified: BTreeSet::new(),
             chained: BTreeSet::new(),
@@ -58,6 +63,10 @@ impl<'a> Scrutineer<'a> {
             split: count(|votes| votes.keys().filter(|(round, _)| *round == 0).count() > 1),
             unlocked: count(|votes| votes.keys().any(|(round, _)| *round > 0)),
         }
+    }
+
+    pub fn had_quorum_by(&self, number: (MemberId, Seq), by_s: f64) -> bool {
+        self.quorums.get(&number).is_some_and(|at| at.as_secs_f64() <= by_s)
     }
 
     /// What is wrong, given that the valley has had time to settle.
@@ -162,6 +171,9 @@ impl<'a> Scrutineer<'a> {
     fn count(&mut self, voter: RelayId, round: Round, order: Order) -> bool {
         let votes = self.votes.entry((order.payer, order.seq)).or_default();
         let is_new = votes.entry((round, order)).or_default().insert(voter);
+        if votes[&(round, order)].len() >= QUORUM {
+            self.quorums.entry((order.payer, order.seq)).or_insert(self.now);
+        }
         let in_round =
             votes.iter().filter(|((of, _), voters)| *of == round && voters.contains(&voter)).count();
         if is_new
@@ -180,8 +192,9 @@ impl<'a> Scrutineer<'a> {
 }
 
 impl Watcher for Scrutineer<'_> {
-    fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
+    fn watch(&mut self, now: Time, node: Option<NodeId>, happening: Happening) {
         let Some(node) = node else { return };
+        self.now = now;
         match (happening, self.scenario.node(node).part) {
             (Happening::Played(Action::Lie(_)), _) => _ = self.liars.insert(node),
             (

@@ -9,11 +9,11 @@ use harrow_base::{Duration, Time};
 use harrow_charter::keys::{Card, Secret};
 use harrow_charter::stewardship::{Change, Membership, NewRelay, Successor};
 use harrow_charter::{Amount, Charter, MemberId};
-use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario, Seen};
 use harrow_steward::desk::Task;
 
-use super::steward::{AUDIT_BEFORE_S, LIMIT, PARDON_BEFORE_S, broken, desk_promises};
+use super::scrutineer::Scrutineer;
+use super::steward::{AUDIT_BEFORE_S, LIMIT, PARDON_BEFORE_S, broken, desk_promises, paid_probes};
 use crate::mischief::{Mischief, Prank};
 use crate::{Run, Simulation, Watcher};
 
@@ -112,6 +112,7 @@ impl Growth {
         scenario: &Scenario,
         simulation: &Simulation<W>,
         run: &Run,
+        scrutineer: &Scrutineer,
     ) -> Vec<String> {
         let [steward, heir, leaver, ..] = cast(scenario);
         let handset = |member| simulation.handset(scenario.handset_of(member)).expect("the handset is on");
@@ -124,9 +125,7 @@ impl Growth {
         });
         let left = Change::Membership { member: leaver, membership: Membership::Left };
         let has_left = handset(heir).charter().amendments().iter().any(|it| it.change == left);
-        let fates = Fates::of(scenario, &run.record);
-        let mut probes =
-            fates.payments.iter().filter(|it| scenario.request_names[&it.request].ends_with("probe"));
+        let mut probes = paid_probes(scenario, run).into_iter();
         let promises = [
             (
                 "a member who is leaving has left if, and only if, they stand at zero",
@@ -134,7 +133,7 @@ impl Growth {
             ),
             (
                 "nothing is paid from or to a member who is leaving",
-                probes.all(|probe| probe.arrived.is_none_or(|at| at.as_secs_f64() > pardon)),
+                probes.all(|number| !scrutineer.had_quorum_by(number, pardon)),
             ),
             (
                 "the old steward's desk is closed",

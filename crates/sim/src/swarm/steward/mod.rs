@@ -10,11 +10,13 @@ use harrow_base::{Duration, Time};
 use harrow_charter::keys::{Card, Secret};
 use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Amount, MemberId, RelayId};
+use harrow_ledger::rules::Seq;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::promises::Breach;
 use harrow_scenario::{Action, NodeId, Scenario, Seen};
 use harrow_steward::desk::{Task, Verdict};
 
+use super::scrutineer::Scrutineer;
 use crate::mischief::{Mischief, Prank};
 use crate::station::successor_seed;
 use crate::{Run, Simulation, Watcher};
@@ -98,18 +100,26 @@ impl Plot {
         scenario: &Scenario,
         simulation: &Simulation<W>,
         run: &Run,
+        scrutineer: &Scrutineer,
     ) -> Vec<String> {
         let [curbed, _, steward, _] = cast(scenario);
-        let is_pardoned = |payer, at: Time| payer == curbed && at.as_secs_f64() > self.end - PARDON_BEFORE_S;
-        let fates = Fates::of(scenario, &run.record);
-        let is_probe = |request| scenario.request_names[&request].ends_with("probe");
-        let mut probes = fates.payments.iter().filter(|payment| is_probe(payment.request));
+        let pardon = self.end - PARDON_BEFORE_S;
+        // It is the fifth vote that must come after the pardon, however late the certificate is delivered.
+        let is_pardoned = |(payer, seq)| payer == curbed && !scrutineer.had_quorum_by((payer, seq), pardon);
         let promise = (
             "nothing is paid against a curb, or with a key that was moved",
-            probes.all(|probe| probe.arrived.is_none_or(|at| is_pardoned(probe.what.payer, at))),
+            paid_probes(scenario, run).into_iter().all(is_pardoned),
         );
         broken([promise].into_iter().chain(desk_promises(scenario, simulation, run, steward)))
     }
+}
+
+/// The payer and number of each certified payment that was keyed in to try a curb.
+pub fn paid_probes(scenario: &Scenario, run: &Run) -> Vec<(MemberId, Seq)> {
+    let fates = Fates::of(scenario, &run.record);
+    let is_probe = |place: usize| scenario.request_names[&fates.payments[place].request].ends_with("probe");
+    let probes = fates.certified.iter().filter(|(_, paid)| paid.payment.is_some_and(is_probe));
+    probes.map(|(&number, _)| number).collect()
 }
 
 pub fn broken(promises: impl Iterator<Item = (&'static str, bool)>) -> Vec<String> {

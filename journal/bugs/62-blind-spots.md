@@ -1,0 +1,41 @@
+# 62. The checks missed things, and some fault tests had been eased
+**State:** partly fixed. The swarm still has no till, refund or PIN, and its wards are small.
+
+## How it showed
+`harrow sim` exited with 0 while nodes were unsettled. `harrow cluster` called an unchecked balance a wrong one, so its test had to let any wrong balance pass.
+The swarm looked at balances only at the end, and put every wrong clock right within the hour. Five fault tests had been eased or removed.
+
+## Cause
+A record did not say whether a balance was checked, and each check looked only at what its author had thought of.
+
+## Fix
+| blind spot | now |
+|---|---|
+| `harrow sim` exits with 0 while nodes are unsettled | It writes the whole record, and exits with 3. A broken promise still gives 1 |
+| An unchecked balance counts as a wrong one | Both runners record the figure and whether it is `checked`. An unchecked one gives status 3, and is a breach of its own kind if it has not caught up |
+| The swarm looks at a balance only at the end | It holds each checked balance against the certificates as of the moment when it was shown (`swarm/balances.rs`), and all must be checked in the end |
+| Wrong clocks are soon put right | `harrow swarm --wrong-clocks` |
+| No long fault, and one forgetful relay at most | `harrow swarm --calamities` ([bug 1](01-forgetful-wards.md)) |
+| The test of a machine that dies lets a wrong balance pass | It lets no breach pass |
+| The ordeal lets a till that has lost a disk turn down or release any refund | Only that of a taking from before its balance was checked. The same goes for `tests/outside` |
+| A payment that was certified under a curb passes if it arrives after the pardon | Its fifth vote must come after the pardon |
+| No test in the simulator has a steward after a real start | One story has |
+| No audit meets a damaged disk | The story `small_promises` of `tests/outside` has one |
+| The deleted test of a clerk | It is back ([bug 60](60-stories-that-needed-luck.md)) |
+| The ordeal has no steward, PIN, closing, liar or recovery by words | `tests/outside` has them all, and reads `/v1/account` |
+
+## Tests
+In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
+In `crates/sim/tests`: `the_promises_hold_among_clocks_that_are_never_put_right` and `after_a_real_start_the_steward…`. The swarm's seeds draw what they drew before.
+
+## Cost
+A `balance` row has one more field. A run that keeps every promise now gives status 3 if it ends while a handset is in the middle of its routine check:
+4 of the first 16 reference `hamlet-storm` seeds did so, and 2 of them ended so at c985e28. `.ci/run` accepts that status, and holds the record to the reference checker as before.
+
+## What is left
+These are gaps in the checks, and no known wrong answer, so no failing test shows them.
+
+- The swarm has no till, refund or PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
+- `--steward` and `--growth` still start warm, and `--deaths` still leaves out restored handsets and cheats that split.
+- `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
+- `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.
