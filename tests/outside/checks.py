@@ -440,10 +440,10 @@ def what_was_confirmed_stays_on_the_disk(history):
 
 @promise("A2")
 def a_repeated_request_is_answered_as_the_first(history):
-    """That it moves no money and sends no text a second time is up to M8 and T2."""
+    """That it moves no money and sends no text a second time is up to M8 and T2. A 507 is no answer: it says to ask again."""
     first = {}
     for row in history.rows:
-        if row.get("path") in ("/v1/payments", "/v1/texts", "/v1/sales") and "sent" in row and row["status"]:
+        if row.get("path") in ("/v1/payments", "/v1/texts", "/v1/sales") and "sent" in row and row["status"] not in (None, 0, 507):
             stamp = row["status"], *(row["answer"].get(it) for it in ("keyed_s", "written_s", "number"))
             if (key := (row["path"], row["sent"]["id"])) in first:
                 yield first[key] == stamp, f"{row['node']} answered a repeat of {row['sent']} with {row['status']} {row['answer']}"
