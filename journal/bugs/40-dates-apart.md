@@ -18,6 +18,7 @@ A relay now asks the one neighbour by name, and believes a frame at a date that 
 
 ## Tests
 `crates/mesh/tests/mesh/dates.rs`: clocks 15 minutes apart, an hour apart and lost, a cut of two days, five months of drift, a liar in each seat, and dates forged in five names.
+The first case, five months of drift and a power cut in `harrow sim`, was run again, and every promise was kept.
 
 ## Cost
 A question may name a relay (2 bytes more), and an answer to a relay carries the speaker's own clock (6 bytes more). Old and new nodes cannot read each other's answers.
@@ -26,4 +27,4 @@ Market days: not yet measured.
 
 ## What is left
 Where one link joins two groups, the relay at either end cannot tell an honest group from one liar. If the survey shows that link to be the only one, the smaller group believes the larger.
-If it is deaths that have left it so, they keep their dates and talk across the gap (`relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ`). A steward should mend the dead relay, or set the clocks.
+If it is deaths that have left it so, they keep their dates and talk across the gap (`relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ`). `relays_that_a_death_has_left_with_one_link_come_to_one_date` is expected to fail. A steward should mend the dead relay, or set the clocks.

@@ -1,5 +1,5 @@
 # 41. A handset that could send was never reached
-**State:** fixed.
+**State:** partly fixed. A piece that fills its frame can still go round only three relays.
 
 ## How it showed
 On a visit, with its keeper dead, or after a move, a handset got no texts, and paid payments stayed pending for a day. A way round four dead relays was never found.
@@ -11,7 +11,7 @@ The swarm met it in `--deaths` 295, 728 and 20037, and `--steward` 192 and 20416
 - A piece had room to name three dead relays, and went round them for the rest of its life.
 
 ## Fix
-- Any relay stands aside after four misses, for payments too, before the piece is turned. The keeper does so one time in three, since its misses mostly mean that the handset is off (`relay/find.rs`).
+- Any relay stands aside after four misses, for payments too, before the piece is turned. The keeper, and any relay after the third, does so one time in three, since such misses mostly mean that the handset is off (`relay/find.rs`).
 - A piece says where its sender is only the first time that it is heard, and words are at least 20 s apart.
 - A piece names as many dead relays as its frame has room for. A full one names the relay that they have made a dead end. One that is heard again is taken off the list when there is no other way (`route/choice.rs`).
 
@@ -19,7 +19,8 @@ The swarm met it in `--deaths` 295, 728 and 20037, and `--steward` 192 and 20416
 `crates/mesh/tests/mesh/finding.rs`. In `crates/sim/tests/swarm.rs`: `a_payer_who_hears_only_the_keeper_of_its_spot_gets_its_receipts`, and the five seeds in `the_storms_in_which_a_handset_could_send_and_was_never_reached_settle`.
 
 ## Cost
-A piece for a handset that is off may be tried by four relays and not one, except while a market is on. A label can hold a longer list, which old nodes cannot read. See 40 for the market days.
+A piece for a handset that is off may be tried by four relays or more, and not one, except while a market is on. A label can hold a longer list, which old nodes cannot read. See 40 for the market days.
 
 ## What is left
-A piece that fills its frame can name three dead ends or dead relays in all, so a way that needs more is found only by shorter pieces. No test shows that: it takes more relays than the test valley has.
+A piece that fills its frame can name three relays in all, be they dead, dead ends or ones that stood aside. A way that needs more is found only by shorter pieces, so a long text waits until a relay is mended or the survey put right.
+The cure is to cut such a parcel smaller when it is sent again, and pieces of two cuts would have to fit together. `finding::every_relay_tries_a_piece_that_fills_its_frame` is expected to fail.

@@ -1,5 +1,5 @@
 # 49. Two forged frames from any member cut a village off for a day
-**State:** fixed.
+**State:** fixed. Another forgery, of where a handset is, can still last four hours while its relays are busy.
 
 ## How it showed
 A member advertised, in the names of two relays, that all their links were gone. Their neighbours believed it for 24 hours. A member could also hand such a piece to a true relay, which said it aloud as its own.
@@ -20,4 +20,5 @@ Two other forgeries lasted as long. Faint frames in a relay's name are now outwe
 An advertisement is up to 48 bytes longer, which is 0.4 s at SF10, and only the 24 relays that hear it best use it. Old and new relays cannot read each other's. A handset that is away sends up to five times as many words while the relays are idle.
 
 ## What is left
-A guess at a code is right once in 32,768 frames for each hearer. Where the relays near a handset are busy, a false word that it is home lasts until it next sends, or four hours at most. Neither has a test.
+A guess at a code is right once in 32,768 frames for each hearer. Where the relays near a handset are busy, a false word that it is home lasts until it next sends, or four hours at most.
+To repeat words more often then would feed a jam, and the cure is a word that its handset proves to its home. `forgeries::so_is_one_whose_relays_are_busy` is expected to fail.

@@ -22,8 +22,8 @@ const MARKET_DAY_PAUSES_S: [u64; 7] = [3, 30, 2400, 2400, 2400, 3600, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [500, 1500, 4000, 6000, 10_000, 20_000];
 /// After this many misses a piece is tried by another relay, or at another place.
 const MISSES_TO_MOVE_ON: u8 = 4;
-/// A handset that its keeper misses is most likely off or away, but it may hear only some other relay. So the keeper lets
-/// another try this often, and a parcel that is sent again and again is tried by each in the end.
+/// A handset that its keeper misses, or four relays do, is most likely off or away. But it may hear only some other relay. So
+/// another gets to try this often, and a parcel that is sent again and again is tried by each in the end.
 const STAND_ASIDE_CHANCE: f64 = 0.33;
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
@@ -170,13 +170,13 @@ impl Relay {
         // While a market is on, nearly all who are missed have come or gone, and airtime is short.
         let is_busy = if is_market { self.core.shares.is_market_on(now) } else { self.is_market_day(now) };
         let is_sure = is_keeper_untried && !is_market && (!is_busy || piece.urgency != Urgency::Payment);
-        piece.avoid.len() < AVOID_MAX
+        let is_likely = atlas.keeper(place.spot) != Some(self.id) && piece.avoid.len() < AVOID_MAX;
+        piece.avoid.len() < piece.avoid_room(atlas)
             && !piece.avoid.contains(&self.id)
-            && (is_sure
+            && (is_sure && is_likely
                 || !is_busy
                     && others.any(|other| cost::last_hop_ms(atlas.surveyed(), other, place, 0.0).is_some())
-                    && (atlas.keeper(place.spot) != Some(self.id)
-                        || self.core.dice.random_bool(STAND_ASIDE_CHANCE)))
+                    && (is_likely || self.core.dice.random_bool(STAND_ASIDE_CHANCE)))
     }
 }
 

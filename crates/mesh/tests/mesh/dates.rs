@@ -145,6 +145,15 @@ fn relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ()
 }
 
 #[test]
+#[should_panic(expected = "the relays' dates")]
+fn relays_that_a_death_has_left_with_one_link_come_to_one_date() {
+    let valley = &mut Valley::new(0);
+    valley.switch_off(2);
+    [0, 1].into_iter().for_each(|relay| valley.restart_with_clock_error(relay, 3600));
+    assert_they_agree(valley);
+}
+
+#[test]
 fn five_months_of_drift_and_a_power_cut_leave_one_date() {
     let valley = &mut Valley::new(0);
     // The clocks part by up to 60 parts in a million.

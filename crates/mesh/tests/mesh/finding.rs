@@ -139,3 +139,28 @@ fn a_text_goes_round_four_dead_relays_even_if_it_fills_its_frame() {
         assert!(valley.delivers(0, 7, Payment, 60, 30));
     });
 }
+
+/// The survey says that five relays reach the west. Only the faintest of them does.
+fn is_reached_by_the_fifth_relay(bytes: impl Fn(&mut Valley) -> usize) -> bool {
+    let with_west = |relays| survey_with(&[(WEST, relays), (EAST, &[(7, 14.0)])]);
+    let believed = with_west(&[(0, 14.0), (1, 12.0), (2, 10.0), (3, 8.0), (6, -6.0)]);
+    let valley = &mut Valley::with_links(atlas_of(BAND, believed, &HOMES), &with_west(&[(6, -6.0)]), 0);
+    let answer = vec![7; bytes(valley)];
+    (0..200).any(|_| {
+        valley.send(0, address(ANN), Text, &answer);
+        valley.run(3 * HOUR_S);
+        valley.has(ANN, &answer)
+    })
+}
+
+#[test]
+fn every_relay_that_may_reach_a_handset_tries_in_the_end() {
+    assert!(is_reached_by_the_fifth_relay(|_| 30));
+}
+
+#[test]
+#[should_panic(expected = "no room to name a fourth")]
+fn every_relay_tries_a_piece_that_fills_its_frame() {
+    let full = |valley: &mut Valley| valley.with(0, |mesh, _| mesh.one_frame_bytes()).unwrap();
+    assert!(is_reached_by_the_fifth_relay(full), "the piece has no room to name a fourth relay");
+}

@@ -1,7 +1,7 @@
 //! What a member forges stops mattering within an hour of their stopping. Forged dates are in `dates`.
 
 use harrow_base::radio::SpreadingFactor::{Sf7, Sf10};
-use harrow_charter::Urgency::{Errand, Text};
+use harrow_charter::Urgency::{Errand, Payment, Text};
 use harrow_charter::{HandsetId, RelayId, SiteId};
 use harrow_mesh::Port;
 use harrow_mesh::wire::{self, Advertisement, Body, End, Header, Hint, Hop, Piece, Speaker};
@@ -65,19 +65,40 @@ fn a_member_cannot_have_a_true_relay_advertise_for_them() {
     assert!(!pieces.any(|(_, it)| (it.port, it.to) == (Port::Post, End::Nearby)), "the relay advertised it");
 }
 
+/// Ann goes east, a member poses as her in the west, and an hour passes as the story says.
+fn after_a_false_homecoming(valley: &mut Valley, hour: impl Fn(&mut Valley)) {
+    valley.carry(ANN, EAST);
+    valley.run(1800);
+    hour(valley);
+    let speaker = Speaker::Handset { id: HandsetId(0), spot: WEST, hint: Hint::NONE };
+    let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &Body::default());
+    (0..2).for_each(|relay| valley.hear(relay, &frame, Sf7, 6.0));
+    hour(valley);
+    valley.send(0, address(ANN), Text, b"where are you?");
+}
+
 #[test]
 fn a_handset_that_is_away_and_was_said_to_be_home_is_found_an_hour_later() {
     always(|valley| {
-        valley.carry(ANN, EAST);
-        valley.run(3000);
-        let speaker = Speaker::Handset { id: HandsetId(0), spot: WEST, hint: Hint::NONE };
-        let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &Body::default());
-        (0..2).for_each(|relay| valley.hear(relay, &frame, Sf7, 6.0));
-        valley.run(3600);
-        valley.send(0, address(ANN), Text, b"where are you?");
+        after_a_false_homecoming(valley, |valley| valley.run(3600));
         valley.run(600);
         valley.assert_arrived(0, ANN, Text, b"where are you?");
     });
+}
+
+#[test]
+#[should_panic(expected = "she has not said again")]
+fn so_is_one_whose_relays_are_busy() {
+    let trade = |valley: &mut Valley| {
+        for _ in 0..120 {
+            valley.send(7, address(EVE), Payment, &valley.now.as_secs().to_le_bytes().repeat(12));
+            valley.run(30);
+        }
+    };
+    let valley = &mut Valley::new(0);
+    after_a_false_homecoming(valley, trade);
+    trade(valley);
+    assert!(valley.has(ANN, b"where are you?"), "she has not said again where she is");
 }
 
 #[test]

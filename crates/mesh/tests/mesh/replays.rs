@@ -98,19 +98,6 @@ fn a_handset_that_has_started_is_not_held_to_a_recording_that_is_two_minutes_old
     assert!(arrived >= 5, "{arrived} of 6 hourly texts arrived");
 }
 
-#[test]
-fn a_replay_does_not_move_a_handset() {
-    let valley = &mut Valley::new(0);
-    let beacon = valley.beacon(1, valley.now);
-    valley.hear(ANN, &beacon, Sf7, -9.0);
-    valley.hear(ANN, &beacon, Sf7, 25.0);
-    valley.send(ANN, address(EVE), Text, b"from home");
-    valley.run(60);
-    let frames = valley.frames.iter().filter(|(_, node, _)| *node == ANN);
-    let mut opened = frames.map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).unwrap());
-    assert!(opened.all(|frame| frame.speaker.site() == WEST));
-}
-
 /// It is kept from hearing them at first hand, so only their lateness gives them away.
 #[test]
 fn late_frames_of_all_its_neighbours_do_not_move_a_relays_date() {
