@@ -25,6 +25,8 @@ const MISSES_TO_MOVE_ON: u8 = 4;
 /// A handset that its keeper misses, or four relays do, is most likely off or away. But it may hear only some other relay. So
 /// another gets to try this often, and a parcel that is sent again and again is tried by each in the end.
 const STAND_ASIDE_CHANCE: f64 = 0.33;
+/// A relay that is spending more than this share of its budget does not.
+const BUSY_SHARE: f32 = 0.5;
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
@@ -167,8 +169,9 @@ impl Relay {
             |keeper| neighbours.last_heard(keeper).is_some_and(|at| now.since(at) < KEEPER_SILENCE_MAX);
         let is_keeper_untried = atlas.keeper(place.spot).filter(is_untried).is_some_and(is_up);
         let is_market = atlas.markets.contains(&place.spot);
-        // While a market is on, nearly all who are missed have come or gone, and airtime is short.
-        let is_busy = if is_market { self.core.shares.is_market_on(now) } else { self.is_market_day(now) };
+        // While a market is on, nearly all who are missed have come or gone. In a jam, most were missed by a collision.
+        let is_busy = self.scarcity.share() > BUSY_SHARE
+            || if is_market { self.core.shares.is_market_on(now) } else { self.is_market_day(now) };
         let is_sure = is_keeper_untried && !is_market && (!is_busy || piece.urgency != Urgency::Payment);
         let is_likely = atlas.keeper(place.spot) != Some(self.id) && piece.avoid.len() < AVOID_MAX;
         piece.avoid.len() < piece.avoid_room(atlas)
