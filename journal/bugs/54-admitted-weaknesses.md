@@ -2,7 +2,7 @@
 **State:** partly fixed. The PINs are fixed. A retired key is erased, but a copy still misleads. Plain HTTP stays.
 
 ## How it showed
-The documents admitted each of these. The forged frame that held a payment, which was listed with them, is the mesh's and has its own record.
+The documents admitted each of these. The forged frame that held a payment, which was listed with them, has [its own record](54-forged-line.md).
 
 ## Cause
 A member with no PIN had nothing to prove. The wait after wrong PINs, and a session's end, went by the system clock. `steward.key` kept every

@@ -19,9 +19,8 @@ struct Limits {
     /// stay, while shoppers go home. So it waits for a shorter line, and for relays under less strain.
     takings_line: Duration,
     takings_strain: f32,
-    /// A payment from home costs as much too. So one that was taken away from a line waits this long,
-    home_wait: Duration,
-    /// and then for the relays near home to be at ease. Looks are far apart, so that a village does not all go at once.
+    /// A payment from home costs as much too. So one that was taken away from a line waits for the relays near home to be
+    /// at ease. Looks are far apart, so that a village does not all go at once.
     home_look: Duration,
 }
 
@@ -30,19 +29,20 @@ const WIDE: Limits = Limits {
     line: Duration::from_secs(480),
     takings_line: Duration::from_secs(240),
     takings_strain: f32::INFINITY,
-    home_wait: Duration::from_secs(3600),
     home_look: Duration::from_secs(900),
 };
 const NARROW: Limits = Limits {
     line: Duration::from_secs(90),
     takings_line: Duration::from_secs(10),
     takings_strain: 1.0,
-    home_wait: Duration::from_secs(5 * 3600),
     home_look: Duration::from_secs(1800),
 };
 const AGE_SHARE: f32 = 0.05;
 /// About how soon a payment that was turned away tries again.
 const LOOK: Duration = Duration::from_secs(150);
+/// It waits this long whatever the relays say. Any member can tell of a line that is not there, and the longest has run
+/// down in twenty minutes, so the two together stay within an hour.
+const HOME_WAIT: Duration = Duration::from_secs(2400);
 const HOME_STRAIN_MAX: f32 = 0.1;
 const HOME_SCARCITY_MAX: f32 = 1.3;
 /// A clerk that left the square so lately may have a batch of the square's.
@@ -77,8 +77,10 @@ impl Bustle {
         !turn.carrier.is_in_crowd() && self.visit.is_some_and(|visit| turn.now.since(visit.at) < JUST_LEFT)
     }
 
-    pub fn is_aftermath(&self, now: Time) -> bool {
-        self.visit.is_some_and(|visit| now.since(visit.at) < AFTERMATH)
+    /// On a wide band it is only hearsay that there was a line, so the relays must bear that out.
+    pub fn is_aftermath(&self, turn: &Turn) -> bool {
+        self.visit.is_some_and(|visit| turn.now.since(visit.at) < AFTERMATH)
+            && (turn.is_narrow() || turn.is_queueing() || turn.is_any_jam_on())
     }
 }
 
@@ -113,7 +115,7 @@ impl Purse {
             visit.had_line
                 && !is_market_over
                 && keyed.keyed_at < visit.at + LOOK
-                && (now < visit.at + limits.home_wait || is_pressed && bustle.is_aftermath(now))
+                && (now < visit.at + HOME_WAIT || is_pressed && bustle.is_aftermath(turn))
         } else if self.account.signed.is_some() {
             false
         } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {
@@ -123,6 +125,9 @@ impl Purse {
         };
         let gap = if is_at_home { limits.home_look } else { LOOK };
         let look = |turn: &mut Turn| now + gap.mul_f32(turn.dice.random_range(0.2..1.8));
-        self.hold = is_held.then(|| Hold { until: look(turn), is_at_home });
+        let latest = Some(visit.at + HOME_WAIT).filter(|&end| is_at_home && now < end);
+        self.hold = is_held
+            .then(|| look(turn))
+            .map(|at| Hold { until: latest.map_or(at, |end| end.min(at)), is_at_home });
     }
 }

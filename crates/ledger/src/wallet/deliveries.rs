@@ -194,7 +194,7 @@ impl Delivery {
         if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
             return self.try_afar(turn, payer, seq, bustle);
         }
-        if bustle.is_aftermath(turn.now) && !bustle.is_thronged(turn) {
+        if bustle.is_aftermath(turn) && !bustle.is_thronged(turn) {
             return self.try_from_home(turn, payer, seq, bustle);
         }
         let handset = turn.charter.member(self.payee).handset;

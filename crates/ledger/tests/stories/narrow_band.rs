@@ -77,12 +77,12 @@ fn a_stallholder_who_spends_takings_lets_shoppers_go_first() {
 }
 
 #[test]
-fn one_who_goes_home_from_a_line_pays_once_the_market_has_eased() {
+fn one_who_goes_home_from_a_line_pays_within_the_hour_if_the_relays_there_are_at_ease() {
     let (mut exchange, request) = turned_away();
     exchange.market = None;
-    exchange.wait_s(3600);
+    exchange.wait_s(1800);
     assert_eq!(batches(&exchange), 0);
-    exchange.wait_s(5 * 3600);
+    exchange.wait_s(1800);
     assert_eq!(exchange.outcome(request), Some(Completed));
     exchange.settle();
 }
