@@ -23,7 +23,24 @@ The first case, five months of drift and a power cut in `harrow sim`, was run ag
 ## Cost
 A question may name a relay (2 bytes more), and an answer to a relay carries the speaker's own clock (6 bytes more). Old and new nodes cannot read each other's answers.
 A relay that keeps no spot spends up to 0.8% of its budget on beacons while it has nothing else to say. A handset tries an unreadable frame of a relay's at 64 dates and not 8, so a frame in a relay's name can be guessed once in 2^26, and not 2^29.
-Market days: not yet measured.
+
+These are for 40, 41, 42, 48 and 49 together, and other fixes landed in between. Each row is one run with `--seed 901`. Waits are in seconds.
+
+| market day | build | payments' p50, p90 | texts' p50, p90 | payments and texts left at 36 hours |
+|---|---|---|---|---|
+| plain | c985e28 | 65, 137 | 31, 11,871 | none |
+| | with 40 to 48 | 61, 100 | 45, 15,034 | none |
+| | with all | 62, 105 | 28, 11,013 | none |
+| relays' clocks an hour apart, and seven lost | with 40 | 61, 100 | 27, 9,100 | none |
+| `--rough` | c985e28 | 64, 109 | 67, 15,127 | none |
+| | with 40 to 49 | 69, 125 | 79, 16,849 | none |
+| one channel | c985e28 | 240, 1,587 | 1,327, 44,332 | 0 and 102 |
+| | 50fd33e, just before these | 509, 6,301 | 2,041, 51,116 | 1 and 2,089 |
+| | with 40 to 49 | 622, 18,032 | 2,326, 55,783 | **159 and 4,126** |
+| | and with 54's shorter hold | 610, 20,862 | 2,857, 56,502 | **200 and 3,479** |
+| | with all | 711, 31,604 | 3,192, 54,632 | **396 and 3,336** |
+
+**On one channel the day is worse,** both before these fixes and again with them. The cause was not traced.
 
 ## What is left
 Where one link joins two groups, the relay at either end cannot tell an honest group from one liar. If the survey shows that link to be the only one, the smaller group believes the larger.

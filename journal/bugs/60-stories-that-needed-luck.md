@@ -20,7 +20,7 @@ The two faults are mended. The mesh promises that a parcel arrives if it is sent
 On every seed the parcel must arrive within three more sendings (`Valley::assert_arrived`).
 
 ## Tests
-`HARROW_SEEDS=0..399 cargo test -p harrow-mesh` passes. `a_clerk_that_learns_only_after_sending_that_it_is_at_the_market_waits_where_its_seal_will_come` is back, on 40 seeds.
+With `HARROW_SEEDS=0..399`, `cargo test -p harrow-mesh` plays 400 seeds of each story that it would play on 40, and all passed. `a_clerk_that_learns_only_after_sending_that_it_is_at_the_market_waits_where_its_seal_will_come` is back, on 40 seeds.
 
 ## Cost
 Not measured apart: see 40.
