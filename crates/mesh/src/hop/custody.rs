@@ -18,7 +18,11 @@ const WAITING_MAX: usize = 8192;
 const LEDGER_ERRAND_WAIT: Duration = Duration::from_secs(2700);
 /// And a text's ack. At 15 minutes they took a tenth of the busiest relays from the texts.
 const ACK_WAIT: Duration = Duration::from_secs(10_800);
-/// A probe is a byte longer, and can wait.
+/// A probe, or a report that nothing is missing, is a little longer.
+const PROBE_BYTES_MAX: usize = 8;
+/// One that has waited its turn for so long is dropped: what it asks after is most likely in
+/// the same queue, and its sender asks again when the jam has cleared.
+const PROBE_WAIT: Duration = Duration::from_secs(3600);
 const ACK_BYTES_MAX: usize = 5;
 /// Too short for a signature: one witness's question to another, or the answer.
 const BRIEF_BYTES_MAX: usize = 48;
@@ -154,6 +158,12 @@ impl Held {
 
     pub fn is_text_of(&self, port: Port) -> bool {
         self.urgency == Urgency::Text && self.piece.port == port
+    }
+
+    fn is_probe(&self) -> bool {
+        (self.piece.port, self.urgency) == (Port::Post, Urgency::Errand)
+            && self.piece.to.pocket().is_some()
+            && (ACK_BYTES_MAX + 1..=PROBE_BYTES_MAX).contains(&self.piece.bytes.len())
     }
 
     pub fn is_fresh_payment(&self) -> bool {
@@ -320,7 +330,7 @@ impl Custody {
             if held.stale <= now && waits_its_turn(held) {
                 held.stale = now + patience::life_of(&held.piece);
             }
-            held.stale <= now
+            held.stale <= now || held.is_probe() && held.due + PROBE_WAIT < now
         };
         self.waiting.extract_if(.., is_stale).collect()
     }

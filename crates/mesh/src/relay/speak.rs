@@ -11,7 +11,7 @@ use super::claims::Claim;
 use crate::Port;
 use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
-use crate::hop::{Draft, patience};
+use crate::hop::{Draft, Held, patience};
 use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, JamAges, Speaker};
 
@@ -27,6 +27,10 @@ const STAMPS_MAX: usize = 3;
 const LABEL_BYTES_MIN: usize = 2;
 /// A label, a header and a tag.
 const FRAME_OVERHEAD_BYTES: usize = 24;
+
+fn is_pressing(held: &Held) -> bool {
+    held.urgency != Urgency::Errand
+}
 
 impl Relay {
     pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
@@ -50,7 +54,7 @@ impl Relay {
         if now < self.quiet_until {
             return None;
         }
-        self.core.shares.backlog = self.backlog(now, |_| true);
+        self.core.shares.backlog = self.backlog(now, is_pressing);
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
         self.scarcity = self.core.shares.scarcity(now, self.core.shares.backlog);
@@ -76,6 +80,7 @@ impl Relay {
         let is_prompt = self.acks.pressing().any(|owed| owed.is_prompt);
         let longest = if is_prompt { patience::PROMPT_FRAME } else { Duration::MAX };
         self.posers.make_room(&self.core.atlas, now, &mut draft, allowance.headroom);
+        self.tell_of_jams(now, &mut draft, allowance.headroom);
         self.acks.ride(&self.core.atlas, &mut draft, allowance.headroom);
         self.fill(now, &mut draft, allowance, longest, is_posts_turn);
         self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
@@ -83,24 +88,24 @@ impl Relay {
     }
 
     pub(super) fn scarcity_at(&self, now: Time) -> Scarcity {
-        self.core.shares.scarcity(now, self.backlog(now, |_| true))
+        self.core.shares.scarcity(now, self.backlog(now, is_pressing))
     }
 
-    fn backlog(&self, now: Time, counts: impl Fn(Port) -> bool) -> Duration {
-        let due = (self.core.custody.waiting.iter())
-            .filter(|held| held.due <= now && held.urgency != Urgency::Errand && counts(held.piece.port));
+    fn backlog(&self, now: Time, counts: impl Fn(&Held) -> bool) -> Duration {
+        let due = self.core.custody.waiting.iter().filter(|held| held.due <= now && counts(held));
         SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum())
     }
 
-    /// Adds word of this relay's jams and of others' to a frame that is otherwise ready, if there is room.
-    fn tell_of_jams(&mut self, now: Time, draft: &mut Draft) {
+    /// Adds word of this relay's jams and of others' to a frame, before it is filled. Errands
+    /// count, since the acks of a backlog of texts are the last of it to go.
+    fn tell_of_jams(&mut self, now: Time, draft: &mut Draft, allowed: Duration) {
         for port in [Port::Ledger, Port::Post] {
-            if self.core.shares.is_long(self.backlog(now, |it| it == port)) {
+            if self.core.shares.is_long(self.backlog(now, |held| held.piece.port == port)) {
                 self.core.jams.note(now, port);
             }
         }
         draft.body.jams = self.core.jams.ages(now);
-        if !draft.fits(&self.core.atlas, self.core.shares.allowance(now, false).headroom) {
+        if !draft.fits(&self.core.atlas, allowed) {
             draft.body.jams = JamAges::default();
         }
     }
@@ -307,7 +312,6 @@ impl Relay {
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
         self.tell_of_outage(now, &mut draft);
-        self.tell_of_jams(now, &mut draft);
         for _ in 0..STAMPS_MAX {
             self.posers.vouch(&self.core, now, &mut draft);
             if self.receipts.is_new(draft.receipt(&self.core, now)) {
