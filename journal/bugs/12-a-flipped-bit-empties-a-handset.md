@@ -10,7 +10,7 @@ redb opens a file whole or not at all. With commits of one phase, it cannot tell
 ## Fix
 Commits have two phases, and a header that names the earlier of two sound commits is overruled.
 `daemon/src/store/pages.rs` reads a file that redb refuses, by following its checksums. It mends a page with one flipped bit by trying each, and knows which tables a ruined page held.
-`node/src/rows.rs` keeps only what a handset could once have had: the wallet and the till whole or not at all, the desk likewise, each outbox as far as its first gap, and any text received. All is marked as restored, so the handset reads before it writes.
+`node/src/rows.rs` keeps only what a handset could once have had: the wallet and the till whole or else only their takings, the desk whole or not at all, each outbox as far as its first gap, and any text received, which is then not stored again. All is marked as restored, so the handset reads before it writes.
 A table that names members whose amendments were lost is dropped too, so that the handset can always start.
 A relay keeps nothing, and counts as wiped. The file `loss` holds a trouble until it is dismissed, and a handset in use takes a backup (bug 16).
 
@@ -20,3 +20,17 @@ A relay keeps nothing, and counts as wiped. The file `loss` holds a trouble unti
 
 ## Cost
 Two syncs for each commit, where there was one. The time that takes on a real card was not measured. The daemon now depends on redb's file format 3, which those tests pin, and on the crate `twox-hash`.
+
+## Review
+A second reader ruined runs of rows at random, among forks and merges (`texts_arrive_once_and_in_order_however_the_disks_are_merged_and_salvaged` in `crates/post/tests/hostile/forks.rs`).
+That broke the salvage in two ways, and both are mended.
+
+- With the record of what had been stored lost, a text that was kept arrived a second time. Each row of the inbox now has its origin, from which that record is rebuilt. Texts stored by older versions have none.
+- With the count of acknowledgements lost, a deleted text was sent again, and its fingerprint arrived as its body. The count is now never below a text that is done with.
+  For that, the mark on an overtaken text moved from a table of its own into the text's row.
+
+Both rows grew, which is a new format of the disk. The test passes 2,250 seeds, with every backup marked as restored. With disks that are put back by hand as well, 3 of 1,500 put a text out of order, which is what is left of bug 38.
+Damage anywhere in the wallet also dropped every taking that could still be read. They are kept now (`a_damaged_handset_keeps_its_takings…` in `upgrade.rs`).
+
+The reader of redb's file takes nothing that fails a checksum, so on another layout it would keep nothing, and could not keep something false. `Cargo.lock` pins redb 5.0.1.
+Mending one bit is ten lines of that reader, and stays.

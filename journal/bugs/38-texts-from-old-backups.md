@@ -30,5 +30,11 @@ A proof is one bit longer, and handsets from before this version cannot read it.
 ## What is left
 Take two histories. In one, life A writes a text that never leaves, a blank handset's life B delivers another, and A's disk is put back. In the other, B comes first and is lost, and then
 A writes its text and restarts. If the recipient never heard from A, and A's disk is not told that it is old, both disks are the same in both histories but for the clocks' readings.
-The text must be held back in the first and delivered in the second. It is delivered. So restore with `harrow recover` or the page, which mark a backup, and do not copy a database or switch a lost handset on again.
+The text must be held back in the first and delivered in the second. It is delivered. The same can happen to a recipient that has forgotten A through damage to its own disk. So restore with `harrow recover` or the page, which mark a backup, and do not copy a database or switch a lost handset on again.
 The test that is expected to fail is `an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard`.
+
+## Review
+A second reader agrees that the two histories cannot be told apart. The same symmetry has a price for a backup that is marked: in the second history, its text is held back although it was the later.
+That takes a sender who lost one handset, had delivered nothing to that member from the next, and then restored a backup of it or had its disk salvaged. It can also befall a restored sender whose recipient has gone back
+to a backup from over 16 of the sender's lives ago. The member is shown that the text was not sent. With no restore, salvage or second device on the sender's side, no text is held back: the latest stored is then always of its lineage.
+The new bytes in `wire.rs` pin the proof as strictly as the old, and the other five messages are unchanged.

@@ -27,3 +27,6 @@
 
 ## Cost
 The CSV has an eighth column.
+
+## Review
+A second reader found that a damaged disk could send a deleted text's 24 bits as its body. That is mended: see bug 12.

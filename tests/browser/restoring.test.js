@@ -133,6 +133,20 @@ test("an old backup adds to a newer database, and replaces nothing", async ({ va
   expect(await setAside(valley, "Ada")).toEqual([]);
 });
 
+test("a late backup keeps a payment that was made while the handset was lost", async ({ valley }) => {
+  const [ada, ines] = [as(valley, "Ada"), as(valley, "Ines")];
+  await ada("pay", "Ines", "1", "--wait");
+  await ada("backup", file("ada.harrow"));
+  await lose(valley, "Ada");
+  await ines("pay", "Ada", "3");
+  await expect.poll(() => ines("payments")).toContain("waiting for the payee's receipt");
+  await recover(valley, "Ada");
+  await expect.poll(() => ines("payments")).toContain("completed");
+  await recover(valley, "Ada", "--backup", file("ada.harrow"));
+  expect(await ada("payments")).toContain("1.00 from Ada to Ines: completed");
+  expect(await ada("takings")).toContain("3.00 from Ines");
+});
+
 test("a damaged handset keeps what can be read, says so until it is dismissed, and takes a backup", async ({ valley }) => {
   const ada = as(valley, "Ada");
   await ada("pay", "Ines", "1", "--wait");

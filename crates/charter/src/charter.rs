@@ -101,6 +101,13 @@ impl NewMember {
 #[error("an exchange needs at least seven relays, and this one has {0}: add more")]
 pub struct TooFewRelays(pub usize);
 
+/// What [`Charter::mark_as_newly_founded`] derives an id with.
+const NEW_ID_CONTEXT: &str = "harrow 2027 exchange id, named in its backups";
+
+fn derive_id(context: &str, network_key: &[u8; 32]) -> [u8; 16] {
+    *blake3::derive_key(context, network_key).first_chunk().expect("there are 32 bytes")
+}
+
 impl Charter {
     /// Draws the wards.
     pub fn found(founding: Founding) -> Result<Self, TooFewRelays> {
@@ -128,8 +135,7 @@ impl Charter {
             })
             .collect();
         let relays = relays.into_iter().map(|enrolment| Relay { key: enrolment.key }).collect();
-        let mut id = [0; 16];
-        id.copy_from_slice(&blake3::derive_key("harrow 2027 exchange id", &network_key)[..16]);
+        let id = derive_id("harrow 2027 exchange id", &network_key);
         let stewardship = Stewardship::default();
         Ok(Self {
             name,
@@ -145,6 +151,16 @@ impl Charter {
             numbering,
             turnover: Turnover::default(),
         })
+    }
+
+    /// Gives a charter that nothing has been signed under an id which shows that no earlier version of Harrow has run
+    /// its exchange. Their backups name no exchange, and this one can then refuse them all.
+    pub fn mark_as_newly_founded(&mut self) {
+        self.id = derive_id(NEW_ID_CONTEXT, &self.network_key);
+    }
+
+    pub fn is_newly_founded(&self) -> bool {
+        self.id == derive_id(NEW_ID_CONTEXT, &self.network_key)
     }
 
     pub fn member(&self, member: MemberId) -> &Member {

@@ -16,6 +16,7 @@ pub const STEPS: &[Step] = &[
     |_| Ok(()),
     mark_relay_as_set_up,
     ticks::step,
+    extend_texts,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.
@@ -26,6 +27,15 @@ fn mark_relay_as_set_up(rows: &mut Disk) -> Result<(), Damaged> {
         harrow_node::open_seats(&mut mark);
         mark.apply_to(rows);
     }
+    Ok(())
+}
+
+/// From here on, a row of the outbox ends with whether the text was overtaken, and one of the inbox with its origin if
+/// that is known. Postcard writes both `false` and `None` as a zero.
+fn extend_texts(rows: &mut Disk) -> Result<(), Damaged> {
+    rows.iter_mut()
+        .filter(|(key, _)| matches!(key.first(), Some(0x30 | 0x32)))
+        .for_each(|(_, row)| row.push(0));
     Ok(())
 }
 

@@ -40,18 +40,17 @@ pub fn restore(
         Handset::new(boot, Owner::Household { members, forwards: false }).ok().filter(knows_everyone)
     };
     if !backup.names_exchange {
+        if charter.is_newly_founded() {
+            return Err(BackupError::Foreign);
+        }
         // Another exchange's rows may name a ward or a seat that this one lacks, which no machine expects.
         let is_foreign = || try_out(&backup.rows).map(|trial| trial.has_only_foreign_certificates());
         if catch_unwind(AssertUnwindSafe(is_foreign)).unwrap_or(Some(true)).ok_or(BackupError::Unplaced)? {
             return Err(BackupError::Foreign);
         }
     }
-    // Takings that were fetched from the witnesses will be fetched again.
-    let has_traded = |own: Handset| {
-        !own.payments().is_empty() || own.takings().iter().any(|it| own.recovered_from(it).is_none())
-    };
-    let has_own_past =
-        disk.keys().any(|key| key.starts_with(&[till::TABLE])) || try_out(disk).is_none_or(has_traded);
+    let has_sales = disk.keys().any(|key| key.starts_with(&[till::TABLE]));
+    let has_own_past = has_sales || rows::has_own_past(disk).unwrap_or(true);
 
     let (mut rows, Opened { rows: backed_up, is_whole, .. }) = (disk.clone(), backup);
     let has_all_texts = rows::add_backup(&mut rows, backed_up, is_whole && !has_own_past);

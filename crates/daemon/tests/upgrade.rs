@@ -169,11 +169,14 @@ async fn a_backup_of_one_part_still_opens() {
     assert_eq!(get(&payee, "/v1/till").await["waiting"][0]["note"], "a whole cheese");
 }
 
-/// The same members, with another id and other relays' keys.
-fn founded_again() -> TempDir {
+/// The same members, with other relays' keys, and an id as this version or an earlier one would give it.
+fn founded_again(is_by_this_version: bool) -> TempDir {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
     let mut charter = folder(&valley, "payee").charter().unwrap();
     charter.id[0] ^= 1;
+    if is_by_this_version {
+        charter.mark_as_newly_founded();
+    }
     (0..)
         .zip(&mut charter.relays)
         .for_each(|(seed, relay)| relay.key = Secret::from_seed(&[seed; 32]).enrol().key);
@@ -183,7 +186,7 @@ fn founded_again() -> TempDir {
 
 #[tokio::test]
 async fn a_backup_of_one_part_is_refused_in_another_exchange_for_its_certificates() {
-    let valley = founded_again();
+    let valley = founded_again(false);
     for name in ["payee", "payer"] {
         let (_, answer) = restore_old_backup(folder(&valley, name), name).await;
         assert!(answer.unwrap_err().to_string().contains("another exchange"), "{name}");
@@ -191,22 +194,28 @@ async fn a_backup_of_one_part_is_refused_in_another_exchange_for_its_certificate
 }
 
 #[tokio::test]
+async fn no_backup_of_one_part_opens_in_an_exchange_that_this_version_founded() {
+    let valley = founded_again(true);
+    let (_, answer) = restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await;
+    assert!(answer.unwrap_err().to_string().contains("another exchange"));
+}
+
+/// Both foundings were by an earlier version.
+#[tokio::test]
 #[should_panic(expected = "it was taken")]
 async fn a_backup_of_one_part_with_no_certificate_is_refused_in_another_exchange() {
-    let valley = founded_again();
+    let valley = founded_again(false);
     assert!(
         restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await.1.is_err(),
         "it was taken"
     );
 }
 
-#[tokio::test]
-async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment_is_lost() {
+/// The payee keeps its text and its taking, though its disk is damaged and has these rows that cannot be used.
+async fn assert_it_is_salvaged(unusable: Writes) {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
     let folder = folder(&valley, "payee");
-    // How many texts member 900 has acknowledged, from each of the founding members.
-    let acked = (0..9).map(|own| (vec![0x31, own, 0x84, 0x07], Some(vec![0])));
-    harrow_daemon::Store::open(&folder.database()).unwrap().keep(&Writes(acked.collect())).unwrap();
+    harrow_daemon::Store::open(&folder.database()).unwrap().keep(&unusable).unwrap();
     let mut file = fs::read(folder.database()).unwrap();
     file[0] ^= 1;
     fs::write(folder.database(), file).unwrap();
@@ -220,4 +229,17 @@ async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment
     assert!(client.status().await.unwrap().troubles.concat().contains("may be lost"));
     assert_eq!(get(&client, "/v1/inbox").await[0]["body"], "Any cheddar left?");
     assert_eq!(get(&client, "/v1/takings").await[0]["amount"], 320);
+}
+
+#[tokio::test]
+async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment_is_lost() {
+    // How many texts member 900 has acknowledged, from each of the founding members.
+    let acked = (0..9).map(|own| (vec![0x31, own, 0x84, 0x07], Some(vec![0])));
+    assert_it_is_salvaged(Writes(acked.collect())).await;
+}
+
+#[tokio::test]
+async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
+    let payment = (vec![0x20, 0], Some(Vec::new()));
+    assert_it_is_salvaged(Writes([payment].into())).await;
 }

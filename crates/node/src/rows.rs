@@ -7,7 +7,8 @@ use alloc::collections::BTreeSet;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
-use harrow_ledger::wallet::open_account;
+pub use harrow_ledger::wallet::has_own_past;
+use harrow_ledger::wallet::{add_takings, open_account};
 use harrow_post::rows as post;
 
 use crate::mark_as_restored;
@@ -40,12 +41,16 @@ impl Unit {
 
 /// Leaves the rows that a handset can start from. Each of the `broken` tables may lack some.
 pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>) -> Result<(), Damaged> {
-    for unit in [Unit::Money, Unit::Desk] {
-        if broken.iter().any(|&table| Unit::of(table) == unit) {
-            disk.retain(|key, _| !unit.holds(key));
-        }
+    let is_broken = |unit| broken.iter().any(|&table| Unit::of(table) == unit);
+    if is_broken(Unit::Money) {
+        // A certificate rests on nothing else, and a blank wallet could have been shown any of them.
+        let mut blank = Disk::new();
+        add_takings(&mut blank, disk).ok();
+        disk.retain(|key, _| !Unit::Money.holds(key));
+        disk.extend(blank);
     }
-    post::trim(disk, broken)?;
+    disk.retain(|key, _| !(Unit::Desk.holds(key) && is_broken(Unit::Desk)));
+    post::trim(disk)?;
     mark_as_restored(disk)
 }
 
@@ -64,14 +69,17 @@ pub fn knows(disk: &Disk, member: MemberId) -> bool {
         || post::of_member(disk, member).is_ok_and(|rows| !rows.is_empty())
 }
 
-/// Adds a backup to a disk, which may be empty. The disk loses nothing, unless `takes_money` lets the backup's
-/// wallet and till replace its own. Returns whether there was a place for all the backup's texts.
+/// Adds a backup to a disk, which may be empty. With `takes_money`, the backup's wallet and till replace the disk's,
+/// and keep its takings. Returns whether there was a place for all the backup's texts.
 pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Result<bool, Damaged> {
     mark_as_restored(&mut backup)?;
     let has_all_texts = post::add_backup(disk, &backup)?;
     let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
     let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
-    disk.retain(|key, _| !(takes_money && Unit::Money.holds(key)));
+    if takes_money {
+        add_takings(&mut backup, disk)?;
+        disk.retain(|key, _| !Unit::Money.holds(key));
+    }
     for (key, value) in backup {
         if Unit::Signed.holds(&key)
             || takes_money && Unit::Money.holds(&key)

@@ -101,8 +101,7 @@ impl Conversation {
         let pace = self.outgoing.pace;
         let old = core::mem::replace(&mut self.outgoing, Outgoing::new(pair, life, pace));
         let new = &mut self.outgoing;
-        (new.outbox, new.acked) = (old.outbox, old.acked);
-        (new.restored, new.overtaken) = (old.restored, old.overtaken);
+        (new.outbox, new.acked, new.restored) = (old.outbox, old.acked, old.restored);
         new.fill_window(now);
         let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, pace));
         self.incoming.reached = old.reached;

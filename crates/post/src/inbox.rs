@@ -7,6 +7,7 @@ use alloc::string::String;
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
 
+use crate::lineage::Origin;
 use crate::store::{ARRIVED, INBOX, Pair, Stored};
 use crate::{Effects, Folder, InboxEntry, Notice, Text};
 
@@ -24,8 +25,8 @@ impl Inbox {
         Ok(Self { texts, arrived })
     }
 
-    pub fn store(&mut self, now: Time, pair: Pair, body: String, effects: &mut Effects) {
-        let stored = Stored { pair, at: now, folder: Folder::Current, body };
+    pub fn store(&mut self, now: Time, pair: Pair, origin: Origin, body: String, effects: &mut Effects) {
+        let stored = Stored { pair, at: now, folder: Folder::Current, body, origin: Some(origin) };
         INBOX.put(&mut effects.writes, &self.arrived, &stored);
         effects.notices.push(Notice::Stored(stored.text()));
         self.texts.insert(self.arrived, stored);

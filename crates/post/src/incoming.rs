@@ -16,7 +16,7 @@ use harrow_charter::Urgency;
 use rand::Rng;
 
 use crate::Effects;
-use crate::lineage::{Life, Lineage, Reached};
+use crate::lineage::{Life, Lineage, Origin, Reached};
 use crate::pace::{Pace, REPEAT_GAP};
 use crate::store::{Pair, REACHED};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
@@ -26,7 +26,7 @@ pub struct Incoming {
     /// Our own.
     life: Life,
     /// Bodies whose turn has come. The post moves them to the inbox in the same write as `reached`.
-    pub arrived: Vec<String>,
+    pub arrived: Vec<(Origin, String)>,
     pub reached: Reached,
     listening: Option<Listening>,
     nonce: Option<u32>,
@@ -179,15 +179,13 @@ impl Incoming {
         let before = self.arrived.len();
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
-            if listening.lineage.run_at(listening.next).is_none() {
-                break;
-            }
+            let Some(run) = listening.lineage.run_at(listening.next) else { break };
             if self.reached.has_overtaken(&listening.lineage, listening.next) {
                 listening.report_by(now.max(self.next_report));
                 break;
             }
             let Some(body) = listening.early.remove(&listening.next) else { break };
-            self.arrived.push(body);
+            self.arrived.push((Origin { author: run.life, position: listening.next }, body));
             listening.next += 1;
         }
         listening.early = listening.early.split_off(&listening.next);

@@ -10,7 +10,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// One run of a handset, from a start to the next loss of power.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Life(pub u32);
 
 impl Life {
@@ -26,6 +26,13 @@ impl Life {
     pub fn overtaken(self) -> Self {
         Self(!self.0)
     }
+}
+
+/// What names a text in a conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    pub author: Life,
+    pub position: u64,
 }
 
 /// The texts that one life wrote in a conversation: those from the previous run's end to this one's.
@@ -116,11 +123,18 @@ impl Reached {
 
     /// Notes all that `other` has stored, too. What only `other` knows is taken to be the later.
     pub fn add(&mut self, other: &Self) {
-        for run in &other.0 {
-            if !self.0.iter().any(|known| known.life == run.life && run.end <= known.end) {
-                self.0.retain(|known| known.life != run.life);
-                self.0.push(*run);
-            }
+        other.0.iter().for_each(|&run| self.add_run(run));
+    }
+
+    /// Notes a text that is in the inbox. If that is news, it is taken to be the latest.
+    pub fn add_text(&mut self, Origin { author, position }: Origin) {
+        self.add_run(Run { life: author, end: position + 1 });
+    }
+
+    fn add_run(&mut self, run: Run) {
+        if !self.0.iter().any(|known| known.life == run.life && run.end <= known.end) {
+            self.0.retain(|known| known.life != run.life);
+            self.0.push(run);
         }
     }
 

@@ -11,7 +11,7 @@ use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage};
 use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
-use crate::store::{ACKED, OUTBOX, OVERTAKEN, Pair, Written, fingerprint};
+use crate::store::{ACKED, OUTBOX, Pair, Written, fingerprint};
 use crate::wire::{Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
@@ -24,7 +24,6 @@ pub struct Outgoing {
     pub acked: u64,
     /// The texts before this position came back with a backup.
     pub restored: u64,
-    pub overtaken: BTreeSet<u64>,
     /// The texts from `acked` on that are inside the window.
     flights: VecDeque<Flight>,
     /// It runs while any text is unacknowledged.
@@ -70,7 +69,6 @@ impl Outgoing {
             outbox: Vec::new(),
             acked: 0,
             restored: 0,
-            overtaken: BTreeSet::new(),
             flights: VecDeque::new(),
             timer: None,
             answered: None,
@@ -168,14 +166,13 @@ impl Outgoing {
     /// Returns whether it did. The lineage has then changed, so this life of the conversation must end.
     pub fn handle_overtaken(&mut self, now: Time, position: u64, effects: &mut Effects) -> bool {
         self.handle_ack(now, position, effects);
-        let author_at = |position: u64| self.outbox.get(position as usize).map(|written| written.life);
-        let author = author_at(position);
+        let author = self.outbox.get(position as usize).map(|written| written.life);
         if position != self.acked || author.is_none_or(|author| author == self.life) {
             return false;
         }
-        while author_at(self.acked) == author {
-            self.overtaken.insert(self.acked);
-            OVERTAKEN.put(&mut effects.writes, &(self.pair, self.acked), &());
+        for written in self.outbox[position as usize..].iter_mut().take_while(|it| Some(it.life) == author) {
+            written.is_overtaken = true;
+            OUTBOX.put(&mut effects.writes, &(self.pair, self.acked), written);
             self.acked += 1;
         }
         ACKED.put(&mut effects.writes, &self.pair, &self.acked);
@@ -197,9 +194,8 @@ impl Outgoing {
     }
 
     fn proof(&self, nonce: u32, unacked: Unacked) -> Message {
-        let authors = self.outbox.iter().zip(0..).map(|(written, position)| {
-            if self.overtaken.contains(&position) { written.life.overtaken() } else { written.life }
-        });
+        let authors =
+            self.outbox.iter().map(|it| if it.is_overtaken { it.life.overtaken() } else { it.life });
         let lineage = Lineage::of(self.life, authors, self.acked, self.restored);
         Message::Proof { nonce, lineage, unacked, challenge: None }
     }

@@ -12,9 +12,7 @@ use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::Life;
 use crate::pace::Load;
-use crate::store::{
-    ACKED, INBOX, OUTBOX, OVERTAKEN, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, fingerprint,
-};
+use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, fingerprint};
 use crate::strangers::Strangers;
 use crate::wire::{Message, Unreadable};
 use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
@@ -94,11 +92,6 @@ impl Post {
                 conversation.outgoing.restored = restored;
             }
         }
-        for ((pair, position), ()) in OVERTAKEN.load::<Vec<_>>(disk)? {
-            if let Some(conversation) = self.conversations.get_mut(&pair) {
-                conversation.outgoing.overtaken.insert(position);
-            }
-        }
         for pair in BTreeSet::from_iter(self.inbox.pairs().filter(is_kept)) {
             self.real_conversation(pair).ok_or(INBOX.damaged())?;
         }
@@ -138,8 +131,8 @@ impl Post {
         {
             self.requests.insert(request, self.inbox.arrived);
             WRITTEN_AFTER.put(&mut self.effects.writes, &request, &self.inbox.arrived);
-            let written =
-                Written { request, life: outgoing.life, at: now, folder: Folder::Current, body: text.body };
+            let (life, folder, body) = (outgoing.life, Folder::Current, text.body);
+            let written = Written { request, life, at: now, folder, body, is_overtaken: false };
             outgoing.write(now, written, &mut self.effects);
             self.handle_timeout(now);
         }
@@ -186,7 +179,10 @@ impl Post {
                 }
                 conversation.incoming.handle_released();
             }
-            Ok(Heard::Overtaken) => conversation.begin_life(now, pair, Life::draw(&mut self.dice)),
+            Ok(Heard::Overtaken) => {
+                conversation.begin_life(now, pair, Life::draw(&mut self.dice));
+                conversation.outgoing.note_membership(self.charter.has_left(pair.peer));
+            }
             Ok(Heard::Greeting { is_proven: false, .. }) | Err(Unreadable::Unproven) => {
                 self.strangers.hold(pair, bytes);
                 let is_text = heard.is_ok() || Message::is_text(past_names(bytes, names));
@@ -198,8 +194,8 @@ impl Post {
             let challenge = must_challenge.then(|| conversation.incoming.challenge(now, &mut self.dice));
             conversation.say(challenge, proof, &mut self.effects);
         }
-        for body in conversation.incoming.arrived.drain(..) {
-            self.inbox.store(now, pair, body, &mut self.effects);
+        for (origin, body) in conversation.incoming.arrived.drain(..) {
+            self.inbox.store(now, pair, origin, body, &mut self.effects);
         }
         self.handle_timeout(now);
     }
@@ -266,7 +262,6 @@ impl Post {
     fn entry(&self, pair: Pair, position: usize) -> OutboxEntry {
         let outgoing = &self.conversations[&pair].outgoing;
         let written = &outgoing.outbox[position];
-        let overtaken = outgoing.overtaken.contains(&(position as u64));
         OutboxEntry {
             request: written.request,
             folder: written.folder,
@@ -274,8 +269,8 @@ impl Post {
             written_at: written.at,
             written_after: self.requests[&written.request],
             on_its_way: outgoing.is_on_its_way(position as u64),
-            delivered: (position as u64) < outgoing.acked && !overtaken,
-            overtaken,
+            delivered: (position as u64) < outgoing.acked && !written.is_overtaken,
+            overtaken: written.is_overtaken,
             recipient_left: position as u64 >= outgoing.acked && self.charter.has_left(pair.peer),
         }
     }

@@ -9,10 +9,10 @@ use harrow_charter::MemberId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Folder;
 use crate::inbox::Inbox;
-use crate::store::{
-    ACKED, ARRIVED, INBOX, OUTBOX, OVERTAKEN, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written,
-};
+use crate::lineage::Reached;
+use crate::store::{ACKED, ARRIVED, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written};
 
 /// The rows that hold this member's texts.
 pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
@@ -20,7 +20,6 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     let outbox = OUTBOX.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| pair.own == member);
     let requests = BTreeSet::from_iter(outbox.map(|(_, written)| written.request));
     copy(&OUTBOX, disk, &mut writes, |(pair, _), _| pair.own == member)?;
-    copy(&OVERTAKEN, disk, &mut writes, |(pair, _), _| pair.own == member)?;
     copy(&WRITTEN_AFTER, disk, &mut writes, |request, _| requests.contains(request))?;
     copy(&ACKED, disk, &mut writes, |pair, _| pair.own == member)?;
     copy(&RESTORED, disk, &mut writes, |pair, _| pair.own == member)?;
@@ -31,26 +30,28 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
 }
 
 /// Ends each outbox at its first missing text, which leaves it as it once was. The inbox can have gaps.
-/// Each of the `broken` tables may lack rows. The disk is to be marked as restored next.
-pub fn trim(disk: &mut Disk, broken: &BTreeSet<u8>) -> Result<(), Damaged> {
+/// The disk is to be marked as restored next.
+pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, outboxes) = (Writes::default(), outboxes(disk)?);
     let length = |pair| outboxes.get(&pair).map_or(0, Vec::len) as u64;
     for (key, _) in OUTBOX.load::<Vec<_>>(disk)?.iter().filter(|((pair, at), _)| *at >= length(*pair)) {
         OUTBOX.remove(&mut writes, key);
     }
-    // Without its mark, an overtaken text would look delivered. The recipients are asked again.
-    let trusts_acks = !broken.contains(&OVERTAKEN.damaged().table);
-    let acked = ACKED.load::<Vec<_>>(disk)?.into_iter();
-    let acked = BTreeMap::from_iter(
-        acked.map(|(pair, it)| (pair, if trusts_acks { it.min(length(pair)) } else { 0 })),
-    );
-    acked.iter().for_each(|(pair, acked)| ACKED.put(&mut writes, pair, acked));
-    for ((pair, at), ()) in OVERTAKEN.load::<Vec<_>>(disk)? {
-        if acked.get(&pair).is_none_or(|&acked| acked <= at) {
-            OVERTAKEN.remove(&mut writes, &(pair, at));
-        }
+    let acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
+    acked.keys().for_each(|pair| ACKED.put(&mut writes, pair, &0));
+    // Where the count is lost the recipient is asked again, but not about a text that can no longer be sent.
+    let is_over = |written: &Written| written.is_overtaken || written.folder != Folder::Current;
+    for (pair, outbox) in &outboxes {
+        let at_least = outbox.iter().rposition(is_over).map_or(0, |position| position as u64 + 1);
+        ACKED.put(&mut writes, pair, &acked.get(pair).copied().unwrap_or(0).clamp(at_least, length(*pair)));
     }
     RESTORED.load::<Vec<_>>(disk)?.iter().for_each(|(pair, _)| RESTORED.remove(&mut writes, pair));
+    // No text that is kept may be stored again.
+    let mut reached = REACHED.load::<BTreeMap<_, Reached>>(disk)?;
+    for Stored { pair, origin, .. } in INBOX.load::<BTreeMap<_, _>>(disk)?.into_values() {
+        origin.into_iter().for_each(|origin| reached.entry(pair).or_default().add_text(origin));
+    }
+    reached.iter().for_each(|(pair, reached)| REACHED.put(&mut writes, pair, reached));
     writes.apply_to(disk);
     Ok(())
 }
@@ -65,9 +66,11 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
         |pair: &Pair| backed_up.get(pair).is_some_and(|it| own_outbox(pair).iter().zip(it).all(is_same));
     let continues = |pair: &Pair| fits(pair) && own_outbox(pair).len() < backed_up[pair].len();
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
-    copy(&OUTBOX, backup, &mut writes, |(pair, at), _| fits(pair) && own_outbox(pair).len() as u64 <= *at)?;
+    let is_news = |(pair, at): &(Pair, u64), written: &Written| {
+        own_outbox(pair).len() as u64 <= *at || written.is_overtaken && own_acked.get(pair) <= Some(at)
+    };
+    copy(&OUTBOX, backup, &mut writes, |key, written| fits(&key.0) && is_news(key, written))?;
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
-    copy(&OVERTAKEN, backup, &mut writes, |(pair, at), ()| fits(pair) && own_acked.get(pair) <= Some(at))?;
     copy(&RESTORED, backup, &mut writes, |pair, _| continues(pair))?;
     let own_reached = REACHED.load::<BTreeMap<_, _>>(disk)?;
     for (pair, mut reached) in REACHED.load::<Vec<_>>(backup)? {
@@ -82,7 +85,9 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
 /// The backup's texts come first. All get new numbers, so that one which a client holds names no other text.
 fn add_inbox(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<(), Damaged> {
     let (own, earlier) = (INBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(backup)?);
-    let gist = |(_, stored): &(u64, Stored)| (stored.pair, stored.at, stored.body.clone());
+    let gist = |(_, stored): &(u64, Stored)| {
+        (stored.pair, stored.origin.ok_or_else(|| (stored.at, stored.body.clone())))
+    };
     let (own_gists, backed_up) =
         (BTreeSet::from_iter(own.iter().map(gist)), BTreeSet::from_iter(earlier.iter().map(gist)));
     if backed_up.is_subset(&own_gists) {

@@ -12,7 +12,7 @@ use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::lineage::{Life, Reached};
+use crate::lineage::{Life, Origin, Reached};
 
 /// A member of this household, and someone they exchange texts with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub struct Written {
     pub at: Time,
     pub folder: Folder,
     pub body: String,
+    /// It will not be sent, since the recipient has stored a later one.
+    pub is_overtaken: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub struct Stored {
     pub at: Time,
     pub folder: Folder,
     pub body: String,
+    /// It tells a text that is on two disks from two texts with the same words. Older versions did not keep it.
+    pub origin: Option<Origin>,
 }
 
 /// By position in the conversation.
@@ -53,8 +57,6 @@ pub const ARRIVED: Table<(), u64> = Table::new(0x34);
 pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
 /// How many texts of a conversation came back with the latest backup that was restored.
 pub const RESTORED: Table<Pair, u64> = Table::new(0x36);
-/// The positions of the texts that will not be sent, since the recipient has stored a later one.
-pub const OVERTAKEN: Table<(Pair, u64), ()> = Table::new(0x37);
 
 /// Enough of a hash to tell a repeat of a deleted text from another text under its id.
 pub fn fingerprint(body: &str) -> String {

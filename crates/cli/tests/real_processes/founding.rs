@@ -63,6 +63,7 @@ fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
     assert!(fails(&mut exchange.run("found", &["--now"])).contains("founded already"));
     let desk = Folder::at(exchange.at("founded/steward-handset"));
     let charter = desk.charter().unwrap();
+    assert!(charter.is_newly_founded());
     let seats = charter.wards[0].seats.map(|relay| charter.relay_name(relay)).join(", ");
     assert_eq!(wards, format!("ward 0: 4 members, witnessed by {seats}\n"));
     assert_eq!((charter.directory().count(), charter.vacancies().count()), (1, 3));

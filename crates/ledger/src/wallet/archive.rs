@@ -33,6 +33,12 @@ pub struct Archived {
     sum: i128,
 }
 
+impl Archived {
+    pub fn covers(&self, seq: Seq) -> bool {
+        seq < self.before
+    }
+}
+
 /// At most one entry for each member of the ward.
 #[derive(Default)]
 pub struct Archive {
@@ -54,7 +60,7 @@ impl Archive {
     }
 
     pub fn covers(&self, order: &Order) -> bool {
-        self.payers.get(&order.payer).is_some_and(|archived| order.seq < archived.before)
+        self.payers.get(&order.payer).is_some_and(|archived| archived.covers(order.seq))
     }
 }
 

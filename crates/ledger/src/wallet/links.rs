@@ -16,7 +16,7 @@ use crate::papers::{Memo, Order};
 use crate::rules::Seq;
 
 /// By payee, payer and number.
-const LINKS: Table<(MemberId, MemberId, Seq), LinkedOrder> = Table::new(0x26);
+pub const LINKS: Table<(MemberId, MemberId, Seq), LinkedOrder> = Table::new(0x26);
 
 /// Of one payer's orders that are not certified. It is two whole chains, and bounds what a cheat can make a till store.
 const UNCERTIFIED_MAX: usize = 8;

@@ -13,7 +13,7 @@ use super::client::{Notice, Outcome, Purchase};
 use crate::papers::{Deed, Order, Reason};
 use crate::turn::Turn;
 
-const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
+pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {

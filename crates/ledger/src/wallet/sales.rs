@@ -19,7 +19,7 @@ use crate::papers::SaleNumber;
 use crate::turn::Turn;
 
 /// Each till's next tick.
-const TICKS: Table<MemberId, Tick> = Table::new(0x28);
+pub const TICKS: Table<MemberId, Tick> = Table::new(0x28);
 
 /// A till keeps so many sales, and at least so many of the takings that name one, however old they are.
 /// It is five market days at the busiest stall.

@@ -73,10 +73,14 @@ impl Suspicion {
         is_of_use
     }
 
+    pub fn may_have_paid(&self, payee: MemberId) -> bool {
+        self.is_of_anyone || self.payees.contains(&payee)
+    }
+
     /// Of a taking that the till does not hold yet.
     pub fn falls_on(&self, payer: MemberId, ward: WardId, amount: Amount, stamp: Stamp) -> bool {
         let amount = i128::from(amount);
         let is_new = |it: &Horizon| amount > it.unseen || stamp > it.until && amount > it.open;
-        (self.is_of_anyone || self.payees.contains(&payer)) && !self.horizons.get(&ward).is_some_and(is_new)
+        self.may_have_paid(payer) && !self.horizons.get(&ward).is_some_and(is_new)
     }
 }

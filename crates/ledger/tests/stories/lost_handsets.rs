@@ -5,6 +5,7 @@ use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Deed;
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
+use harrow_ledger::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};
 
 use crate::exchange::*;
 
@@ -377,4 +378,27 @@ fn a_blank_handsets_payment_goes_ahead_though_a_guest_finishes_the_lost_ones_lon
     exchange.wait_s(600);
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, message| matches!(message, Message::Receipt { .. }));
+    exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    let sale = exchange.open_sale(VENDOR);
+    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    exchange.heal();
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 50, PaidFor::Sale(sale.1))).unwrap();
+    exchange.settle();
+    assert_eq!(exchange.wallet(VENDOR).takings().len(), 2);
+
+    let disk = &exchange.disks[&handset(VENDOR)];
+    assert_eq!((has_own_past(disk), has_own_past(&exchange.disks[&handset(BEN)])), (Ok(false), Ok(true)));
+    mark_as_restored(&mut backup).and_then(|()| add_takings(&mut backup, disk)).unwrap();
+    exchange.restart_from(handset(VENDOR), backup);
+    exchange.settle();
+    assert_eq!((exchange.wallet(VENDOR).takings().len(), exchange.balance(VENDOR)), (2, 450));
+    assert!(exchange.is_sale_paid(VENDOR, sale));
 }

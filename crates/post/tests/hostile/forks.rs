@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Parcel};
-use harrow_post::{Folder, Load, Notice, Post, Text};
+use harrow_post::{Folder, Load, Notice, Post, Text, mark_as_restored, rows};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -57,6 +57,51 @@ impl World {
         self.devices[device] = self.boot(self.devices[device].household, saved);
     }
 
+    fn add_backup(&mut self, device: usize, mut backup: Saved) {
+        let mut saved = self.devices[device].saved.clone();
+        mark_as_restored(&mut backup.disk).unwrap();
+        rows::add_backup(&mut saved.disk, &backup.disk).unwrap();
+        let household = self.devices[device].household;
+        let (own, backed_up) = (self.inbox(device), self.boot(household, backup.clone()).post.inbox());
+        saved.outbox.extend(backup.outbox);
+        saved.inbox.extend(backup.inbox);
+        self.reboot_from_rows(device, saved);
+        let all = own.into_iter().chain(backed_up.iter().map(|entry| self.by_body[&entry.text.body]));
+        assert_eq!(
+            BTreeSet::from_iter(all),
+            BTreeSet::from_iter(self.inbox(device)),
+            "a merge loses no text"
+        );
+    }
+
+    /// A run of rows is lost, as when a page of the database is ruined.
+    fn ruin_page(&mut self, device: usize) {
+        let mut saved = self.devices[device].saved.clone();
+        let keys = Vec::from_iter(saved.disk.keys().cloned());
+        let first = self.dice.random_range(0..=keys.len());
+        let end = keys.len().min(first + self.dice.random_range(1..40));
+        saved.disk.retain(|key, _| !keys[first..end].contains(key));
+        rows::trim(&mut saved.disk).unwrap();
+        mark_as_restored(&mut saved.disk).unwrap();
+        self.reboot_from_rows(device, saved);
+        self.devices[device].saved.inbox = self.inbox(device);
+    }
+
+    fn reboot_from_rows(&mut self, device: usize, saved: Saved) {
+        self.reboot(device, saved);
+        let inbox = self.inbox(device);
+        assert_eq!(inbox.len(), BTreeSet::from_iter(&inbox).len(), "a text is in the inbox twice");
+        let Device { post, saved, .. } = &mut self.devices[device];
+        saved.outbox.retain(|&id| post.written(RequestId(id as u64), &self.written[id].text).is_some());
+        for entry in post.outbox().into_iter().filter(|entry| entry.delivered) {
+            assert!(self.written[entry.request.0 as usize].was_stored, "{entry:?} was never stored");
+        }
+    }
+
+    fn inbox(&self, device: usize) -> Vec<usize> {
+        self.devices[device].post.inbox().iter().map(|entry| self.by_body[&entry.text.body]).collect()
+    }
+
     fn act(&mut self, index: usize, action: impl FnOnce(&mut Post, Time)) -> bool {
         let device = &mut self.devices[index];
         action(&mut device.post, self.now + device.ahead);
@@ -85,7 +130,7 @@ impl World {
                     assert!(self.written[id as usize].was_stored, "{id} is acknowledged and was never stored")
                 }
                 Notice::Stored(text) => {
-                    let id = self.by_body[&text.body];
+                    let id = *self.by_body.get(&text.body).expect("only what was written arrives");
                     assert_eq!(text, self.written[id].text);
                     assert!(!device.saved.inbox.contains(&id), "{id} is stored twice");
                     let younger =
@@ -152,7 +197,8 @@ impl World {
     }
 }
 
-fn play(seed: u64) {
+/// With `edits_rows`, backups are also added to disks that are in use, and damaged disks are salvaged.
+fn play(seed: u64, edits_rows: bool) {
     let mut dice = Dice::seed_from_u64(!seed);
     let mut world = World {
         now: Time::from_secs(86_400),
@@ -180,7 +226,12 @@ fn play(seed: u64) {
             },
         )
     };
-    let mix: Vec<_> = most.into_iter().enumerate().map(weigh).collect();
+    let mix: Vec<_> = most
+        .into_iter()
+        .chain(edits_rows.then_some([10, 6]).into_iter().flatten())
+        .enumerate()
+        .map(weigh)
+        .collect();
     let mut past = Vec::new();
     for _ in 0..*[200, 600, 1500].choose(&mut dice).unwrap() {
         let device = dice.random_range(0..world.devices.len());
@@ -188,8 +239,9 @@ fn play(seed: u64) {
         let recipient = *HOUSEHOLDS[dice.random_range(0..households)].choose(&mut dice).unwrap();
         let backups: Vec<_> = world.backups.iter().filter(|it| it.0 == household).map(|it| &it.1).collect();
         let mut backup = backups.choose(&mut dice).map(|it| (*it).clone()).unwrap_or_default();
-        if dice.random() {
-            harrow_post::mark_as_restored(&mut backup.disk).unwrap();
+        // A recipient that has lost rows may not know an old disk's life, and bug 38 then needs the mark.
+        if dice.random() || edits_rows {
+            mark_as_restored(&mut backup.disk).unwrap();
         }
         match mix.choose_weighted(&mut dice, |it| it.1).unwrap().0 {
             0 => world.write(device, recipient),
@@ -223,6 +275,8 @@ fn play(seed: u64) {
             }
             16 => world.devices[device].post.handle_load(Load { scarcity: dice.random(), is_jammed: false }),
             17 => world.devices[device].ahead += Duration::from_secs(1 << dice.random_range(0..24)),
+            18 => world.add_backup(device, backup),
+            19 => world.ruin_page(device),
             _ => {}
         }
     }
@@ -241,5 +295,10 @@ fn play(seed: u64) {
 
 #[test]
 fn texts_arrive_once_and_in_order_however_the_disks_fork() {
-    crate::play_seeds("0..500", play);
+    crate::play_seeds("0..500", |seed| play(seed, false));
+}
+
+#[test]
+fn texts_arrive_once_and_in_order_however_the_disks_are_merged_and_salvaged() {
+    crate::play_seeds("0..300", |seed| play(seed, true));
 }

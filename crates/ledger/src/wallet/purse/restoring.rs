@@ -1,10 +1,17 @@
 //! A handset cannot tell that its disk is old, unless whoever puts a backup back says so.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
 
 use super::{ACCOUNTS, Account};
+use crate::wallet::archive::ARCHIVES;
+use crate::wallet::drawer::TAKINGS;
+use crate::wallet::links::{LINKS, LinkedOrder};
+use crate::wallet::payments::PAYMENTS;
+use crate::wallet::sales::{TICKS, Tick};
+use crate::wallet::suspicion::Suspicion;
 
 /// Marks a backup that is being restored. Its accounts then read before they write, since the witnesses may hold
 /// half-done orders that were signed after it was made.
@@ -14,5 +21,41 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
         ACCOUNTS.put(&mut writes, &member, &Account { must_read_first: true, ..account });
     }
     writes.apply_to(disk);
+    Ok(())
+}
+
+/// Whether a backup's wallet cannot take the place of this disk's, since [`add_takings`] would not keep all that matters.
+/// It counts the members whose keys are not on the handset, too.
+pub fn has_own_past(disk: &Disk) -> Result<bool, Damaged> {
+    Ok(!PAYMENTS.load::<Vec<_>>(disk)?.is_empty() || !ARCHIVES.load::<Vec<_>>(disk)?.is_empty())
+}
+
+/// Gives a backup the takings of the disk that it is to replace, as if they had come after all its own.
+/// Their payers have had receipts, and will not send them again.
+pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
+    let (known, archives) =
+        (TAKINGS.load::<BTreeMap<_, _>>(backup)?, ARCHIVES.load::<BTreeMap<_, _>>(backup)?);
+    let (mut takings, mut links) = (TAKINGS.load::<Vec<_>>(disk)?, LINKS.load::<BTreeMap<_, _>>(disk)?);
+    takings.retain(|(key @ (payee, payer, seq), _)| {
+        !known.contains_key(key) && archives.get(&(*payee, *payer)).is_none_or(|it| !it.covers(*seq))
+    });
+    takings.sort_by_key(|(_, held)| held.arrived);
+    let (mut writes, mut ticks) = (Writes::default(), TICKS.load::<BTreeMap<_, Tick>>(backup)?);
+    for (key @ (payee, payer, _), mut held) in takings {
+        let next = ticks.entry(payee).or_default();
+        held.arrived = held.arrived.max(*next);
+        *next = Tick(held.arrived.0 + 1);
+        held.may_be_refunded |= Suspicion::load(payee, backup)?.may_have_paid(payer);
+        TICKS.put(&mut writes, &payee, next);
+        TAKINGS.put(&mut writes, &key, &held);
+        match links.remove(&key) {
+            Some(linked) => {
+                LINKS.put(&mut writes, &key, &LinkedOrder { certified: Some(held.arrived), ..linked })
+            }
+            // No receipt has covered a link that only the backup holds, so its payer sends it again.
+            None => LINKS.remove(&mut writes, &key),
+        }
+    }
+    writes.apply_to(backup);
     Ok(())
 }
