@@ -17,3 +17,6 @@ A client that waits for the feed is now woken when the node halts.
 
 ## Cost
 One more request on loopback for each payment.
+
+## Review
+A second reader followed each way out of the command. Every one that comes after the handset may have taken the payment gives the advice. Nothing was changed.

@@ -19,6 +19,15 @@ The pay page remembers it in the browser, and `harrow pay` prints it with its ad
 A new optional field. If the power fails before a first try is saved, the second is answered "cannot tell", where it used to be paid.
 
 ## What is left
-A client that sends no `start` is paid again, as is `harrow pay --id` with no `--start`. Its repeat looks exactly like a new payment, so the only other cure
-is to put every id in the ledger. Whoever writes a client should send `start`, as `docs/api.md` says.
+A client that sends no `start` is paid again, as is `harrow pay --id` with no `--start`. No rule on the handset can mend that. Take a payment under id 1, a restore from before it,
+and then the same sum to the same payee, under id 1 in one history and id 2 in the other. The first must not be paid and the second must, yet nothing that survived holds the first id.
+Whoever writes a client should send `start`, as `docs/api.md` says.
 `an_id_with_no_start_is_not_paid_again_on_an_old_disk` in `commands.rs` is expected to fail.
+
+## Review
+A second reader worked through one other cure, and did not build it: to derive an order's mark from its id, and mark every payment that names no `start`.
+Each of those would take two laps of the witnesses, and two devices could sign the same mark, which the rule for unmarked orders forbids. It would also miss a blank handset, which skips the
+account's past, and any payment in closed books. Refusing a sum that matches a forgotten payment would refuse a true second purchase.
+
+The page keeps `start` for each origin. So does the address that holds the payment's id, so the two part only if that address is copied to another browser, or the browser's storage is cleared.
+The browser test once timed out for that very reason, and not by chance: a test handset has a new port at each start. It now carries the storage over.

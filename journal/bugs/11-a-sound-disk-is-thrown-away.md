@@ -17,3 +17,7 @@ Only a failed checksum now counts as damage. A node that cannot use a sound data
 
 ## Cost
 A node whose sound rows cannot be read now waits for its keeper, where it used to start empty.
+
+## Review
+A node waits for as long as its rows cannot be loaded, which can be for ever. It says so in its log and in every answer, and names two ways out. A second reader
+found that a relay reads its charter only once, so the sentence now says to restart the node too.

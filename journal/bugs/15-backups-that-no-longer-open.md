@@ -17,3 +17,6 @@ Each member's texts are now a part of their own, which opens with no housemate's
 
 ## Cost
 A new layout of the file (bug 4). A handset in use has only its present keys, so a backup from before a move or a leaving opens whole only on a blank one.
+
+## Review
+A second reader found the replacing test as strict: one seed opens that member's texts and nothing else, and a stranger's seed or a cut file opens nothing.

@@ -15,4 +15,9 @@ A housemate enters their words later on the same handset, as a newcomer does, an
 `tests/browser/restoring.test.js`: "a member recovers alone…", and "on the pages too…". The first case was run again, and passes.
 
 ## Cost
-Until a housemate has entered their words, texts and receipts for them wait. Two housemates who recover on two handsets share one radio address, which was not tested.
+Until a housemate has entered their words, texts and receipts for them wait.
+
+## Review
+A second reader recovered two housemates on two handsets, which then share one radio address, and ran them once on real processes, in one village.
+Nothing was lost, doubled or wrongly acknowledged, and both balances were right. All 12 payments to and from a third member completed, some after a quarter of an hour, and 11 of 12 texts arrived before the run ended.
+Between the two, no text or receipt arrived in 50 minutes, since each handset takes that address for its own. So housemates must come back to one handset, as `docs/members.md` says.

@@ -17,3 +17,6 @@ It does not make the next key by itself, since a stolen handset could then do th
 
 ## Cost
 Each relay that overhears answers, within its allowance for that device. Not measured.
+
+## Review
+A second reader read the change and ran its test, and found nothing.

@@ -19,3 +19,6 @@ In `tests/browser/texting.test.js`: "a conversation keeps its order, and a paid 
 ## Cost
 One more row on the disk for each text written. Texts written before this version are still placed among the received ones by the clock.
 A "Please pay" that names no sale, which no till sends, is now a plain text with no button.
+
+## Review
+A second reader checked that a merged backup renumbers `written_after` together with the inbox. Nothing was changed.

@@ -19,3 +19,6 @@ What the bucket does not cover adds up to a large offset, and so to a restart.
 
 ## Cost
 Setting the clock forward, or waking from suspend, now costs what a power cut does: the parcels in memory, the burst of airtime, and a witness's catching up. Not measured.
+
+## Review
+A second reader found the replacing test stricter: it demands the restart, the new time and the saved promise in both directions, where the old one asked only that the time had gone back.

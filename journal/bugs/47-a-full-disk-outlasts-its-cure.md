@@ -17,3 +17,6 @@ The address is written in the background once there is room, and is in the log m
 
 ## Cost
 A sale that meets a full disk now restarts the node, as any other write does. Not measured.
+
+## Review
+A second reader checked that every write which the API makes to the database, a restore included, notes its failure for the driver. Nothing was changed.

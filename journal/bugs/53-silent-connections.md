@@ -19,3 +19,6 @@ In `crates/daemon/tests/phones.rs`: `silent_connections_make_room_for_new_ones_a
 
 ## Cost
 A request whose head is over 32 KB is turned down. A client with over 256 connections at once loses its oldest, and must send that request again.
+
+## Review
+A second reader found no way round the bounds. On loopback all clients count as one, so a flood there can close another client's long wait for the feed, which is safe to repeat.
