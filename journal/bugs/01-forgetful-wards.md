@@ -1,5 +1,5 @@
 # 01. Three wiped or restored relays woke on each other's word, and a completed payment was spent again
-**State:** partly fixed. A stored certificate now outlives any number of wiped relays. One case of restored relays is impossible to mend.
+**State:** partly fixed. A stored certificate now outlives any number of wiped relays. Two cases are impossible to mend: three restored relays whose fellows are away, and three wiped ones whose votes nobody heard of.
 
 ## How it showed
 Two seats missed a payment, three of its five signers lost their disks, and the other two were away. The three and the two woke, the payment
@@ -38,10 +38,12 @@ The review's test that five wiped relays wake from the other two is replaced by 
 - Protocol. One more bit in `Compare`, and two in `Compared`.
 
 ## Review
-A second reader broke the fix in three places, and mended each.
+A second reader broke the fix in four places, and mended each.
 
 - The 15 minutes ran from a witness's own start. A restored relay that had started early woke on two others before they had found out that their disks were old, and a payment
   was spent twice. They now run from the fourth peer's answer (`restored_relays_that_find_their_own_votes_forgotten…`).
+- A wiped witness whose four peers were split two to two between rival orders could side with the wrong one. Three wipes in turn, as the guide allows, then undid a certificate that
+  only one relay held. Even a majority lost if the two batches had another order in common. It now asks all six, and weighs each order on its own (`a_wiped_witness_whose_peers_disagree_asks_them_all_and_sides_with_most` in `forgotten_votes.rs`).
 - A first start that failed used up `new-relay`. A second founding, done as the guide says, left a ward that never woke. The file now stays until a database has taken the mark
   (`a_new_relay_is_not_taken_for_a_wiped_one_after_a_first_start_that_failed`).
 - A survivor's disk, copied to a relay that also sits in another ward, claimed to remember that ward too (`a_disk_from_another_ward_is_no_better_than_an_empty_one`).
@@ -57,4 +59,6 @@ That ward must return, so this one does too, without the payment. No wait is lon
 The same goes if one of the three was wiped and not restored, for four restored with one away, and for five or more. Setting a relay up again from a copy of its founding folder, with `new-relay`, is a restore too. So a keeper must **never put an old disk back, but wipe it**, which is safe.
 `three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment` shows it, and is expected to fail.
 
-A vote that no peer had heard of when its witness was wiped cannot be taken up again. At that number the witness counts as faulty, as before.
+A vote that no peer had heard of when its witness was wiped cannot be taken up again, since no trace of it is in reach. Nor can a wiped witness tell which of two rivals it voted for,
+if the peers that answer are evenly split. At that number it counts as faulty, as before, and three such can let a second order be certified there.
+`three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of` shows it, and is expected to fail.

@@ -20,7 +20,7 @@ pub enum Footing {
     Signed,
     /// The witness is waking, and three peers have voted for it. So it may have too, before any curb or move.
     Recalled,
-    /// One or two have, under a key since moved. They may be liars, in league with the thief.
+    /// One or two have, under a key since moved, and they may be liars in league with the thief. Or more have voted for a rival.
     Hearsay,
 }
 

@@ -122,9 +122,8 @@ impl Witness {
             comparisons.iter().filter(|(_, it)| !it.is_done()).map(|(&peer, _)| peer).collect();
         let sources = self.catch_up.sources();
         let mut needed = sources.lacking();
-        if self.is_awake()
-            || sources.will_do(self.catch_up.memory) && (!sources.are_ample() || self.is_in_doubt(turn))
-        {
+        let wants_more = || !sources.are_ample() || self.do_peers_disagree() || self.is_in_doubt(turn);
+        if self.is_awake() || sources.will_do(self.catch_up.memory) && wants_more() {
             left =
                 left.iter().filter(|it| self.catch_up.is_worth_asking(turn.now, &comparisons[it])).collect();
             needed = left.count();

@@ -105,6 +105,12 @@ impl Witness {
         })
     }
 
+    /// Whether peers back rival orders at one number. Four may be evenly split, but most of the six hold to one that is certified.
+    pub(super) fn do_peers_disagree(&self) -> bool {
+        let orders: BTreeSet<_> = self.catch_up.papers.iter().flat_map(Paper::orders).collect();
+        orders.iter().map(|it| (it.payer, it.seq)).collect::<BTreeSet<_>>().len() < orders.len()
+    }
+
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
     pub(super) fn take_peers_locks(&mut self, turn: &mut Turn) {
         let voters = self.voters();
@@ -116,6 +122,11 @@ impl Witness {
                 paper.reference(),
             )
         });
+        // In the first round each order is weighed on its own too, since two batches may have others in common.
+        let is_outvoted = |order: &Order| {
+            let mut rivals = voters.iter().filter(|(it, _)| (it.payer, it.seq) == (order.payer, order.seq));
+            rivals.any(|(_, seats)| seats.count() > voters[order].count())
+        };
         for paper in papers {
             let alone = if paper.is_genuine(turn.charter, turn.verifier) {
                 Footing::Signed
@@ -124,7 +135,12 @@ impl Witness {
             };
             let recalled: Vec<_> =
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
-            let footing = |order: &Order| if recalled.contains(order) { Footing::Recalled } else { alone };
+            let is_first_round = paper.turn().0 == 0;
+            let footing = |order: &Order| match recalled.contains(order) {
+                _ if is_first_round && is_outvoted(order) => Footing::Hearsay,
+                true => Footing::Recalled,
+                false => alone,
+            };
             match paper {
                 Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
                 Paper::Submission(it) => {
