@@ -10,3 +10,5 @@ It remembers the charter's edition with each. A batch is verified again under an
 `a_batch_that_was_turned_down_under_a_freeze_gets_no_vote_once_its_key_is_moved` in `crates/ledger/tests/stories/dodged_curbs.rs`, which is the first case.
 ## Cost
 One or two more signature checks for each batch that is in use across an amendment. Not measured.
+## Review
+A second reader followed each way by which a batch reaches a vote: a tour, a queue and a waking witness's papers. Each checks it against today's keys. Nothing was found.

@@ -16,3 +16,5 @@ The desk says *in force* only when all seven hold the amendment. No fewer will d
 `a_freeze_that_all_seven_confirmed_holds_in_a_later_round_though_two_of_them_lie`. The desk's half is tested in `crates/sim/tests/steward.rs`.
 ## Cost
 An answer to a waking witness has 15 more bytes for each such vote. With a relay down, a freeze is not called in force, though those who hold it obey it.
+## Review
+A second reader looked for three reported votes by other ways, such as wiped witnesses with an old charter, and found none. The replaced test is as strict as what the desk now calls in force.

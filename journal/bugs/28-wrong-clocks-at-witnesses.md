@@ -15,3 +15,13 @@ once that counts all of them and more, which takes some six days. Witnesses and 
 `a_date_by_radio_that_is_set_back_gets_no_young_order_an_old_stamp` demanded the refusal, and is replaced by `a_date_by_radio_that_is_set_back_gets_no_young_request_paid_twice`.
 ## Cost
 One new table, with a copy of the totals last signed. A cheat who sets the date back can have young orders closed early, so that a backup learns less of its pending payments.
+## Review
+A second reader found two holes, both of which open when the false date at last comes round.
+
+- The ward closed the false midnight a second time, with other totals. A witness that held the first took the two for one, and woke without the payments between them.
+  A witness now saves each midnight that it signs for, a row a night, and signs for none twice (`the_midnight_of_a_false_closing_is_not_closed_again`).
+- In a quiet ward the false closing then passed for the latest, so a witness that held it never woke, and one that a liar showed it to asked for its totals without end.
+  The ward now closes the next night, however little there is to drop (`a_false_closing_holds_no_witness_up_once_its_date_has_passed`). Such a witness can still wait for two days.
+  The desk's auditor orders closings in the same way, and was only read.
+
+The replaced test guards what is promised, that the request is paid once. It does not show bug 3's fix, since it passed before that too.

@@ -1,7 +1,8 @@
 //! Agreeing on a closing, at night. One seat drafts it, and each of the next does the same sums and signs if
 //! they come out alike. If they do not, the logs differ, and are compared before another seat tries.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
@@ -15,6 +16,7 @@ use crate::turn::Turn;
 
 const SIGNED: Table<WardId, (Stamp, [u8; 32])> = Table::new(0x14);
 const SIGNED_TOTALS: Table<WardId, Totals> = Table::new(0x17);
+const MIDNIGHTS: Table<(WardId, Stamp), ()> = Table::new(0x18);
 
 /// The seats take turns from this time of day on, this far apart, until one succeeds.
 const FIRST_TRY: Duration = Duration::from_secs(3600);
@@ -31,6 +33,8 @@ pub struct Closer {
     /// The last closing that this witness has signed. The next must count all that it does, since five may have signed it.
     signed: Option<(Stamp, [u8; 32])>,
     signed_totals: Option<Totals>,
+    /// Each that it has signed a closing for. One under a false date comes round again, and must not get a second.
+    midnights: BTreeSet<Stamp>,
     /// The digest of the last closing that proved to count less than the witness's own.
     pub outdated: Option<[u8; 32]>,
 }
@@ -39,7 +43,10 @@ impl Closer {
     pub fn load(now: Time, ward: WardId, seat: Seat, disk: &Disk) -> Result<Self, Damaged> {
         let mut signed: BTreeMap<_, _> = SIGNED.load(disk)?;
         let signed_totals = SIGNED_TOTALS.load::<BTreeMap<_, _>>(disk)?.remove(&ward);
-        Ok(Self { due: next_try(now, seat), signed: signed.remove(&ward), signed_totals, outdated: None })
+        let rows = MIDNIGHTS.load::<Vec<_>>(disk)?.into_iter();
+        let midnights = rows.filter_map(|((of, until), ())| (of == ward).then_some(until)).collect();
+        let signed = signed.remove(&ward);
+        Ok(Self { due: next_try(now, seat), signed, signed_totals, midnights, outdated: None })
     }
 
     pub fn due(&self) -> Time {
@@ -59,8 +66,13 @@ impl Witness {
             return;
         }
         self.closer.due = turn.reading_at(next_try(turn.date(), self.seat));
+        // Whoever holds a closing that is dated after the ward's latest would go on taking it for the later one.
+        let is_overdue = |until| {
+            let last = self.closer.midnights.range(..until).next_back();
+            last.copied() > self.books.closed_until()
+        };
         if let Some(closed) = self.draft_closing(turn)
-            && self.books.count_dropped_by(&closed) >= DROPPED_MIN
+            && (self.books.count_dropped_by(&closed) >= DROPPED_MIN || is_overdue(closed.closing.until))
             && turn.carrier.scarcity() < SCARCITY_MAX
             && let Some(trip) = self.begin_trip(turn, Some(Aside::Draft))
         {
@@ -86,9 +98,9 @@ impl Witness {
                 || Closing::is_premature(last, turn.date().max(turn.now))
                     && counted.is_some_and(|it| totals.exceed(it))
         };
-        let Closer { signed, signed_totals, .. } = &self.closer;
-        let is_free = signed
-            .is_none_or(|it| it == (until, closing.digest) || may_follow(it.0, signed_totals.as_ref()))
+        let Closer { signed, signed_totals, midnights, .. } = &self.closer;
+        let is_new = |last| !midnights.contains(&until) && may_follow(last, signed_totals.as_ref());
+        let is_free = signed.is_none_or(|it| it == (until, closing.digest) || is_new(it.0))
             && self.books.closed().is_none_or(|it| may_follow(it.closing.until, Some(&it.totals)));
         is_free.then_some(ClosedBooks { closing, totals })
     }
@@ -103,6 +115,8 @@ impl Witness {
             SIGNED_TOTALS.put(turn.writes(), &self.ward, &totals);
             self.closer.signed_totals = Some(totals);
             closing = if closing.endorsement.count() == 0 { own } else { closing };
+            self.closer.midnights.insert(closing.until);
+            MIDNIGHTS.put(turn.writes(), &(self.ward, closing.until), &());
             self.closer.signed = Some((closing.until, closing.digest));
             SIGNED.put(turn.writes(), &self.ward, &(closing.until, closing.digest));
             closing.sign(self.seat, &self.secret, turn.charter);

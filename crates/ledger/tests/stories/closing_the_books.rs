@@ -1,5 +1,5 @@
 use harrow_base::disk::Disk;
-use harrow_base::{Duration, RequestId};
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
@@ -83,6 +83,62 @@ fn three_witnesses_whose_own_clocks_are_days_ahead_go_on_voting() {
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
+fn set_clocks(exchange: &mut Exchange, time: Time) {
+    exchange.now = time;
+    Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|it| exchange.switch_on(it));
+}
+
+/// The books are closed under a date that is two weeks ahead, and the first witness then goes off. The others trade on,
+/// and close an earlier midnight that counts more. Returns the false closing.
+fn with_a_false_closing_overtaken() -> (Exchange, Closing) {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
+    set_clocks(&mut exchange, true_time + Duration::from_secs(2 * WEEK_S));
+    exchange.wait_s(DAY_S);
+    let premature = closed(&exchange, witnesses[0]).unwrap().closing;
+    set_clocks(&mut exchange, true_time);
+    exchange.switch_off(witnesses[0]);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let later = closed(&exchange, witnesses[1]).unwrap();
+    assert!(later.closing.until < premature.until && later.totals.account(ANN).spent == 590);
+    (exchange, premature)
+}
+
+/// Nothing more is paid. The witness that holds the false closing shows it to a peer, and withholds its totals.
+#[test]
+fn a_false_closing_holds_no_witness_up_once_its_date_has_passed() {
+    let (mut exchange, premature) = with_a_false_closing_overtaken();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.wait_s(10 * DAY_S);
+    let message = Message::Closed { ward: premature.ward, closing: Some(premature) };
+    exchange.say(witnesses[0], witnesses[1], message);
+    exchange.settle();
+    exchange.switch_on(witnesses[0]);
+    exchange.settle();
+}
+
+/// Witnesses take the same midnight for the same closing, so one with the false closing would wake without what was dropped.
+#[test]
+fn the_midnight_of_a_false_closing_is_not_closed_again() {
+    let (mut exchange, premature) = with_a_false_closing_overtaken();
+    let witnesses = exchange.witnesses(ANN);
+    // The eve of that midnight.
+    exchange.wait_s(DAY_S);
+    trade(&mut exchange, ANN, BEN);
+    while Closing::latest_at(exchange.now) < premature.until {
+        exchange.wait_s(DAY_S);
+    }
+    exchange.wait_s(6 * 3600);
+    exchange.switch_on(witnesses[0]);
+    exchange.wait_s(3600);
+    assert!(closed(&exchange, witnesses[1]).unwrap().closing.until < premature.until);
+    assert!(!exchange.is_awake(witnesses[0]));
+    exchange.wait_s(DAY_S);
+    exchange.settle();
+}
+
 /// Every clock is a year ahead for a night, in which so many witnesses sign a closing. Two that are off miss it.
 #[test]
 fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
@@ -90,10 +146,6 @@ fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
         let mut exchange = Exchange::new();
         trade(&mut exchange, ANN, BEN);
         let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
-        let set_clocks = |exchange: &mut Exchange, time| {
-            exchange.now = time;
-            Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|it| exchange.switch_on(it));
-        };
         set_clocks(&mut exchange, true_time + Duration::from_secs(52 * WEEK_S));
         exchange.wait_s(60);
         witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
