@@ -172,15 +172,19 @@ fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
 fn a_date_by_radio_that_is_set_back_gets_no_young_request_paid_twice() {
     let mut exchange = Exchange::new();
     exchange.wait_s(WEEK_S);
-    exchange.date_set_back = Duration::from_secs(6 * 86_400);
+    // It is keyed in under the true date, and goes out under the false one.
+    exchange.lose(|_, _, _| true);
     let request = exchange.pay(ANN, CAT, 500);
     let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.wait_s(1);
+    exchange.date_set_back = Duration::from_secs(6 * 86_400);
+    exchange.heal();
     trade(&mut exchange, ANN, BEN);
     assert_eq!(exchange.outcome(request), Some(Completed));
 
     exchange.date_set_back = Duration::ZERO;
     exchange.wait_s(2 * 86_400);
-    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).is_some());
+    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals.paid[&CAT], 500);
     exchange.restart_from(handset(ANN), backup);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
