@@ -45,7 +45,14 @@ impl Clock {
         let usual_ms = median(leads, self.lead_ms).unwrap_or(self.lead_ms);
         let seniors = self.seniors(seniority, this);
         let Some(first) = seniors.first() else {
-            return if self.is_beyond_clocks(usual_ms) { self.lead_ms } else { self.borne_out_ms(usual_ms) };
+            // Its juniors repeat its own date, and a frame that is handled late seems earlier. To follow them by less than a
+            // step would take the whole valley back without end.
+            let is_echo = (usual_ms - self.lead_ms).abs() < STEP_MS;
+            return if is_echo || self.is_beyond_clocks(usual_ms) {
+                self.lead_ms
+            } else {
+                self.borne_out_ms(usual_ms)
+            };
         };
         let seniors_ms = median(seniors.iter().map(|vote| vote.lead_ms), first.lead_ms).unwrap_or(usual_ms);
         // No second relay can speak for those beyond a gateway, which could cut this one off in any case.

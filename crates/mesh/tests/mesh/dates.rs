@@ -153,6 +153,24 @@ fn relays_that_a_death_has_left_with_one_link_come_to_one_date() {
     assert_they_agree(valley);
 }
 
+/// Each hears its neighbours' dates two seconds late, as on a busy processor.
+#[test]
+fn relays_that_handle_frames_late_do_not_drag_each_other_back() {
+    let valley = &mut Valley::new(0);
+    valley.medium.fade(60.0);
+    for _ in 0..120 {
+        for (speaker, hearer) in (0..RELAYS).flat_map(|one| (0..RELAYS).map(move |other| (one, other))) {
+            if (1..=2).contains(&speaker.abs_diff(hearer)) {
+                let date = valley.with(speaker, |mesh, now| mesh.date(now)).unwrap();
+                valley.hear(hearer, &valley.beacon(speaker, date - Duration::from_secs(2)), Sf7, 6.0);
+            }
+        }
+        valley.run(30);
+    }
+    let dates_s = dates_s(valley);
+    assert!(dates_s.iter().all(|date_s| date_s.abs() < 15), "{dates_s:?}");
+}
+
 #[test]
 fn five_months_of_drift_and_a_power_cut_leave_one_date() {
     let valley = &mut Valley::new(0);
