@@ -37,7 +37,7 @@ impl SaleNumber {
 
     /// A mark that bears this number in its lower half.
     pub fn in_mark(self, random: u32) -> u32 {
-        random << 16 | u32::from(self.0)
+        random & !u32::from(u16::MAX) | u32::from(self.0)
     }
 
     pub fn is_borne_by(self, order: &Order) -> bool {

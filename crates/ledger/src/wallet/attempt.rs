@@ -327,7 +327,7 @@ impl Purse {
             Step::Submit(submission) => {
                 (attempt.began, attempt.answered_at) = (Some(turn.now), turn.now);
                 if submission.batch.orders[0] != wish {
-                    self.note_finishing(turn, submission.batch.orders[0]);
+                    self.finishing = Some(submission.batch.orders[0]);
                 }
                 self.handover = Some(Handover::Ballot(submission));
             }

@@ -96,6 +96,11 @@ impl Drawer {
         self.at_most().map(|at_most| at_most - self.sum(|_| true))
     }
 
+    pub fn forget_ceiling(&mut self) {
+        (self.ceiling, self.seems_current, self.question) = (None, false, None);
+        self.open_votes = OpenVotes::default();
+    }
+
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
         self.question.get_or_insert_with(|| Question {
             challenge: Scope::Votes.put_in(turn.dice.random()),

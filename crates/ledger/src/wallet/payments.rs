@@ -6,7 +6,6 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::client::{Notice, Outcome, Purchase};
@@ -69,8 +68,15 @@ impl Payments {
         Ok(payments)
     }
 
-    pub fn key_in(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase, must_mark: bool) {
-        let (place, keyed_at, random) = (self.all.len(), turn.now, turn.dice.random());
+    pub fn key_in(
+        &mut self,
+        turn: &mut Turn,
+        request: RequestId,
+        purchase: Purchase,
+        random: u32,
+        must_mark: bool,
+    ) {
+        let (place, keyed_at) = (self.count(), turn.now);
         let challenge = purchase.sale().filter(|sale| sale.is_challenge());
         let (mark, must_mark) = challenge.map_or((random, must_mark), |sale| (sale.in_mark(random), true));
         let keyed =
@@ -117,8 +123,8 @@ impl Payments {
         self.line().next()
     }
 
-    pub fn last_in_line(&self) -> Option<&Keyed> {
-        self.line.back().map(|request| &self.all[request])
+    pub fn count(&self) -> usize {
+        self.all.len()
     }
 
     pub fn oldest_first(&self) -> Vec<(RequestId, &Keyed)> {

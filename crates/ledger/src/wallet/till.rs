@@ -138,10 +138,7 @@ impl Till {
 
     /// Certificates may have gone to another device. They never go to a guest, whose upper bound is good for one request only.
     pub fn forget_ceilings(&mut self) {
-        for drawer in &mut self.drawers {
-            (drawer.ceiling, drawer.seems_current, drawer.question) = (None, false, None);
-            drawer.open_votes = OpenVotes::default();
-        }
+        self.drawers.iter_mut().for_each(Drawer::forget_ceiling);
     }
 
     /// Asks for this ward's statement at leisure, unless one has come since the start.

@@ -1,5 +1,5 @@
-use harrow_base::Duration;
 use harrow_base::disk::Disk;
+use harrow_base::{Duration, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
@@ -273,22 +273,17 @@ fn what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over() 
     }
 }
 
-/// It then sees just what an old backup would on which the payments were new.
 #[test]
-#[should_panic(expected = "they were paid after all")]
 fn a_lost_handset_with_marked_payments_knows_of_a_takeover_though_the_date_has_been_set_back() {
     let mut exchange = Exchange::new();
     exchange.wait_s(7200);
-    exchange.switch_on(handset(ANN));
-    exchange.lose(|from, _, _| from == handset(ANN));
-    exchange.pay(ANN, DAN, 1);
-    let its_disk = exchange.disks[&handset(ANN)].clone();
+    let (_, its_disk) = lost_with_a_marked_payment(&mut exchange);
     exchange.date_set_back = Duration::from_secs(3600);
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.settle();
     exchange.restart_from(handset(ANN), its_disk);
     exchange.settle();
-    assert_eq!(exchange.balance(DAN), 0, "they were paid after all");
+    assert_eq!(exchange.balance(BEN), 0, "they were paid after all");
 }
 
 #[test]
@@ -339,9 +334,8 @@ fn a_replacement_learns_what_the_lost_handset_has_since_paid_and_been_paid() {
     assert_eq!(exchange.balance(ANN), -2950);
 }
 
-#[test]
-#[should_panic(expected = "a stale balance is called checked")]
-fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
+/// Ann's replacement has just come back into reach. Meanwhile the lost handset, which was never off, has taken 50.
+fn after_the_lost_handset_was_paid() -> Exchange {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, BEN, 1000);
     exchange.wait_s(300);
@@ -353,9 +347,22 @@ fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
     exchange.pay(CAT, ANN, 50);
     exchange.wait_s(300);
     exchange.resume(replacement);
-    exchange.wait_s(86_400);
+    exchange
+}
+
+#[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_paid() {
+    let mut exchange = after_the_lost_handset_was_paid();
     let is_stale = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != -950;
     assert!(!is_stale, "a stale balance is called checked");
+}
+
+#[test]
+fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
+    let mut exchange = after_the_lost_handset_was_paid();
+    exchange.wait_s(86_400);
+    assert_eq!((exchange.is_balance_checked(handset(ANN), ANN), exchange.balance(ANN)), (true, -950));
 }
 
 #[test]
@@ -401,4 +408,121 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
     exchange.settle();
     assert_eq!((exchange.wallet(VENDOR).takings().len(), exchange.balance(VENDOR)), (2, 450));
     assert!(exchange.is_sale_paid(VENDOR, sale));
+}
+
+/// Ann's handset starts, and is lost before it has reached her ward with a payment. Returns that and the disk.
+fn lost_with_a_marked_payment(exchange: &mut Exchange) -> (RequestId, Disk) {
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|from, _, _| from == handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(5);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    (request, exchange.disks[&handset(ANN)].clone())
+}
+
+#[test]
+fn a_takeover_is_known_however_soon_it_came_and_whichever_disk_was_restored() {
+    for case in 0..8 {
+        let [is_replaced_by_backup, is_back_as_backup, is_after_guest] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let mut backup = exchange.disks[&handset(ANN)].clone();
+        mark_as_restored(&mut backup).unwrap();
+        let (request, mut its_disk) = lost_with_a_marked_payment(&mut exchange);
+        if is_after_guest {
+            exchange.switch_on(GUEST);
+            exchange.pay_from(GUEST, ANN, CAT, 1);
+            exchange.wait_s(60);
+        }
+        exchange.restart_from(handset(ANN), if is_replaced_by_backup { backup } else { Disk::new() });
+        exchange.pay(ANN, BEN, 800);
+        exchange.settle();
+        if is_back_as_backup {
+            mark_as_restored(&mut its_disk).unwrap();
+        }
+        exchange.restart_from(handset(ANN), its_disk);
+        exchange.settle();
+        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Released), 800), "{case}");
+    }
+}
+
+/// The forgotten order is then from a later round, and is stamped long after the new payment was keyed in.
+#[test]
+fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_long_after() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(30);
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 5);
+    exchange.wait_s(1800);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 800));
+}
+
+#[test]
+fn a_new_payment_goes_ahead_on_a_backup_that_is_older_than_the_disk_which_was_replaced() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.pay(ANN, DAN, 2);
+    exchange.wait_s(300);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// It looks just like a guest that races the member's own handset, and then both payments must be made.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
+    let mut exchange = Exchange::new();
+    let (_, its_disk) = lost_with_a_marked_payment(&mut exchange);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 800);
+    exchange.wait_s(3600);
+    exchange.restart_from(handset(ANN), its_disk);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+}
+
+#[test]
+fn a_replacement_that_has_been_restarted_proves_its_takings_again_on_meeting_the_lost_handsets_order() {
+    // So many that an unprompted proof is days away.
+    let mut exchange = Exchange::with_neighbours(150);
+    exchange.pay(ANN, BEN, 1000);
+    exchange.wait_s(300);
+    let lost_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3600);
+    let (replacement, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+
+    exchange.restart_from(handset(ANN), lost_disk);
+    exchange.pay(ANN, BEN, 2000);
+    exchange.pay(CAT, ANN, 50);
+    exchange.wait_s(600);
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(replacement);
+    exchange.wait_s(3 * 3600);
+    assert_eq!((exchange.is_balance_checked(handset(ANN), ANN), exchange.balance(ANN)), (true, -2950));
 }

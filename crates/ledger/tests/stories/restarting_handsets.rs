@@ -337,3 +337,24 @@ fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
     assert_eq!(checked_balance(&mut exchange), Some(0));
     assert!(batches(&exchange).is_empty(), "it took a scrub");
 }
+
+/// The daemon starts a node afresh on any step of its clock.
+#[test]
+fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.pay(BEN, VENDOR, 700);
+    exchange.wait_s(600);
+    // The witnesses fetch the other ward's totals for Ben, and keep them.
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(2 * SUMMARIES_S);
+    exchange.pay(VENDOR, ANN, 700);
+    exchange.wait_s(3600);
+
+    exchange.clock_lags.insert(handset(ANN), exchange.now.since(harrow_base::Time::ZERO));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(30);
+    exchange.clock_lags.clear();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(2 * SUMMARIES_S);
+    assert_eq!(checked_balance(&mut exchange), Some(700));
+}

@@ -127,14 +127,19 @@ impl Purse {
         self.ask_summaries(turn, is_urgent);
     }
 
+    /// For how many minutes the till has been as it is. Totals that a witness has fetched since then will do.
+    pub(super) fn unchanged_min(&self, turn: &Turn) -> u32 {
+        let changed_at = self.till.takings().map(|it| it.received_at).fold(self.till.started_at, Time::max);
+        (turn.now.since(changed_at).as_secs() / 60) as u32
+    }
+
     fn ask_summaries(&mut self, turn: &mut Turn, is_urgent: bool) {
+        let unchanged_min = self.unchanged_min(turn);
         let Some(check) = &mut self.check else { return };
         let paid: Vec<_> = self.till.drawers.iter().map(|it| Some(Checksum::of(it.at_least()))).collect();
         // An answer to an earlier question may be older than a taking that has come since.
         check.asked.take_if(|(earlier, _)| *earlier != paid);
         let nonce = check.asked.get_or_insert_with(|| (paid, Nonce(turn.dice.random()))).1;
-        let changed_at = self.till.takings().map(|it| it.received_at).fold(self.till.started_at, Time::max);
-        let unchanged_min = (turn.now.since(changed_at).as_secs() / 60) as u32;
         let question = Message::AskSummary { member: self.member, nonce, unchanged_min, is_urgent };
         for seat in check.freshness.next_to_ask() {
             turn.send(

@@ -14,6 +14,7 @@
 
 mod checking;
 mod closed;
+mod lookout;
 mod refunds;
 pub(super) mod restoring;
 mod rivals;
@@ -118,10 +119,9 @@ pub struct Purse {
     pub(super) appointment: Option<Appointment>,
     fence_mark: u32,
     rivals: rivals::Rivals,
-    /// When to ask next whether another handset has used the account, and how often that has been done.
-    lookout: Option<(Time, usize)>,
+    lookout: lookout::Lookout,
     /// Another device's order, which this one has had to put forward.
-    finishing: Option<Order>,
+    pub(super) finishing: Option<Order>,
     /// The account has been moved to a key that this device does not have.
     is_retired: bool,
     nudged_at: Option<Time>,
@@ -148,6 +148,10 @@ impl Purse {
         }
         let is_restart = start == Start::Restart || is_guest;
         let is_blank = is_restart && saved.is_none() && payments.first_in_line().is_none();
+        let rivals = match is_restart && saved.is_none() && !is_guest {
+            true => rivals::Rivals::of_replacement(member, disk, turn.writes())?,
+            false => rivals::Rivals::load(member, disk)?,
+        };
         let mut till = Till::load(turn, member, is_guest, disk, is_restart)?;
         let account = saved
             .map_or(Account { must_read_first: is_restart, ..Account::default() }, |(_, account)| account);
@@ -182,8 +186,8 @@ impl Purse {
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
             fence_mark: turn.dice.random(),
-            rivals: rivals::Rivals::load(member, disk)?,
-            lookout: None,
+            rivals,
+            lookout: lookout::Lookout::default(),
             finishing: None,
             is_retired: false,
             nudged_at: None,
@@ -191,9 +195,6 @@ impl Purse {
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
         };
-        if is_known_stale {
-            purse.expect_rival(turn);
-        }
         purse.review_key(turn);
         purse.lapse_traced(turn);
         Ok(purse)
@@ -228,10 +229,12 @@ impl Purse {
             self.till.forget_ceilings();
         }
         let is_refused = self.is_surely_refused(turn, purchase.payee, purchase.amount.into());
+        let mark = self.draw_mark(turn);
         self.payments.key_in(
             turn,
             request,
             purchase,
+            mark,
             self.is_guest || self.is_unfenced || self.fence_at.is_some(),
         );
         // This refusal is saved with the request itself, so no backup can hold one without the other.
@@ -249,7 +252,6 @@ impl Purse {
 
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        self.date_requests(turn);
         self.tend_traces(turn);
         self.review_hold(turn, bustle);
         if self.is_blank {
@@ -282,7 +284,7 @@ impl Purse {
             self.fence_at.filter(|_| is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.check.as_ref().map(Check::due),
-            self.lookout.map(|(due, _)| due),
+            self.lookout.due,
             attempt,
             self.trace_due(),
             self.telling.due(),
@@ -336,6 +338,7 @@ impl Purse {
             Message::Paper { submission } => return self.hear_paper(turn, submission),
             Message::Summary { member, nonce, summary } if *member == self.member => {
                 self.hear_summary(turn, from, *nonce, summary);
+                self.hear_lookouts_summary(turn, *nonce, summary);
             }
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
             Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
 
+use super::rivals::Rivals;
 use super::{ACCOUNTS, Account};
 use crate::wallet::archive::ARCHIVES;
 use crate::wallet::drawer::TAKINGS;
@@ -19,6 +20,7 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let mut writes = Writes::default();
     for (member, account) in ACCOUNTS.load::<Vec<_>>(disk)? {
         ACCOUNTS.put(&mut writes, &member, &Account { must_read_first: true, ..account });
+        Rivals::of_replacement(member, disk, &mut writes)?;
     }
     writes.apply_to(disk);
     Ok(())

@@ -1,42 +1,39 @@
 //! Another of the member's own handsets has taken the account over, and this one, which was thought lost, is back.
 //!
 //! The other handset showed the member a balance without the payments that were pending here, so the member may have
-//! made them again. They are released. A handset always begins with a marked order, and that is how it is recognised.
+//! made them again. They are released. But an old backup also meets orders that it does not know: its own, from a life
+//! that it has forgotten. A payment that is keyed in on it must go ahead. No date is used to tell the two apart:
 //!
-//! An old backup also meets marked orders that it does not know: its own, from a life that it has forgotten. A payment
-//! that is keyed in on it must go ahead. The two differ only in which came first, the request or the order. Where the
-//! device cannot know that, the radio's date decides. A date can thus stop a payment, and never causes one.
-//!
-//! The witnesses cannot tell two such handsets apart, and so nudge neither. One that may have a rival asks them now and then.
+//! - A device that was at the head of the account has no forgotten life ahead of it. Any marked order is a rival's.
+//! - Any other cannot be sure of that. But a device that knows that it is behind, as every replacement does, says so in
+//!   its marks. A lost handset meets such an order first of all, and an old backup meets its own forgotten ones first.
 
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, SEATS, Urgency};
+use harrow_base::Duration;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::MemberId;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Purse;
-use super::checking::{ASK_SPREAD, spread};
-use crate::message::Message;
 use crate::papers::{Batch, Order};
 use crate::turn::Turn;
-use crate::wallet::payments::Keyed;
+use crate::wallet::payments::{Keyed, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 
-/// An order from a forgotten life can be stamped this long after it was handed to a clerk.
-const STAMP_SLACK: Duration = Duration::from_secs(300);
-/// Between two questions about the open number, beside a share for each member of the ward.
-const LOOKOUT_GAP: Duration = Duration::from_secs(1800);
+/// Set in the marks of a device that knows that it is behind.
+const TAKES_OVER: u32 = 1 << 31;
+/// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
+const TAKEOVER_MIN: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Rivals {
-    /// So many of the member's requests had been keyed in by `date`.
-    dated: usize,
-    date: Time,
+    /// From this place in line on, requests were keyed in on a disk that is known to be behind the account.
+    behind_from: Option<usize>,
     /// This handset has replaced another, or has met another's order.
-    may_exist: bool,
+    pub may_exist: bool,
 }
 
 impl Rivals {
@@ -44,71 +41,55 @@ impl Rivals {
         let saved = RIVALS.load::<Vec<_>>(disk)?.into_iter().find(|(of, _)| *of == member);
         Ok(saved.map(|(_, rivals)| rivals).unwrap_or_default())
     }
+
+    /// For a disk that is blank or is being restored. The requests that it holds were keyed in before that.
+    pub fn of_replacement(member: MemberId, disk: &Disk, writes: &mut Writes) -> Result<Self, Damaged> {
+        let behind_from =
+            Self::load(member, disk)?.behind_from.or(Some(Payments::load(member, disk)?.count()));
+        let rivals = Self { behind_from, may_exist: true };
+        RIVALS.put(writes, &member, &rivals);
+        Ok(rivals)
+    }
 }
 
 impl Purse {
-    /// Notes the date, once the radio has given it, if a request has been keyed in since that was last done.
-    /// A device that knows that it is behind does not, since it expects old orders, and they may be finished late.
-    pub(super) fn date_requests(&mut self, turn: &mut Turn) {
-        let keyed = self.payments.last_in_line().map_or(0, |keyed| keyed.place + 1);
-        if keyed > self.rivals.dated && !self.account.must_read_first && turn.carrier.has_time() {
-            self.save_dated(turn, keyed);
-        }
+    pub(super) fn draw_mark(&self, turn: &mut Turn) -> u32 {
+        let random: u32 = turn.dice.random();
+        if self.rivals.behind_from.is_some() { random | TAKES_OVER } else { random & !TAKES_OVER }
     }
 
-    /// The device puts another's order forward, in a batch whose stamp says nothing of when it was signed.
-    pub(in crate::wallet) fn note_finishing(&mut self, turn: &mut Turn, order: Order) {
-        self.finishing = Some(order);
-        self.save_dated(turn, self.rivals.dated);
-    }
-
-    fn save_dated(&mut self, turn: &mut Turn, keyed: usize) {
-        (self.rivals.dated, self.rivals.date) = (keyed, turn.date());
-        RIVALS.put(turn.writes(), &self.member, &self.rivals);
-    }
-
-    pub(super) fn expect_rival(&mut self, turn: &mut Turn) {
-        if !self.is_guest && !core::mem::replace(&mut self.rivals.may_exist, true) {
+    /// An order that was marked since the start has been settled.
+    pub(super) fn note_caught_up(&mut self, turn: &mut Turn) {
+        if self.rivals.behind_from.take().is_some() {
             RIVALS.put(turn.writes(), &self.member, &self.rivals);
         }
-    }
-
-    /// Asks the seats in turn for the certificate of the open number. One that has none does not answer.
-    pub(super) fn tend_lookout(&mut self, turn: &mut Turn) {
-        if !self.rivals.may_exist || self.lookout.is_some_and(|(due, _)| turn.now < due) {
-            return;
-        }
-        let mut asks = self.lookout.map_or(0, |(_, asks)| asks);
-        if self.lookout.is_some() && self.is_checked() && self.account.signed.is_none() && !turn.is_queueing()
-        {
-            let seat = Address::Relay(turn.charter.ward(self.ward).seats[asks % SEATS]);
-            turn.send(seat, Urgency::Errand, &Message::Missed { payer: self.member, seq: self.account.next });
-            asks += 1;
-        }
-        self.lookout = Some((turn.after_about(LOOKOUT_GAP + spread(turn, self.ward, ASK_SPREAD)), asks));
     }
 
     /// The open number has been settled by an order that this device does not know.
     pub(super) fn meet_foreign_order(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
         // A guest works beside the member's own handset, and replaces nothing.
-        if self.is_guest || order.mark.is_none_or(|mark| mark.is_guest) {
+        if self.is_guest || order.is_from_guest() {
             return;
         }
-        self.expect_rival(turn);
-        // The order is not from a forgotten life, so payers may have given their certificates to that other handset.
-        if !self.is_unfenced {
+        let behind_from = self.rivals.behind_from.replace(0).unwrap_or(usize::MAX);
+        // A replacement reads before it writes, so its first order is in a later round.
+        let takes_over = batch.round > 0 && order.mark.is_some_and(|mark| mark.random & TAKES_OVER != 0);
+        // Nor is it from a forgotten life if the disk had been found current.
+        let is_rivals = order.mark.is_some() && (!self.is_unfenced || self.is_checked());
+        self.rivals.may_exist |= takes_over || is_rivals;
+        RIVALS.put(turn.writes(), &self.member, &self.rivals);
+        if is_rivals {
+            // Payers may have given their certificates to that other handset.
             self.till.forget_ceilings();
             self.till.prove_all(turn);
         }
-        let Rivals { dated, date, .. } = self.rivals;
-        // A replacement reads before it writes, so its order is in a later round. A mere restart's is in the first.
-        let is_later = batch.round > 0 && date + STAMP_SLACK < batch.stamp.time();
-        let came_first = |keyed: &Keyed| {
-            // It was keyed in while the device knew that it was at the head of the account.
-            let is_certain = !keyed.must_mark && !self.payments.is_fresh(keyed);
-            is_certain || keyed.place < dated && is_later
+
+        let is_overtaken = |keyed: &Keyed| {
+            let is_recent = self.payments.is_fresh(keyed) && turn.now.since(keyed.keyed_at) < TAKEOVER_MIN;
+            let was_at_head = !keyed.must_mark;
+            !is_recent && (was_at_head && order.mark.is_some() || takes_over && keyed.place < behind_from)
         };
-        let overtaken = self.payments.line().filter(|(_, keyed)| came_first(keyed));
+        let overtaken = self.payments.line().filter(|(_, keyed)| is_overtaken(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {
             self.payments.ask_release(turn, request);
         }

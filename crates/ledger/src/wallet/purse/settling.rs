@@ -69,6 +69,7 @@ impl Purse {
             self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
         } else if is_fresh && order.mark.is_some() {
             (self.fence_at, self.appointment, self.is_unfenced) = (None, None, false);
+            self.note_caught_up(turn);
         }
 
         let request = known.map(|(request, _)| request);

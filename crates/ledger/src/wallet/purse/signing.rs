@@ -1,7 +1,6 @@
 //! What a purse signs at its open number, and at those that follow.
 
 use harrow_base::{Duration, Time};
-use rand::Rng;
 
 use super::Purse;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
@@ -26,10 +25,10 @@ impl Purse {
             }
             (deed, (!is_payment || keyed.must_mark || self.account.last_was_foreign).then_some(keyed.mark))
         } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn) {
-            self.fence_mark = turn.dice.random();
+            self.fence_mark = self.draw_mark(turn);
             (Deed::Void(Reason::Fence), Some(self.fence_mark))
         } else if let Some(deed) = self.deed_to_heed(turn) {
-            self.fence_mark = turn.dice.random();
+            self.fence_mark = self.draw_mark(turn);
             (deed, Some(self.fence_mark))
         } else {
             return;
