@@ -11,3 +11,6 @@ From the second time that witnesses object for funds, they are also shown the la
 `stories/spending_takings.rs`: `takings_can_be_spent_while_three_witnesses_of_the_ward_that_paid_them_are_down` and `a_taking_from_ones_own_ward_can_be_spent…`, which are the first cases.
 ## Cost
 One message for each certificate, only where no statement comes, and four of them every 10 to 15 minutes. Takings that the till holds only as a sum still need their ward.
+## Review
+A second reader lost a third of the showings, since a handset that has more to show ignores objections. Each third doubt shows everything again and the witnesses keep what came, so the payment completes:
+`certificates_that_are_shown_four_at_a_time_all_arrive…`.

@@ -43,6 +43,7 @@ pub enum Scope {
     /// signers among them, so it takes two liars to leave one out. It is no evidence of takings.
     NonVoters,
     /// `most` counts only certificates. It bounds what the signers can prove, and not what was paid.
+    /// Witnesses with open votes for the member also try to finish those payments.
     Certificates,
 }
 

@@ -1,14 +1,17 @@
 //! A payer who abandons a payment leaves its votes open, and every ordinary statement to its payee then has a gap
-//! between its bounds. Only that payer can close the number, so the payee asks two narrower questions ([`Scope`]).
+//! between its bounds. So the payee asks two narrower questions ([`Scope`]).
 //!
 //! Four witnesses that have not voted show that the payment was never certified, and the balance is then checked. With
-//! fewer nobody can tell, and it stays unchecked. But money for which neither the till nor five witnesses have a
-//! certificate cannot be spent. A payment that needs it is refused, or it would hold up those behind it for ever.
+//! fewer nobody can tell, so the second question has the voters finish the payment, which its payer did sign. If they
+//! cannot, the balance stays unchecked. But money for which neither the till nor five witnesses have a certificate cannot
+//! be spent. A payment that needs it is refused, or it would hold up those behind it for ever.
 
 use super::drawer::Drawer;
 use crate::papers::{Figures, Scope};
 
-/// By so many inexact statements in a row, a witness that only lagged has had most of an hour to catch up.
+/// By so many inexact statements in a row, the witnesses that have not voted have had their turn.
+const INEXACT_BEFORE_FINISHING: u32 = 4;
+/// By so many, the voters have had theirs, and a witness that only lagged has had most of an hour to catch up.
 const INEXACT_BEFORE_REFUSING: u32 = 8;
 
 #[derive(Default)]
@@ -27,22 +30,22 @@ impl OpenVotes {
         self.are_standing |= gap > 0 && gap == self.gap;
         self.gap = gap;
     }
-
-    pub fn note_provable(&mut self, unseen: i128) {
-        self.provable = Some(unseen);
-    }
 }
 
 impl Drawer {
     /// Any of the three may go unanswered or be spoiled by a liar, so they take turns.
-    pub fn next_scope(&self, is_urgent: bool) -> Scope {
+    pub fn next_scope(&self) -> Scope {
         match self.asks % 3 {
             1 if self.open_votes.are_standing => Scope::NonVoters,
-            2 if self.open_votes.are_standing && is_urgent && self.inexact >= INEXACT_BEFORE_REFUSING => {
+            2 if self.open_votes.are_standing && self.inexact >= INEXACT_BEFORE_FINISHING => {
                 Scope::Certificates
             }
             _ => Scope::Votes,
         }
+    }
+
+    pub fn note_provable(&mut self, unseen: i128) {
+        self.open_votes.provable = (self.inexact >= INEXACT_BEFORE_REFUSING).then_some(unseen);
     }
 
     /// The most of this ward's payments that the member could spend.

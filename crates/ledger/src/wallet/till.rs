@@ -357,7 +357,7 @@ impl Till {
                 unseen <= forgotten
             }
             Scope::Certificates => {
-                drawer.open_votes.note_provable(unseen);
+                drawer.note_provable(unseen);
                 false
             }
         };
@@ -393,7 +393,7 @@ impl Till {
             }
             question.held.get_or_insert_with(|| drawer.sum(|_| true));
             let Question { challenge, is_urgent, tries, .. } = question;
-            let challenge = drawer.next_scope(is_urgent).put_in(challenge);
+            let challenge = drawer.next_scope().put_in(challenge);
             // The nearest seat may be the trouble, so later tries go to each in turn.
             let next_seat = turn.charter.ward(ward).seats[(drawer.asks + self.member.index()) % SEATS];
             let to = if is_first { Address::Ward(ward) } else { Address::Relay(next_seat) };

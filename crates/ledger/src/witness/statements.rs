@@ -1,13 +1,15 @@
 //! A statement's tour of the ward. A witness that cannot sign the figures widens them until it can, and
 //! the signing starts again.
 
-use harrow_base::Duration;
+use alloc::collections::BTreeSet;
+
+use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{Message, Trip};
-use crate::papers::{Figures, Record, Reference, Scope, Seats, Statement};
+use crate::papers::{Figures, Order, Record, Reference, Scope, Seats, Stamp, Statement};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
@@ -16,6 +18,8 @@ const REDRAFTS_MAX: u32 = 3;
 const ERRAND_SPELL: Duration = Duration::from_secs(600);
 /// Behind a backlog, a question that is asked again has most likely been answered, and the answer is in a queue.
 const BACKLOG_SPELL: Duration = Duration::from_secs(4 * 3600);
+/// A batch that is younger than this is left to its own clerk.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 /// What a lying witness adds to a member's takings.
 const INFLATION: i128 = 1_000_000;
 
@@ -78,6 +82,9 @@ impl Witness {
         let Statement { member, challenge, figures: drafted, .. } = statement;
         self.lobby.hear_of_aside(turn.now, Aside::Draft);
         let scope = statement.scope();
+        if scope == Scope::Certificates && self.is_awake() {
+            self.finish_abandoned(turn, member, errand.asker);
+        }
         let stands_aside = scope == Scope::NonVoters && self.locks.voted_to(member) > 0;
         if self.is_awake() && !stands_aside || self.is_lying() {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
@@ -111,6 +118,30 @@ impl Witness {
         let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
         if self.trips.is_ahead(turn.now, Reference([a, b, c ^ d]), trip, signatures) {
             self.pass_statement(turn, statement, errand);
+        }
+    }
+
+    /// Sends round again each batch in which this witness voted for a payment to the member, and whose clerk has gone.
+    /// Anyone may be the clerk of what payers have signed for the first round, and the clerk chooses the stamp.
+    fn finish_abandoned(&mut self, turn: &mut Turn, member: MemberId, clerk: Address) {
+        let is_owed = |order: &&Order| order.payment().is_some_and(|(payee, _)| payee == member);
+        let payers = BTreeSet::from_iter(self.locks.voted().filter(is_owed).map(|order| order.payer));
+        // It is rounded, so that the voters which one draft passes send the same batch.
+        let date = turn.date().as_secs();
+        let stamp = Stamp::at(Time::from_secs(date - date % ABANDONED_AFTER.as_secs()));
+        for payer in payers {
+            let paper = self.locks.paper_behind(payer, self.books.account(payer).next, 0);
+            let Some(mut submission) =
+                paper.filter(|it| turn.date().since(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
+            else {
+                continue;
+            };
+            submission.batch.stamp = stamp;
+            let batch = submission.batch.reference();
+            if self.hearsay.submission(batch).is_none() && self.hear_batch(turn, submission, clerk) {
+                self.lobby.admit(turn.now, batch);
+                self.tend_lobby(turn);
+            }
         }
     }
 

@@ -1,10 +1,12 @@
 //! What a member can spend of their takings, when payers have gone or witnesses are down.
 
+use harrow_base::Dice;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
+use rand::{Rng, SeedableRng};
 
 use crate::exchange::*;
 
@@ -53,6 +55,30 @@ fn takings_can_be_spent_while_three_witnesses_of_the_ward_that_paid_them_are_dow
         exchange.wait_s(DAY_S);
         assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed); 2], "from {sales} sales");
     }
+}
+
+#[test]
+fn certificates_that_are_shown_four_at_a_time_all_arrive_though_a_third_of_the_showings_are_lost() {
+    let mut exchange = Exchange::new();
+    for _ in 0..14 {
+        exchange.pay(ANN, VENDOR, 100);
+        exchange.wait_s(300);
+    }
+    exchange.witnesses(ANN)[4..].iter().for_each(|&witness| exchange.switch_off(witness));
+    let (mut dice, mut lost) = (Dice::seed_from_u64(1), None);
+    // Those who overhear a showing lose it too.
+    exchange.lose(move |from, to, message| {
+        if from != handset(VENDOR) || !matches!(message, Message::Show { .. }) {
+            return false;
+        }
+        if lost.is_none_or(|(first, _)| first == to) {
+            lost = Some((to, dice.random_ratio(1, 3)));
+        }
+        lost.is_some_and(|(_, is_lost)| is_lost)
+    });
+    let request = exchange.pay(VENDOR, BEN, 1400);
+    exchange.wait_s(DAY_S);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 /// The fifth voter dies just after its seal has reached the payer, and the payer's handset once it has the receipt.
@@ -112,24 +138,59 @@ fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_half_done() {
     }
 }
 
-/// One of the other three could be a liar that cast the fifth.
+/// One of the other three could be a liar that cast the fifth, so the witnesses finish it.
+#[test]
+fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_with_four_votes() {
+    for days_later in [0, 2] {
+        let mut exchange = stall(4, false);
+        exchange.switch_off(handset(VENDOR));
+        exchange.wait_s(days_later * DAY_S);
+        exchange.switch_on(handset(VENDOR));
+        exchange.wait_s(DAY_S / 2);
+        assert_eq!((checked_balance(&mut exchange), exchange.audit().balances[&VENDOR]), (Some(1300), 1300));
+
+        exchange.switch_on(handset(ANN));
+        exchange.settle();
+        assert_eq!(exchange.payments(ANN)[0].outcome, Some(Completed));
+        assert_eq!((exchange.balance(ANN), exchange.takings(VENDOR).len()), (-900, 2));
+    }
+}
+
+/// Ann's replacement opens a round at that number, and is lost too. No witness can then vote in the first.
+fn abandon_a_later_round(exchange: &mut Exchange) {
+    exchange.lose(|_, _, message| matches!(message, Message::Reported { .. }));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(3600);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+}
+
 #[test]
 #[should_panic(expected = "it is not checked")]
-fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_with_four_votes() {
+fn a_payees_balance_is_checked_though_a_payment_with_four_votes_cannot_be_finished() {
     let mut exchange = stall(4, false);
+    exchange.switch_off(handset(VENDOR));
+    abandon_a_later_round(&mut exchange);
+    exchange.switch_on(handset(VENDOR));
     exchange.wait_s(DAY_S / 2);
     assert!(checked_balance(&mut exchange).is_some(), "it is not checked");
 }
 
 #[test]
 fn a_payees_own_payments_do_not_wait_for_a_payment_that_its_payer_has_left_half_done() {
-    for (voters, dead) in [(0, 0), (3, 0), (3, 2), (4, 0)] {
+    let never_certified = [(0, 0, false), (3, 0, false), (3, 2, true), (4, 0, true)].map(|it| (it, Refused));
+    let finished = [(3, 2, false), (4, 0, false)].map(|it| (it, Completed));
+    for ((voters, dead, is_locked), outcome) in never_certified.into_iter().chain(finished) {
         let mut exchange = stall(voters, false);
         exchange.witnesses(ANN)[7 - dead..].iter().for_each(|&witness| exchange.switch_off(witness));
+        if is_locked {
+            abandon_a_later_round(&mut exchange);
+        }
         let requests = [exchange.pay(VENDOR, CAT, 401), exchange.pay(VENDOR, DAN, 100)];
         exchange.wait_s(DAY_S / 4);
         let outcomes = requests.map(|it| exchange.outcome(it));
-        assert_eq!(outcomes, [Some(Refused), Some(Completed)], "with {voters} votes");
+        assert_eq!(outcomes, [Some(outcome), Some(Completed)], "with {voters} votes");
+        assert_eq!(exchange.audit().balances[&ANN], if outcome == Refused { 0 } else { -900 });
     }
 }
 
@@ -140,7 +201,8 @@ fn whichever_witness_lies_an_abandoned_payment_neither_hides_a_taking_nor_adds_o
         exchange.start_lying(exchange.witnesses(ANN)[liar]);
         for _ in 0..36 {
             exchange.wait_s(600);
-            assert!(matches!(checked_balance(&mut exchange), None | Some(400)), "{liar}");
+            let shown = checked_balance(&mut exchange);
+            assert!(shown.is_none_or(|it| it == exchange.audit().balances[&VENDOR]), "{liar}");
         }
         let request = exchange.pay(VENDOR, DAN, 400);
         exchange.wait_s(DAY_S / 4);
@@ -150,7 +212,7 @@ fn whichever_witness_lies_an_abandoned_payment_neither_hides_a_taking_nor_adds_o
 
 /// Its four other voters look just like those of an abandoned payment.
 #[test]
-fn a_forgotten_taking_that_only_a_dead_witness_holds_keeps_the_balance_unchecked() {
+fn a_forgotten_taking_that_only_a_dead_witness_holds_is_found_and_can_be_spent() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
     exchange.lose(move |_, to, message| {
@@ -164,11 +226,15 @@ fn a_forgotten_taking_that_only_a_dead_witness_holds_keeps_the_balance_unchecked
     exchange.wait_s(600);
     exchange.heal();
     exchange.restart_from(handset(VENDOR), Disk::new());
-    exchange.wait_s(DAY_S);
-    assert_eq!(checked_balance(&mut exchange), None);
+    let request = exchange.pay(VENDOR, CAT, 450);
+    while exchange.outcome(request).is_none() && exchange.now.as_secs() < DAY_S {
+        assert!(matches!(checked_balance(&mut exchange), None | Some(450)));
+        exchange.wait_s(60);
+    }
+    assert_eq!(exchange.outcome(request), Some(Completed));
     exchange.switch_on(witnesses[4]);
     exchange.wait_s(DAY_S / 2);
-    assert_eq!(checked_balance(&mut exchange), Some(450));
+    assert_eq!((checked_balance(&mut exchange), exchange.audit().balances[&ANN]), (Some(0), -450));
 }
 
 #[test]
