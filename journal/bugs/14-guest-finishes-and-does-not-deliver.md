@@ -10,3 +10,5 @@ Any device with the key delivers every payment that it passes (`purse/settling.r
 `stories/lost_handsets.rs`: `a_payment_that_a_spare_device_finishes_reaches_its_payee`, which is the first case.
 ## Cost
 A guest shows one certificate, and gets one receipt, for each payment that it walks past. Not measured.
+## Review
+A second reader followed the code through a restart of the guest, a lost receipt and a payee that lacks the certificate, and found nothing wrong. A guest that is switched off for good before the receipt leaves it to the next device with the key.

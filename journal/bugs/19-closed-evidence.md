@@ -10,3 +10,5 @@ A device shows what the order that it puts forward needs, whoever signed it, and
 `stories/closing_the_books.rs`: `a_blank_handset_finishes_a_half_done_payment_whose_evidence_a_closing_has_cut_in_two`, which is the first case.
 ## Cost
 None but that evidence.
+## Review
+A second reader found nothing wrong. The order that is being finished is not saved, but a device that restarts reads the number again and finds it.

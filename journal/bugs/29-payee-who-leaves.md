@@ -17,3 +17,7 @@ The API has one more state of a payment, and one more field of a text. The count
 Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So the payment stays pending and the payer's books stay open.
 The steward should let such a member leave, which takes a balance of zero. A handset that missed that amendment goes on trying until it fetches the charter.
 `a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` is expected to fail.
+## Review
+A second reader followed the new state through the API, the command line, the CSV, the pages and the run records. The till's total of refunds left out an `unreceipted` one that its page showed as refunded,
+and the warning against paying one sale twice ignored the state. Both are mended, with tests in `crates/daemon/tests/forms.rs` and `tests/browser/paying.test.js`.
+A late receipt does not change the state. The feed has no notice of it, and an old backup can show it for a payment that had been completed: `docs/api.md` now says both.

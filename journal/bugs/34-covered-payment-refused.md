@@ -10,3 +10,5 @@ The upper bound is never less than what statements have proved (`Drawer::held_wi
 `stories/spending_takings.rs`: `a_payment_that_the_checked_balance_covers_is_not_refused`, which is the first case.
 ## Cost
 None.
+## Review
+A second reader checked that every upper bound, the one from a statement of certificates alone included, goes through `held_with`, and found nothing wrong.

@@ -30,3 +30,4 @@ The CSV has an eighth column.
 
 ## Review
 A second reader found that a damaged disk could send a deleted text's 24 bits as its body. That is mended: see bug 12.
+A second reader compared the two tests in `stewards_word.rs` with those that they replace. Only the word differs, and one case is added. The word is in the certified void, so no backup can change it.

@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. One cause is mended. The other seeds were not traced here.
+**State:** partly fixed. One cause is mended, and two seeds were not traced.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
@@ -15,3 +15,11 @@ Seed 5830 and the seven `--growth` seeds now pass, but any change moves their di
 None measured. A statement that a lagging witness signs second may be drafted once more.
 ## What is left
 A liar that lowers or widens the figures of every draft that passes it still keeps a balance unchecked until a tour goes round it. It cannot make a wrong balance checked.
+`a_balance_is_checked_though_a_liar_widens_every_draft` is expected to fail. The steward should replace such a relay.
+## Review
+Passing seeds prove little, so a second reader gave the two known classes tests that need no luck.
+- The lying seat: `whichever_seat_inflates_the_statements_that_it_begins…` tries all seven.
+- A run that ends during a scrub: in `--growth` 119, 20133 and 21020 the unsettled handset had restarted about two hours before the end, and was on the air in the last minutes. Nothing is stuck there, and nothing false is shown.
+  `a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes` bounds it. The swarm can still draw such a seed. Calling the balance checked during a scrub would hide that, but each cause of real doubt would then have to be told from the scrub's own, so it was left.
+
+`--growth` 20825 (a leaver who stayed) and 22199 (a settler's text) were not traced.

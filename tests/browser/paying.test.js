@@ -135,3 +135,16 @@ test("a payment that is too old to trace is not shown as pending, and cannot be 
   await expect(ada.getByRole("button", { name: "Try to cancel" })).toHaveCount(0);
   await inspect(ada, "lapsed");
 });
+
+test("a payment whose payee left without confirming it is shown as paid, and cannot be cancelled", async ({ valley }) => {
+  const ada = await valley.open("Ada");
+  // The handset gives up on the receipt only after hours, so its answer is made up.
+  const made = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", sale: 9, keyed_s: 0, state: "unreceipted", waiting: null };
+  await ada.route("**/v1/payments", (route) => route.fulfill({ json: [made] }));
+  await ada.evaluate(() => (location.hash = "/payment?id=7"));
+  await expect(heading(ada, "Paid, not confirmed")).toBeVisible();
+  await expect(ada.getByRole("button", { name: "Try to cancel" })).toHaveCount(0);
+  await inspect(ada, "unreceipted");
+  await ada.evaluate(() => (location.hash = "/confirm?id=8&payee=Bruno&amount=450&sale=9"));
+  await expect(ada.getByText("If you go on, you pay again.")).toBeVisible();
+});

@@ -61,6 +61,12 @@ fn a_lapsed_payment_is_called_neither_pending_nor_unpaid() {
     assert_eq!(state(Some(Outcome::Released), None), r#""released""#);
 }
 
+#[test]
+fn a_payment_whose_payee_left_without_a_receipt_counts_as_paid_and_is_not_called_completed() {
+    assert_eq!(state(None, Some(Waiting::PayeeLeft)), r#""unreceipted""#);
+    assert!(State::Unreceipted.is_paid() && !State::Lapsed.is_paid() && !State::Pending.is_paid());
+}
+
 fn line(at_s: f64, amount: i128) -> Line {
     let (with, note) = ("Ben".into(), String::new());
     Line { at_s, with, amount, state: State::Completed, note, id: None, seq: None }

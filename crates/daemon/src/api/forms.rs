@@ -159,6 +159,10 @@ impl State {
             None => Self::Pending,
         }
     }
+
+    pub fn is_paid(self) -> bool {
+        matches!(self, Self::Completed | Self::Unreceipted)
+    }
 }
 
 impl From<Outcome> for State {

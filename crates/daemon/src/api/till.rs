@@ -11,11 +11,11 @@ use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_base::{Duration, RequestId};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Purchase, SALES_KEPT, Taking, Text, Tick};
+use harrow_node::{Handset, NOTE_BYTES_MAX, PaidFor, Purchase, SALES_KEPT, Taking, Text, Tick};
 use serde::Deserialize;
 
 use super::account::payments_of;
-use super::forms::{self, NewRefund, NewSale};
+use super::forms::{self, NewRefund, NewSale, State};
 use super::handset::{amount, key_in_payment, taken};
 use super::texts::key_in_text;
 use super::{Caller, Household, Problem, Reply};
@@ -88,8 +88,7 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
     let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
     let until_s = if listing.since_s.is_some() { f64::INFINITY } else { since_s + DAY.as_secs_f64() };
     let refunded = refunds.filter(|refund| {
-        refund.outcome == Some(Outcome::Completed)
-            && (since_s..until_s).contains(&refund.keyed_at.as_secs_f64())
+        State::of(refund).is_paid() && (since_s..until_s).contains(&refund.keyed_at.as_secs_f64())
     });
     let today =
         || till.paid.iter().zip(&are_todays).rev().filter(|(_, is_today)| **is_today).map(|(paid, _)| paid);

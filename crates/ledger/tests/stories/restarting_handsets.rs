@@ -358,3 +358,18 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
     exchange.wait_s(2 * SUMMARIES_S);
     assert_eq!(checked_balance(&mut exchange), Some(700));
 }
+
+/// A run that ends in those minutes finds the handset unsettled.
+#[test]
+fn a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 20);
+    exchange.wait_s(300);
+    exchange.switch_on(handset(ANN));
+    exchange.said.clear();
+    let unchecked_minutes = (0..6 * 60).filter(|_| {
+        exchange.wait_s(60);
+        checked_balance(&mut exchange).is_none()
+    });
+    assert!(unchecked_minutes.count() <= 10 && proofs(&exchange) > 0);
+}

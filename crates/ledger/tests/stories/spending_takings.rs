@@ -5,6 +5,7 @@ use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
+use harrow_ledger::papers::{Figures, Seats, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use rand::{Rng, SeedableRng};
 
@@ -259,4 +260,43 @@ fn a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins() {
     exchange.start_lying(exchange.witnesses(ANN)[0]);
     exchange.wait_s(600);
     assert_eq!(checked_balance(&mut exchange), Some(400));
+}
+
+#[test]
+fn whichever_seat_inflates_the_statements_that_it_begins_a_blank_till_is_checked_within_the_hour() {
+    for liar in 0..7 {
+        let mut exchange = stall(0, true);
+        exchange.start_lying(exchange.witnesses(ANN)[liar]);
+        exchange.wait_s(3600);
+        assert_eq!(checked_balance(&mut exchange), Some(400), "{liar}");
+    }
+}
+
+/// Every tour passes the liar, which raises the upper bound and signs that. Honest witnesses can only widen a draft.
+#[test]
+#[should_panic(expected = "it is not checked")]
+fn a_balance_is_checked_though_a_liar_widens_every_draft() {
+    let mut exchange = stall(0, true);
+    let (seats, witnesses) = (*exchange.charter.witnesses(ANN), exchange.witnesses(ANN));
+    let (liar, next) = (witnesses[0], witnesses[1]);
+    let seat = seats.iter().position(|&relay| Address::Relay(relay) == liar).unwrap();
+    exchange.lose(move |_, to, message| {
+        to == liar && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
+    });
+    for _ in 0..DAY_S / 4 / 5 {
+        exchange.said.clear();
+        exchange.wait_s(5);
+        for (_, to, mut message) in exchange.said.clone() {
+            let Message::Draft { statement, trip, .. } = &mut message else { continue };
+            if to == liar {
+                let figures = Figures { most: 5000, ..statement.figures };
+                *statement = Statement::unsigned(statement.ward, VENDOR, statement.challenge, figures);
+                statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
+                trip.visited = Seats::default().with(seat);
+                exchange.say(liar, next, message);
+            }
+        }
+    }
+    assert_eq!(exchange.balance(VENDOR), 400);
+    assert!(checked_balance(&mut exchange).is_some(), "it is not checked");
 }

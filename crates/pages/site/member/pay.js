@@ -59,7 +59,7 @@ export async function confirm(values) {
   const earlier = (await get("/v1/payments")).reverse();
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
   const twin = earlier.find((made) => made.payee === payee && made.amount === amount &&
-    (made.state === "pending" || (made.state === "completed" && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
+    (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
 
   const submit = async () => {
     await post("/v1/payments", { ...order, start: await startOfFirstTry(id) });
