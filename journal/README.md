@@ -10,8 +10,9 @@ nothing to check, which no real node has. Such figures still compare one option 
 
 | file | the decision | does it stand? |
 |---|---|---|
-| [unlocking.md](unlocking.md) | A split number is settled in a later round, by a rule that is model-checked | Yes |
-| [dead-witnesses.md](dead-witnesses.md) | A half-done payment can be finished or released with witnesses dead for good | Yes |
+| [unlocking.md](unlocking.md) | A split number is settled in a later round, by a rule that is model-checked | Its rule gave way to [two-phases.md](two-phases.md) |
+| [dead-witnesses.md](dead-witnesses.md) | A half-done payment can be finished or released with witnesses dead for good | Yes. Its splits gave way to the next row |
+| [two-phases.md](two-phases.md) | Wherever a key may have signed twice, witnesses prevote before they vote | Yes |
 | [credits.md](credits.md) | What other wards have paid is shown only when a payment needs it | Yes. Its proof after every start gave way to the next row |
 | [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | Yes |
 | [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Yes |

@@ -11,10 +11,10 @@ The proposer forgot its round as soon as it had signed in it, so every timeout o
 
 ## Fix
 Silence opens no round. A retry repeats the same opening, and sends the same ballot with the new reports, which costs a witness no new vote.
-A later round is opened only when the round has gone to another device, or the reports call for another order. Each round that is given up
+A later round is opened only when the round has gone to another device, a witness objects that it is locked, or the reports call for another order. Each round that is given up
 adds five seconds to the wait before the next, so that a rival or a lying witness would need over a year to use up a key's 4,096.
 
-Trials that resent a ballot for an hour, or a growing number of times, only put the end off.
+Trials that resent a ballot for an hour, or a growing number of times, only put the end off. The cap of 64 votes has since gone too ([27](27-a-thief-locks-an-account.md)).
 
 ## Tests
 `crates/ledger/tests/stories/long_unlocking.rs`. Three of its four stories fail without the fix, and the fourth is a control.

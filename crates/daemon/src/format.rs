@@ -17,6 +17,7 @@ pub const STEPS: &[Step] = &[
     mark_relay_as_set_up,
     ticks::step,
     extend_texts,
+    harrow_node::make_room_for_prevotes,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.

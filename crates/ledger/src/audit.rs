@@ -149,6 +149,12 @@ pub fn open_votes(disk: &Disk) -> Result<Vec<(Round, Order)>, Damaged> {
     Ok(LOCKS.load::<Vec<_>>(disk)?.into_iter().flat_map(|(_, open)| open.lock.votes).collect())
 }
 
+/// The same for its prevotes, but for those that a vote or a promise has overtaken.
+pub fn open_prevotes(disk: &Disk) -> Result<Vec<(Round, Order)>, Damaged> {
+    let locks = LOCKS.load::<Vec<_>>(disk)?.into_iter().map(|(_, open)| open.lock);
+    Ok(locks.filter_map(|lock| Some((lock.promised, lock.prevote?))).collect())
+}
+
 /// The orders that a relay has voted for in a chain, on condition that the order before is certified.
 pub fn chained_votes(disk: &Disk) -> Result<Vec<Order>, Damaged> {
     let ahead = LOCKS.load::<Vec<_>>(disk)?.into_iter().flat_map(|(_, open)| open.ahead);

@@ -28,3 +28,4 @@ pub use witness::allowance::Allowances;
 pub use witness::books::position;
 pub use witness::catch_up::{Sources, open_seats};
 pub use witness::position::NetPosition;
+pub use witness::upgrade::make_room_for_prevotes;

@@ -2,17 +2,28 @@
 //!
 //! An account's sequence numbers are settled one after another. A number is settled by a *value*, an
 //! order to pay or a void, once five of the seven witnesses have voted for it in one *round*. Round 0
-//! is the ordinary one. Later rounds exist to unlock a number whose votes are split.
+//! is the ordinary one. Later rounds exist to release a payment, or to find out what another device has signed.
+//!
+//! Votes that are split between two values in one round can lock a number for good, since either may have a certificate
+//! that two liars hide. So wherever the key may have signed two, a round has two phases, as in PBFT. Five witnesses first
+//! *prevote* for the value, which makes nothing final. Those prevotes are its *clearance*, and the votes follow on that.
+//! Only round 0 can do without one.
 //!
 //! Nothing here checks a signature. The caller has made sure that the account's key signed the value
-//! for the round, and that each report was signed by a different witness.
+//! for the round, and that each report and prevote was signed by a different witness.
 
 use alloc::vec::Vec;
 
+use harrow_charter::{QUORUM, SEATS};
 use serde::{Deserialize, Serialize};
 
 pub type Seq = u32;
 pub type Round = u16;
+/// A random number that tells the devices with one key apart, and one device from its own forgotten past.
+pub type Opener = u32;
+
+/// More witnesses than can be lying.
+pub const VOUCHERS: usize = SEATS - QUORUM + 1;
 
 /// Why a witness turns an order down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,102 +68,111 @@ impl Standing {
     }
 }
 
-/// All that one witness has done about one number. It is on disk before any of it is told. A signed
-/// copy is a *report*.
+/// What one witness must remember about one number. It is on disk before any of it is told.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lock<V> {
-    /// The witness will cast no new vote in a round below this one.
+    /// The witness will cast no new vote or prevote in a round below this one.
     pub promised: Round,
-    /// At most one a round, oldest first.
+    /// Its vote in round 0, on which a chain may hang, and then its latest. The clearance behind the latest shows that
+    /// no other value was certified before, so no pile of rounds makes a lock any longer.
     pub votes: Vec<(Round, V)>,
+    /// Its prevote in the promised round, until it votes there.
+    pub prevote: Option<V>,
 }
 
 impl<V> Default for Lock<V> {
     fn default() -> Self {
-        Self { promised: 0, votes: Vec::new() }
+        Self { promised: 0, votes: Vec::new(), prevote: None }
     }
 }
 
 impl<V: Clone + Eq> Lock<V> {
     pub fn promise(&mut self, round: Round) {
-        self.promised = self.promised.max(round);
+        if round > self.promised {
+            (self.promised, self.prevote) = (round, None);
+        }
     }
 
-    /// Votes for `value` in `round`, or repeats that same vote.
-    pub fn vote(&mut self, round: Round, value: &V, proof: &Proof<V>) -> Result<(), Objection> {
-        if let Some(voted) = self.vote_in(round) {
-            return if voted == value { Ok(()) } else { Err(Objection::Locked) };
-        }
-        if round < self.promised || !proof.clears(round, value) {
+    /// Prevotes for `value` in `round`, or repeats that same prevote.
+    pub fn prevote(&mut self, round: Round, value: &V, proof: &Proof<V>) -> Result<(), Objection> {
+        if round < self.promised || self.backs_a_rival(round, value) || !proof.clears(round, value) {
             return Err(Objection::Locked);
         }
         self.promised = round;
+        self.prevote = self.vote_in(round).is_none().then(|| value.clone());
+        Ok(())
+    }
+
+    /// Votes for `value` in `round`, or repeats that same vote. `is_cleared` if five have prevoted for it there.
+    pub fn vote(&mut self, round: Round, value: &V, is_cleared: bool) -> Result<(), Objection> {
+        if let Some(voted) = self.vote_in(round) {
+            return if voted == value { Ok(()) } else { Err(Objection::Locked) };
+        }
+        let is_open_to_it = is_cleared || round == 0 && !self.backs_a_rival(round, value);
+        if round < self.promised || !is_open_to_it {
+            return Err(Objection::Locked);
+        }
+        (self.promised, self.prevote) = (round, None);
+        self.votes.retain(|(voted_in, _)| *voted_in == 0);
         self.votes.push((round, value.clone()));
         Ok(())
+    }
+
+    fn backs_a_rival(&self, round: Round, value: &V) -> bool {
+        let prevote = self.prevote.as_ref().filter(|_| round == self.promised);
+        self.vote_in(round).or(prevote).is_some_and(|backed| backed != value)
     }
 
     pub fn vote_in(&self, round: Round) -> Option<&V> {
         self.votes.iter().find(|(voted_in, _)| *voted_in == round).map(|(_, value)| value)
     }
-}
 
-/// How many witnesses it takes to rule a value out for a round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Thresholds {
-    /// So many swear that they did not vote for it there,
-    pub oaths: usize,
-    /// or so many report a vote, in a later round, for the value now proposed.
-    pub backers: usize,
-}
-
-impl Thresholds {
-    /// A certificate has three honest voters even with two faulty, so at most four will swear against it.
-    pub const USUAL: Self = Self { oaths: 5, backers: 3 };
-    /// Enough to settle a 4-to-3 split, and safe with only one faulty witness.
-    pub const SPLIT: Self = Self { oaths: 4, backers: 2 };
-
-    /// The lower thresholds apply only where the key admits that it signed two values for one round.
-    pub fn given(admits_split: bool) -> Self {
-        if admits_split { Self::SPLIT } else { Self::USUAL }
+    pub fn report(&self, opener: Opener) -> Report<V> {
+        Report { promised: self.promised, vote: self.votes.last().cloned(), opener }
     }
 }
 
-/// Reports, offered to show that a vote cannot contradict a certificate.
+/// A witness's answer to the opening of a round.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Report<V> {
+    pub promised: Round,
+    /// Its latest.
+    pub vote: Option<(Round, V)>,
+    /// Whose opening last raised the promise. A witness grants each round to the first opener that asks.
+    pub opener: Opener,
+}
+
+impl<V: Eq> Report<V> {
+    pub fn is_for(&self, value: &V) -> bool {
+        self.vote.as_ref().is_some_and(|(_, voted)| voted == value)
+    }
+}
+
+/// What is offered to show that a prevote for some value cannot contradict a certificate.
 #[derive(Clone, Copy, Debug)]
 pub struct Proof<'a, V> {
-    /// Each inquiry has reports from different witnesses. What one has ruled out stays ruled out, so an old one
-    /// stands in for witnesses that have died since. Reports of different inquiries are never counted together.
-    pub inquiries: &'a [Vec<Lock<V>>],
-    pub thresholds: Thresholds,
+    /// From different witnesses.
+    pub reports: &'a [Report<V>],
+    /// A round in which that value had a clearance. No rival can be certified in that round or before it.
+    pub cleared_in: Option<Round>,
 }
 
-impl<V: Clone + Eq> Proof<'_, V> {
-    /// Whether every value but `value` is ruled out for every round before `round`.
+impl<V: Eq> Proof<'_, V> {
+    /// Whether no value but `value` can ever be certified in a round before `round`.
     pub fn clears(&self, round: Round, value: &V) -> bool {
-        (0..round).all(|earlier| self.rules_out_rivals(earlier, value))
+        round == 0 || self.oaths(round, value) >= QUORUM
     }
 
-    /// Whether no value but `value` can ever be certified in `round`.
-    pub fn rules_out_rivals(&self, round: Round, value: &V) -> bool {
-        self.inquiries.iter().any(|reports| {
-            self.is_backed_after(reports, round, value) || self.rivals_are_forsworn(reports, round, value)
-        })
-    }
-
-    /// One of the backers is honest, and was shown that the rivals of `value` were ruled out for `round`.
-    fn is_backed_after(&self, reports: &[Lock<V>], round: Round, value: &V) -> bool {
-        let backs =
-            |report: &&Lock<V>| report.votes.iter().any(|(later, voted)| *later > round && voted == value);
-        reports.iter().filter(backs).count() >= self.thresholds.backers
-    }
-
-    fn rivals_are_forsworn(&self, reports: &[Lock<V>], round: Round, value: &V) -> bool {
+    /// How many swear against the strongest rival. A certificate has three honest voters even with two faulty, and
+    /// all their later votes are for the same value. So at most four will ever swear against it.
+    pub fn oaths(&self, round: Round, value: &V) -> usize {
         // A report says nothing about a round in which its witness may yet vote.
-        let sworn = || reports.iter().filter(|report| report.promised > round);
-        let oaths_against = |rival| sworn().filter(|report| report.vote_in(round) != Some(rival)).count();
-        let mut rivals = sworn().filter_map(|report| report.vote_in(round)).filter(|voted| *voted != value);
-        // The first count is of the oaths against any rival that nobody reports.
-        sworn().count() >= self.thresholds.oaths
-            && rivals.all(|rival| oaths_against(rival) >= self.thresholds.oaths)
+        let sworn = || self.reports.iter().filter(|report| report.promised >= round);
+        let rivals = || {
+            let votes = sworn().filter_map(|report| report.vote.as_ref());
+            votes.filter(|(voted_in, voted)| voted != value && Some(*voted_in) > self.cleared_in)
+        };
+        let voters = |(_, rival): &(Round, V)| rivals().filter(|(_, voted)| voted == rival).count();
+        sworn().count() - rivals().map(voters).max().unwrap_or(0)
     }
 }

@@ -26,12 +26,12 @@ use harrow_base::{Start, Time};
 use harrow_charter::signature::Verifier;
 pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::audit::remembers;
-pub use harrow_ledger::open_seats;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
     LinkedOrder, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
     open_account,
 };
+pub use harrow_ledger::{make_room_for_prevotes, open_seats};
 pub use harrow_mesh::{Atlas, Trouble};
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;

@@ -21,8 +21,7 @@ use harrow_ledger::papers::{
     Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
     SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
 };
-use harrow_ledger::proposal::Report;
-use harrow_ledger::rules::Lock;
+use harrow_ledger::rules::Report;
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
@@ -117,9 +116,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
     let statement = Statement::unsigned(ward, member, 1, figures);
     let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
-    let lock = Lock { promised: 1, votes: vec![(0, order.order)] };
-    let reports =
-        Reports { payer, seq, by_seat: [(6, Report { lock, opener: 1 })].into(), signature: Signature::NONE };
+    let report = Report { promised: 1, vote: Some((0, order.order)), opener: 1 };
+    let reports = Reports { payer, seq, by_seat: [(6, report)].into(), signature: Signature::NONE };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
     let holding = Holding {
         salt: tag,
@@ -146,6 +144,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         spare: Spare::PLENTY,
         takers: vec![6],
         tally: tally.clone(),
+        prevotes: Some(tally.clone()),
     };
     let memo = Memo { sale: Some(SaleNumber(u16::MAX)), note: "x".repeat(NOTE_BYTES_MAX) };
     let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();

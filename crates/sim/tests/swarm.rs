@@ -53,6 +53,16 @@ fn the_promises_hold_though_witnesses_die_for_good_in_the_middle_of_a_payment() 
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+#[test]
+fn the_promises_hold_though_two_witnesses_lie() {
+    let failed = |seed| {
+        let failures = Trial::draw_with_liars(seed).play(()).failures;
+        (!failures.is_empty()).then(|| format!("{failures:?}\n  replay: {} --liars", replay_command(seed)))
+    };
+    let failures: Vec<_> = (1..=40u64).into_par_iter().filter_map(failed).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
 /// In the last two, three of the ward's relays have clocks that are weeks ahead.
 #[test]
 fn the_promises_hold_though_several_relays_of_a_ward_forget_while_others_are_away_for_days() {

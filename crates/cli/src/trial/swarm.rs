@@ -40,6 +40,9 @@ pub struct Args {
     /// Give relays and handsets clocks that are up to a month out, and are never put right
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities"])]
     wrong_clocks: bool,
+    /// Have two witnesses of one ward lie, and an old copy of a handset sign a rival order after each storm
+    #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities", "wrong_clocks"])]
+    liars: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -55,6 +58,8 @@ impl Args {
             Trial::draw_with_calamity(seed)
         } else if self.wrong_clocks {
             Trial::draw_with_wrong_clocks(seed)
+        } else if self.liars {
+            Trial::draw_with_liars(seed)
         } else {
             Trial::draw_for(seed, self.business().0, self.days)
         }
@@ -117,10 +122,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match failed.first() {
         Some(&(seed, _)) => {
-            let flag = match (args.deaths, args.calamities, args.wrong_clocks) {
-                (true, ..) => " --deaths",
-                (_, true, _) => " --calamities",
-                (.., true) => " --wrong-clocks",
+            let flag = match args {
+                Args { deaths: true, .. } => " --deaths",
+                Args { calamities: true, .. } => " --calamities",
+                Args { wrong_clocks: true, .. } => " --wrong-clocks",
+                Args { liars: true, .. } => " --liars",
                 _ => args.business().1,
             };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();

@@ -6,7 +6,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId, SEATS};
 
 use super::Spare;
-use crate::papers::{Reference, Seat, Seats, Tally, Wire};
+use crate::papers::{Batch, Phase, Reference, Seat, Seats, Tally, Wire};
 use crate::rules::Seq;
 
 /// One step of a batch's tour.
@@ -21,11 +21,23 @@ pub struct Step {
     /// Who is to go on, the first that can. Empty in a step that is sent to one seat.
     pub takers: Vec<Seat>,
     pub spare: Spare,
+    /// The votes so far, or the prevotes on the first lap of a batch that has two phases.
     pub tally: Tally,
+    /// On the second lap of such a batch, what the first gathered.
+    pub prevotes: Option<Tally>,
 }
 
 impl Step {
     pub const TAKERS_MAX: usize = 3;
+
+    pub fn phase(&self, batch: &Batch) -> Phase {
+        if self.prevotes.is_none() && batch.has_two_phases() { Phase::Prevote } else { Phase::Vote }
+    }
+
+    /// Grows with each signature, through both phases.
+    pub fn progress(&self) -> usize {
+        self.tally.votes.len() + if self.prevotes.is_some() { SEATS + 1 } else { 0 }
+    }
 }
 
 impl Wire for Step {
@@ -38,6 +50,7 @@ impl Wire for Step {
         self.takers.iter().for_each(|&seat| to.index(seat, SEATS));
         self.spare.emit(to, charter);
         self.tally.emit(to, charter);
+        self.prevotes.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
@@ -46,7 +59,8 @@ impl Wire for Step {
         let takers =
             (0..from.index(Self::TAKERS_MAX + 1)?).map(|_| from.index(SEATS)).collect::<Result<_, _>>()?;
         let (spare, tally) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { batch, trip, is_being_called, is_from_waking, takers, spare, tally })
+        let prevotes = Wire::parse(from, charter)?;
+        Ok(Self { batch, trip, is_being_called, is_from_waking, takers, spare, tally, prevotes })
     }
 }
 

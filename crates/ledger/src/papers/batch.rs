@@ -1,5 +1,6 @@
 //! Orders from one ward that travel, and are voted on, together.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
@@ -9,7 +10,7 @@ use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::columns::Columns;
-use super::{Grounds, Order, Reports, SignedOrder, Wire};
+use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire};
 use crate::rules::{Round, Seq};
 
 /// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
@@ -111,6 +112,16 @@ impl Batch {
         self.orders.get(place.checked_sub(1)?).filter(|before| before.payer == self.orders[place].payer)
     }
 
+    /// Whether witnesses vote for the order at this place only once five have prevoted for it. Of all the devices with
+    /// one key, only the one that settled the number before leaves an order unmarked, or chains one on.
+    pub fn needs_clearance(&self, place: usize) -> bool {
+        self.round > 0 || self.orders[place].mark.is_some() && self.before(place).is_none()
+    }
+
+    pub fn has_two_phases(&self) -> bool {
+        (0..self.orders.len()).any(|place| self.needs_clearance(place))
+    }
+
     /// How far down the ward's list each payer is from the one before.
     fn gaps(&self, charter: &Charter) -> Vec<u64> {
         let members = &charter.ward(self.ward).members;
@@ -167,8 +178,10 @@ pub struct Submission {
     pub batch: Batch,
     /// The sum of the payers' signatures.
     pub signature: Signature,
-    /// Present in every round but the first, where the batch holds one order.
-    pub grounds: Option<Grounds>,
+    /// For a round after the first, in which the batch holds one order.
+    pub grounds: Option<Box<Grounds>>,
+    /// In the paper that a witness keeps, those on which it voted.
+    pub prevotes: Option<Tally>,
 }
 
 impl Submission {
@@ -188,35 +201,42 @@ impl Submission {
             batch: Batch { ward, stamp, round: 0, orders },
             signature: Signature::NONE,
             grounds: None,
+            prevotes: None,
         })
     }
 
-    pub fn admits_split(&self) -> bool {
-        self.grounds.as_ref().is_some_and(|grounds| grounds.admits_split)
+    pub fn clearance(&self) -> Option<Clearance> {
+        Some(Clearance { prevotes: self.prevotes.clone()?, batch: self.batch.clone() })
     }
 
-    pub fn inquiries(&self) -> &[Reports] {
-        self.grounds.as_ref().map_or(&[], |grounds| &grounds.inquiries)
+    pub fn is_cleared(&self, place: usize) -> bool {
+        self.prevotes.as_ref().is_some_and(|prevotes| prevotes.clears(&self.batch, place))
+    }
+
+    /// Whether the order at this place can get only a prevote, as this stands.
+    pub fn lacks_clearance(&self, place: usize) -> bool {
+        self.batch.needs_clearance(place) && !self.is_cleared(place)
     }
 
     /// Whether every payer signed their order for this round.
     pub fn is_signed(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let claim = |chain| Order::chain_claim(chain, self.batch.round, self.admits_split(), charter);
+        let claim = |chain| Order::chain_claim(chain, self.batch.round, charter);
         verifier.verify(&self.batch.chains().map(claim).collect::<Vec<_>>(), &self.signature)
     }
 
-    /// Whether it is signed, and every witness signed its report.
+    /// Whether it is signed, and every witness signed its report or prevote.
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let Batch { round, orders, .. } = &self.batch;
-        let is_grounded = match (&self.grounds, orders.as_slice()) {
-            (None, _) => *round == 0,
-            (Some(Grounds { inquiries, .. }), [order]) => {
-                super::unlocking::may_use(order.payer, *round, charter)
-                    && inquiries.iter().all(|it| it.is_about(order) && it.are_genuine(charter, verifier))
+        let is_grounded = match (self.batch.round, self.batch.orders.as_slice()) {
+            (0, _) => self.grounds.is_none(),
+            (round, [order]) => {
+                super::unlocking::may_use(order.payer, round, charter)
+                    && self.grounds.as_ref().is_none_or(|it| it.are_genuine(order, charter, verifier))
             }
-            (Some(_), _) => false,
+            _ => false,
         };
-        is_grounded && self.is_signed(charter, verifier)
+        is_grounded
+            && self.clearance().is_none_or(|it| it.is_genuine(charter, verifier))
+            && self.is_signed(charter, verifier)
     }
 }
 
@@ -224,11 +244,13 @@ impl Wire for Submission {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         self.batch.emit(to, charter);
         self.grounds.emit(to, charter);
+        self.prevotes.emit(to, charter);
         self.signature.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (batch, grounds) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { batch, grounds, signature: Wire::parse(from, charter)? })
+        let (prevotes, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { batch, signature, grounds, prevotes })
     }
 }

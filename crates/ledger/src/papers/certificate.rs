@@ -30,11 +30,20 @@ impl Default for Tally {
     }
 }
 
-fn vote_message(ward: WardId, digest: &[u8; 32], objections: &Objections, charter: &Charter) -> Vec<u8> {
-    let mut message = witness_heading("vote", ward, charter);
-    message.extend(digest);
-    message.extend(objections.iter().flat_map(|(&place, &objection)| [place, objection as u8]));
-    message
+/// What the signatures in a tally are. They are on different messages, so prevotes never pass for a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Prevote,
+    Vote,
+}
+
+impl Phase {
+    fn message(self, ward: WardId, digest: &[u8; 32], objections: &Objections, charter: &Charter) -> Vec<u8> {
+        let mut message = witness_heading(if self == Self::Vote { "vote" } else { "prevote" }, ward, charter);
+        message.extend(digest);
+        message.extend(objections.iter().flat_map(|(&place, &objection)| [place, objection as u8]));
+        message
+    }
 }
 
 impl Tally {
@@ -47,7 +56,19 @@ impl Tally {
         secret: &Secret,
         charter: &Charter,
     ) {
-        let vote = secret.sign(&vote_message(batch.ward, &batch.digest(), &objections, charter));
+        self.sign_in(Phase::Vote, batch, seat, objections, secret, charter);
+    }
+
+    pub fn sign_in(
+        &mut self,
+        phase: Phase,
+        batch: &Batch,
+        seat: Seat,
+        objections: Objections,
+        secret: &Secret,
+        charter: &Charter,
+    ) {
+        let vote = secret.sign(&phase.message(batch.ward, &batch.digest(), &objections, charter));
         if let (Some(sum), false) = (self.signature.plus(&vote), self.votes.contains_key(&seat)) {
             self.signature = sum;
             self.votes.insert(seat, objections);
@@ -66,7 +87,13 @@ impl Tally {
         self.votes.values().filter_map(move |objections| objections.get(&(place as u8)).copied())
     }
 
-    pub fn is_genuine(&self, batch: &Batch, charter: &Charter, verifier: &dyn Verifier) -> bool {
+    pub fn is_genuine(
+        &self,
+        phase: Phase,
+        batch: &Batch,
+        charter: &Charter,
+        verifier: &dyn Verifier,
+    ) -> bool {
         let mut alike: BTreeMap<&Objections, Vec<_>> = BTreeMap::new();
         for (&seat, objections) in &self.votes {
             alike.entry(objections).or_default().push(seat_key(charter, batch.ward, seat));
@@ -74,7 +101,7 @@ impl Tally {
         let digest = batch.digest();
         let claim = |(objections, signers)| Claim {
             signers,
-            message: vote_message(batch.ward, &digest, objections, charter),
+            message: phase.message(batch.ward, &digest, objections, charter),
         };
         verifier.verify(&alike.into_iter().map(claim).collect::<Vec<_>>(), &self.signature)
     }
@@ -131,7 +158,9 @@ impl Certificate {
     }
 
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        charter.ever(self.batch.ward, &[], |then| self.tally.is_genuine(&self.batch, then, verifier))
+        charter.ever(self.batch.ward, &[], |then| {
+            self.tally.is_genuine(Phase::Vote, &self.batch, then, verifier)
+        })
     }
 
     /// An order in a chain was voted for only on condition that the one before it is certified too.

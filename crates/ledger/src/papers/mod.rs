@@ -14,7 +14,7 @@ mod unlocking;
 use alloc::vec::Vec;
 
 pub use batch::{Batch, Reference, Stamp, Submission};
-pub use certificate::{Certificate, Objections, Tally};
+pub use certificate::{Certificate, Objections, Phase, Tally};
 pub(crate) use closing::DAY;
 pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
 pub use endorsement::Endorsement;
@@ -27,7 +27,7 @@ pub use record::{Record, RecordKey};
 pub use sale_link::{Memo, NOTE_BYTES_MAX, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
 pub use statement::{Figures, Scope, Statement};
-pub use unlocking::{Grounds, Opening, Reports};
+pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round};
 
 /// A thing with a form on the air. `parse` accepts only members and wards that the charter lists.
 pub trait Wire: Sized {

@@ -106,11 +106,12 @@ impl Order {
     }
 
     /// What the payer signs to put this order forward in a round.
-    pub fn claim<'a>(&self, round: Round, admits_split: bool, charter: &'a Charter) -> Claim<'a> {
+    pub fn claim<'a>(&self, round: Round, charter: &'a Charter) -> Claim<'a> {
         let mut message = heading("order", charter);
         message.extend(self.canonical());
         message.extend(round.to_be_bytes());
-        message.push(admits_split.into());
+        // This was once a flag. It stays so that the papers on witnesses' disks from that time still verify.
+        message.push(0);
         Claim { signers: [&charter.member(self.payer).key.signing].into(), message }
     }
 
@@ -131,13 +132,8 @@ impl Order {
     }
 
     /// The orders of a chain are signed as one, so none of them can be put forward without those before it.
-    pub(super) fn chain_claim<'a>(
-        chain: &[Order],
-        round: Round,
-        admits_split: bool,
-        charter: &'a Charter,
-    ) -> Claim<'a> {
-        let mut claim = chain[0].claim(round, admits_split, charter);
+    pub(super) fn chain_claim<'a>(chain: &[Order], round: Round, charter: &'a Charter) -> Claim<'a> {
+        let mut claim = chain[0].claim(round, charter);
         claim.message.extend(chain[1..].iter().flat_map(Order::canonical));
         claim
     }
@@ -250,7 +246,7 @@ impl SignedOrder {
     }
 
     pub fn claim<'a>(&self, charter: &'a Charter) -> Claim<'a> {
-        Order::chain_claim(&self.chain(), 0, false, charter)
+        Order::chain_claim(&self.chain(), 0, charter)
     }
 }
 

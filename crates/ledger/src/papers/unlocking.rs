@@ -1,23 +1,28 @@
-//! The papers of a round after the first: the key holder's opening, and the witnesses' reports.
+//! The papers of a round after the first: the key holder's opening, the witnesses' reports, and a clearance.
 
+use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Signature, Verifier};
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::{Charter, MemberId, QUORUM};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Seat, Seats, Wire, heading, seat_key, witness_heading};
-use crate::proposal::{Opener, Report};
-use crate::rules::{Lock, Round, Seq};
+use super::{Batch, Order, Phase, Seat, Seats, Tally, Wire, heading, seat_key, witness_heading};
+use crate::rules::{Opener, Report, Round, Seq};
 
 /// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
 const ROUNDS_PER_KEY: usize = 4096;
 
 pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool {
     usize::from(round) < ROUNDS_PER_KEY * (1 + charter.moves(payer))
+}
+
+/// The first round that the account's present key should open. No earlier key can have been there.
+pub fn first_round(payer: MemberId, charter: &Charter) -> Round {
+    (ROUNDS_PER_KEY * charter.moves(payer)).max(1).try_into().unwrap_or(Round::MAX)
 }
 
 fn about(heading: Vec<u8>, payer: MemberId, seq: Seq, round: Round, opener: Opener) -> Vec<u8> {
@@ -79,7 +84,7 @@ impl Wire for Opening {
     }
 }
 
-/// Witnesses' locks on one number, under one summed signature.
+/// Witnesses' reports on one number, under one summed signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reports {
     pub payer: MemberId,
@@ -93,10 +98,10 @@ impl Reports {
         Self { payer, seq, by_seat: BTreeMap::new(), signature: Signature::NONE }
     }
 
-    fn message(&self, Report { lock, opener }: &Report<Order>, charter: &Charter) -> Vec<u8> {
+    fn message(&self, report: &Report<Order>, charter: &Charter) -> Vec<u8> {
         let heading = witness_heading("report", charter.member(self.payer).ward, charter);
-        let mut message = about(heading, self.payer, self.seq, lock.promised, *opener);
-        for (round, order) in &lock.votes {
+        let mut message = about(heading, self.payer, self.seq, report.promised, report.opener);
+        if let Some((round, order)) = &report.vote {
             message.extend(round.to_be_bytes());
             message.extend(order.canonical());
         }
@@ -126,15 +131,15 @@ impl Reports {
         (self.payer, self.seq) == (order.payer, order.seq)
     }
 
-    pub fn to_locks(&self) -> Vec<Lock<Order>> {
-        self.by_seat.values().map(|report| report.lock.clone()).collect()
+    pub fn to_vec(&self) -> Vec<Report<Order>> {
+        self.by_seat.values().cloned().collect()
     }
 
     /// Each vote that is some seat's latest, and those seats.
     pub fn latest_votes(&self) -> BTreeMap<(Round, Order), Seats> {
         let mut votes: BTreeMap<_, Seats> = BTreeMap::new();
         for (&seat, report) in &self.by_seat {
-            if let Some(seats) = report.lock.votes.last().map(|&vote| votes.entry(vote).or_default()) {
+            if let Some(seats) = report.vote.map(|vote| votes.entry(vote).or_default()) {
                 *seats = seats.with(seat);
             }
         }
@@ -146,23 +151,23 @@ impl Reports {
 impl Wire for Reports {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         let orders: BTreeSet<_> =
-            self.by_seat.values().flat_map(|report| &report.lock.votes).map(|vote| vote.1).collect();
+            self.by_seat.values().filter_map(|report| report.vote).map(|vote| vote.1).collect();
         let orders = Vec::from_iter(orders);
         self.payer.emit(to, charter);
         to.number(self.seq.into(), 5);
         orders.emit(to, charter);
         self.by_seat.keys().copied().collect::<Seats>().emit(to, charter);
         let mut before = 0;
-        for &Report { ref lock, opener } in self.by_seat.values() {
+        for &Report { promised, vote, opener } in self.by_seat.values() {
             to.flag(opener != before);
             if opener != core::mem::replace(&mut before, opener) {
                 to.fixed(opener.into(), Opener::BITS);
             }
-            to.number(lock.promised.into(), 1);
-            to.number(lock.votes.len() as u64, 0);
-            for (round, order) in &lock.votes {
-                to.number((*round).into(), 0);
-                to.index(orders.partition_point(|other| other < order), orders.len());
+            to.number(promised.into(), 1);
+            to.flag(vote.is_some());
+            if let Some((round, order)) = vote {
+                to.number(round.into(), 0);
+                to.index(orders.partition_point(|other| *other < order), orders.len());
             }
         }
         self.signature.emit(to, charter);
@@ -176,36 +181,83 @@ impl Wire for Reports {
             if from.flag()? {
                 opener = from.fixed(Opener::BITS)? as Opener;
             }
-            let (promised, count) = (from.small(1)?, from.number(0)?);
-            let vote = |_| Ok((from.small(0)?, orders[from.index(orders.len())?]));
-            let votes: Vec<(Round, Order)> = (0..count).map(vote).collect::<Result<_, _>>()?;
-            let is_lock = votes.is_sorted_by(|earlier, later| earlier.0 < later.0)
-                && votes.iter().all(|(_, order)| (order.payer, order.seq) == (payer, seq));
-            if !is_lock {
+            let promised = from.small(1)?;
+            let vote =
+                if from.flag()? { Some((from.small(0)?, orders[from.index(orders.len())?])) } else { None };
+            if vote.is_some_and(|(_, order)| (order.payer, order.seq) != (payer, seq)) {
                 return Err(Malformed);
             }
-            by_seat.insert(seat, Report { lock: Lock { promised, votes }, opener });
+            by_seat.insert(seat, Report { promised, vote, opener });
         }
         Ok(Self { payer, seq, by_seat, signature: Wire::parse(from, charter)? })
     }
 }
 
-/// Why witnesses may vote for an order in a round after the first.
+/// A batch with its prevotes. It clears those of its orders that five witnesses prevoted for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grounds {
-    /// This round's reports, after any earlier ones that are needed as well.
-    pub inquiries: Vec<Reports>,
-    /// The key holder signs this with the order.
-    pub admits_split: bool,
+pub struct Clearance {
+    pub batch: Batch,
+    pub prevotes: Tally,
 }
 
-impl Wire for Grounds {
+impl Clearance {
+    pub fn clears(&self, order: &Order) -> bool {
+        let place = self.batch.orders.iter().position(|it| it == order);
+        place.is_some_and(|place| self.prevotes.clears(&self.batch, place))
+    }
+
+    /// Like a certificate, it stays true when a relay is replaced.
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        let is_signed =
+            |then: &Charter| self.prevotes.is_genuine(Phase::Prevote, &self.batch, then, verifier);
+        charter.ever(self.batch.ward, &[], is_signed)
+    }
+}
+
+impl Tally {
+    /// For prevotes. They say nothing about an order that needs none.
+    pub fn clears(&self, batch: &Batch, place: usize) -> bool {
+        batch.needs_clearance(place) && self.backers(place).count() >= QUORUM
+    }
+}
+
+impl Wire for Clearance {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.inquiries.emit(to, charter);
-        to.flag(self.admits_split);
+        self.batch.emit(to, charter);
+        self.prevotes.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { inquiries: Wire::parse(from, charter)?, admits_split: from.flag()? })
+        Ok(Self { batch: Wire::parse(from, charter)?, prevotes: Wire::parse(from, charter)? })
+    }
+}
+
+/// Why witnesses may prevote for an order in a round after the first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grounds {
+    pub reports: Reports,
+    /// The order's own, from an earlier round. It stands in for the reports of witnesses that have died since.
+    pub clearance: Option<Clearance>,
+}
+
+impl Grounds {
+    pub fn are_genuine(&self, order: &Order, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        self.reports.is_about(order)
+            && self.reports.are_genuine(charter, verifier)
+            && self.clearance.as_ref().is_none_or(|it| it.clears(order) && it.is_genuine(charter, verifier))
+    }
+}
+
+impl Wire for Box<Grounds> {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.reports.emit(to, charter);
+        self.clearance.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self::new(Grounds {
+            reports: Wire::parse(from, charter)?,
+            clearance: Wire::parse(from, charter)?,
+        }))
     }
 }

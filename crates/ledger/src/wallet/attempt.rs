@@ -12,7 +12,7 @@ use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
 use super::proposer::{Proposer, Step};
-use super::purse::Purse;
+use super::purse::{Purse, shared_fence};
 use crate::message::Message;
 use crate::papers::{Order, Reports, Stamp, Submission};
 use crate::rules::Objection;
@@ -139,6 +139,11 @@ impl Attempt {
         true
     }
 
+    fn pause_after(&self, setbacks: u32) -> Duration {
+        let rounds = self.proposer.as_ref().map_or(0, |it| it.rounds_given_up);
+        OBJECTION_WAIT.after(setbacks).max(ROUND_WAIT * rounds)
+    }
+
     fn wait(&self, backoff: Backoff) -> Duration {
         backoff.after(self.tries.saturating_sub(1))
     }
@@ -161,6 +166,13 @@ impl Purse {
         }
         if attempt.inquire(turn, &order, is_walking, bustle) {
             return;
+        }
+        if order.mark.is_some()
+            && !attempt.is_unlocking
+            && bustle.is_thronged(turn)
+            && let Some(later) = shared_fence::put_off_marked(turn, self.member)
+        {
+            return attempt.due = later;
         }
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
@@ -240,7 +252,11 @@ impl Purse {
         if !is_current || objections.is_empty() || !heard.is_genuine(turn) {
             return;
         }
-        attempt.due = turn.after_about(OBJECTION_WAIT.after(attempt.objections));
+        if let Some(proposer) = attempt.proposer.as_mut().filter(|_| objections.contains(&Objection::Locked))
+        {
+            proposer.hear_locked(heard.certificate.batch.round);
+        }
+        attempt.due = turn.after_about(attempt.pause_after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         attempt.answered_at = turn.now;
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
@@ -309,10 +325,7 @@ impl Purse {
         let Some(proposer) = &mut attempt.proposer else { return };
         match proposer.step(&wish, Stamp::at(turn.date()), &self.secret, turn.charter) {
             Step::Wait => {}
-            Step::Reopen(given_up) => {
-                attempt.due =
-                    turn.after_about(OBJECTION_WAIT.after(attempt.tries).max(ROUND_WAIT * given_up));
-            }
+            Step::Reopen => attempt.due = turn.after_about(attempt.pause_after(attempt.tries)),
             Step::Fetch(votes) => {
                 for (round, seats) in votes {
                     let Some(seat) = seats.iter().choose(turn.dice) else { continue };

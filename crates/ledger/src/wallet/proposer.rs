@@ -8,18 +8,28 @@ use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 
-use crate::papers::{Batch, Grounds, Opening, Order, Reports, Seats, Stamp, Submission};
-use crate::proposal::{self, Ballot, Evidence, Grant, Opener, Proposal};
-use crate::rules::{Round, Seq};
+use crate::papers::{
+    Batch, Clearance, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
+};
+use crate::proposal::{self, Evidence, Grant, Proposal};
+use crate::rules::{Opener, Round, Seq};
 
 /// What to do next.
 pub enum Step {
     Wait,
-    /// Send a new opening, since the round is of no more use. So many have been given up by now.
-    Reopen(u32),
+    /// Send a new opening, since the round is of no more use.
+    Reopen,
     /// For each round, ask one of these seats for the paper behind its vote.
     Fetch(Vec<(Round, Seats)>),
     Submit(Submission),
+}
+
+/// What the paper behind a vote has shown.
+#[derive(Default)]
+struct Shown {
+    /// By the account's present key.
+    is_signed: bool,
+    clearance: Option<Clearance>,
 }
 
 pub struct Proposer {
@@ -30,12 +40,12 @@ pub struct Proposer {
     opened: Option<Round>,
     /// What the device has signed in that round.
     signed: Option<Order>,
-    rounds_given_up: u32,
+    pub rounds_given_up: u32,
     /// Whether the latest opening that was sent has yet to lead to a ballot.
     is_asking: bool,
     reports: Option<Reports>,
     /// The papers behind votes in those reports.
-    papers: BTreeMap<(Round, Order), Submission>,
+    papers: BTreeMap<(Round, Order), Shown>,
     /// Papers are asked for once for each opening that is sent.
     has_fetched: bool,
 }
@@ -60,7 +70,7 @@ impl Proposer {
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
-        let round = *self.opened.get_or_insert(last.saturating_add(1));
+        let round = *self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
         Opening::sign(self.payer, self.seq, round, self.opener, secret, charter)
     }
 
@@ -76,7 +86,7 @@ impl Proposer {
         true
     }
 
-    /// Says whether the paper was wanted, and shows that the key signed an order for this number.
+    /// Says whether the paper was wanted, and shows that the key signed an order for this number, or that it was cleared.
     /// `settled_before` is the order that the number before was settled by.
     pub fn hear_paper(
         &mut self,
@@ -95,45 +105,47 @@ impl Proposer {
         let is_signed = |then: &Charter| {
             then.member(self.payer).key == charter.member(self.payer).key && paper.is_signed(then, verifier)
         };
-        let is_evidence = self.missing_papers().contains_key(&vote)
-            && !has_lapsed
-            && charter.ever(paper.batch.ward, &others, is_signed);
-        if is_evidence {
-            let mut paper = paper.clone();
-            // Reports from before a relay was replaced no longer count, but the key's signature still does.
-            let is_sound = |it: &Reports| it.is_about(order) && it.are_genuine(charter, verifier);
-            paper.grounds.iter_mut().for_each(|grounds| grounds.inquiries.retain(is_sound));
-            self.papers.insert(vote, paper);
+        if has_lapsed || !self.missing_papers().contains_key(&vote) {
+            return false;
         }
+        let is_signed = charter.ever(paper.batch.ward, &others, is_signed);
+        let clearance = paper.clearance().filter(|it| it.clears(order) && it.is_genuine(charter, verifier));
+        let is_evidence = is_signed || clearance.is_some();
+        // A liar may show half of a paper, which must not shut out the whole.
+        let shown = self.papers.entry(vote).or_default();
+        shown.is_signed |= is_signed;
+        shown.clearance = shown.clearance.take().or(clearance);
         is_evidence
     }
 
     fn missing_papers(&self) -> BTreeMap<(Round, Order), Seats> {
         let mut votes = self.reports.as_ref().map(Reports::latest_votes).unwrap_or_default();
-        votes.retain(|vote, _| !self.papers.contains_key(vote));
+        let is_whole = |vote: &(Round, Order)| {
+            let is_direct = vote.0 == 0 && vote.1.mark.is_none();
+            self.papers.get(vote).is_some_and(|it| it.is_signed && (is_direct || it.clearance.is_some()))
+        };
+        votes.retain(|vote, _| !is_whole(vote));
         votes
     }
 
     /// Called after anything was heard. `wish` is what the member would like the number to be settled by.
     pub fn step(&mut self, wish: &Order, stamp: Stamp, secret: &Secret, charter: &Charter) -> Step {
         let (Some(round), Some(reports)) = (self.opened, &self.reports) else { return Step::Wait };
-        let answers = Vec::from_iter(reports.by_seat.values().cloned());
-        match proposal::grant(round, self.opener, self.signed.as_ref(), &answers) {
+        match proposal::grant(round, self.opener, self.signed.is_some(), &reports.to_vec()) {
             Grant::Held => {}
             Grant::Awaited => return Step::Wait,
             Grant::Lost(later) => return self.give_up_for(later),
         }
-        if let Some((Ballot { value: order, admits_split, .. }, inquiries)) =
-            self.choose(round, wish, reports)
-        {
+        if let Some((order, grounds)) = self.choose(round, wish, reports) {
             if self.signed.is_some_and(|signed| signed != order) {
                 return self.give_up_for(round.saturating_add(1));
             }
             (self.signed, self.is_asking, self.reports) = (Some(order), false, None);
             Step::Submit(Submission {
                 batch: Batch { ward: charter.member(self.payer).ward, stamp, round, orders: [order].into() },
-                signature: secret.sign(&order.claim(round, admits_split, charter).message),
-                grounds: Some(Grounds { inquiries, admits_split }),
+                signature: secret.sign(&order.claim(round, charter).message),
+                grounds: Some(grounds.into()),
+                prevotes: None,
             })
         } else if core::mem::replace(&mut self.has_fetched, true) {
             Step::Wait
@@ -142,23 +154,27 @@ impl Proposer {
         }
     }
 
+    /// A witness has turned down a ballot of this round as locked. Reports do not show prevotes, so it may be for good.
+    pub fn hear_locked(&mut self, round: Round) {
+        if self.opened == Some(round) && self.signed.is_some() {
+            self.give_up_for(round.saturating_add(1));
+        }
+    }
+
     fn give_up_for(&mut self, later: Round) -> Step {
         (self.opened, self.signed, self.reports, self.is_asking) = (Some(later), None, None, false);
         self.rounds_given_up += 1;
-        Step::Reopen(self.rounds_given_up)
+        Step::Reopen
     }
 
-    fn choose(&self, round: Round, wish: &Order, reports: &Reports) -> Option<(Ballot<Order>, Vec<Reports>)> {
-        let ballot = |(&(round, value), paper): (&_, &Submission)| Ballot {
-            round,
-            value,
-            admits_split: paper.admits_split(),
-        };
-        let ballots: Vec<_> = self.papers.iter().map(ballot).collect();
-        let earlier: Vec<_> = self.papers.values().flat_map(Submission::inquiries).collect();
-        let inquiries: Vec<_> = earlier.iter().map(|it| it.to_locks()).collect();
-        let evidence = Evidence { ballots: &ballots, inquiries: &inquiries };
-        let Proposal { ballot, relies_on } = proposal::propose(round, wish, &reports.to_locks(), evidence)?;
-        Some((ballot, relies_on.into_iter().map(|it| earlier[it]).chain([reports]).cloned().collect()))
+    fn choose(&self, round: Round, wish: &Order, reports: &Reports) -> Option<(Order, Grounds)> {
+        let papers = || self.papers.iter();
+        let signed: Vec<_> = papers().filter(|(_, it)| it.is_signed).map(|(vote, _)| vote.1).collect();
+        let cleared: Vec<_> =
+            papers().filter(|(_, it)| it.clearance.is_some()).map(|(vote, _)| *vote).collect();
+        let evidence = Evidence { signed: &signed, cleared: &cleared };
+        let Proposal { value, cleared_in } = proposal::propose(round, wish, &reports.to_vec(), evidence)?;
+        let clearance = cleared_in.and_then(|round| self.papers[&(round, value)].clearance.clone());
+        Some((value, Grounds { reports: reports.clone(), clearance }))
     }
 }

@@ -111,9 +111,9 @@ impl Guests {
 
     /// Forgets whatever this step has gone past.
     pub fn hear_step(&mut self, step: &Step) {
+        let reach = |step: &Step| (step.prevotes.is_some(), step.trip.visited.count());
         let is_passed = |known: &Step| {
-            (known.batch, known.trip.lap) == (step.batch, step.trip.lap)
-                && known.trip.visited.count() < step.trip.visited.count()
+            (known.batch, known.trip.lap) == (step.batch, step.trip.lap) && reach(known) < reach(step)
         };
         self.named.retain(|_, guest| !is_passed(&guest.step));
         self.unanswered.retain(|_, (said, _)| !is_passed(said));

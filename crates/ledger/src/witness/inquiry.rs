@@ -10,11 +10,10 @@ use rand::seq::SliceRandom;
 
 use super::Witness;
 use super::lobby::Aside;
-use super::locks::Paper;
+use super::paper::Paper;
 use crate::message::{Message, Trip};
 use crate::papers::{Opening, Reference, Reports, Seats};
-use crate::proposal::Report;
-use crate::rules::Lock;
+use crate::rules::Report;
 use crate::turn::Turn;
 
 /// How often an inquiry that is being tried again leaves two seats out. A split may need all seven.
@@ -25,7 +24,7 @@ const DUPLICATE_WINDOW: Duration = Duration::from_secs(300);
 
 /// Whether every report grants the round to this opening.
 fn is_unanimous(reports: &Reports, opening: &Opening) -> bool {
-    reports.by_seat.values().all(|it| (it.lock.promised, it.opener) == (opening.round, opening.opener))
+    reports.by_seat.values().all(|it| (it.promised, it.opener) == (opening.round, opening.opener))
 }
 
 impl Witness {
@@ -60,7 +59,7 @@ impl Witness {
         }
         self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
         let report = if self.is_lying() {
-            Some(Report { lock: Lock { promised: round, ..Lock::default() }, opener: opening.opener })
+            Some(Report { promised: round, vote: None, opener: opening.opener })
         } else if self.is_awake() {
             self.locks.promise(&opening, &self.books, turn.writes())
         } else {

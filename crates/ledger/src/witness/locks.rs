@@ -7,15 +7,14 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
+use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Objections, Opening, Order, Reference, Reports, Stamp, Submission};
-use crate::proposal::Report;
-use crate::rules::{Lock, Objection, Proof, Round, Seq, Thresholds};
+use crate::papers::{Objections, Opening, Order, Reference, Stamp, Submission};
+use crate::rules::{Lock, Objection, Proof, Report, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
 const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
@@ -23,75 +22,18 @@ const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
 /// It may have been certified too, unknown to this witness, so statements must go on covering it.
 const OUTRUN: Table<(WardId, MemberId), (Order, Stamp)> = Table::new(0x1f);
 
-/// Only a key holder can make a witness vote in round after round, and it stalls only their own account.
-const VOTES_MAX: usize = 64;
 /// Up to so many votes on one paper are named to a waking peer one by one. It has mostly cast the same in other batches.
 const VOTES_NAMED_MAX: usize = 5;
-
-pub fn vote_name(round: Round, order: &Order) -> Reference {
-    Reference::of(
-        blake3::Hasher::new().update(&round.to_be_bytes()).update(&order.canonical()).finalize().as_bytes(),
-    )
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Paper {
-    Submission(Submission),
-    Opening(Opening),
-}
-
-impl Paper {
-    pub fn reference(&self) -> Reference {
-        match self {
-            Self::Submission(submission) => submission.batch.reference(),
-            Self::Opening(opening) => Reference::of(blake3::hash(&opening.signature.0).as_bytes()),
-        }
-    }
-
-    pub fn orders(&self) -> &[Order] {
-        match self {
-            Self::Submission(submission) => &submission.batch.orders,
-            Self::Opening(_) => &[],
-        }
-    }
-
-    /// Its own, and that of each vote that it could be behind.
-    pub fn names(&self) -> Vec<Reference> {
-        self.orders().iter().map(|order| vote_name(self.turn().0, order)).chain([self.reference()]).collect()
-    }
-
-    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        match self {
-            Self::Submission(submission) => submission.is_genuine(charter, verifier),
-            Self::Opening(opening) => opening.is_genuine(charter, verifier),
-        }
-    }
-
-    /// Whether it is genuine, or was before some key was replaced.
-    pub fn was_genuine(&self, ward: WardId, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        let payers: Vec<_> = match self {
-            Self::Submission(submission) => submission.batch.orders.iter().map(|order| order.payer).collect(),
-            Self::Opening(opening) => [opening.payer].into(),
-        };
-        charter.ever(ward, &payers, |then| self.is_genuine(then, verifier))
-    }
-
-    /// A round's opening comes before its vote.
-    pub fn turn(&self) -> (Round, bool) {
-        match self {
-            Self::Submission(submission) => (submission.batch.round, true),
-            Self::Opening(opening) => (opening.round, false),
-        }
-    }
-}
 
 /// An account's next number, once the witness has done anything about it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Open {
     pub seq: Seq,
     pub lock: Lock<Order>,
-    /// The batch behind each vote.
+    /// The paper behind each vote.
     batches: Vec<Reference>,
+    /// And behind the latest prevote.
+    prevoted_on: Option<Reference>,
     /// Votes at the numbers after this one, and their batches. Each was cast in a chain, and counts only if
     /// the first round's vote here is what the number is settled by.
     pub ahead: Vec<(Order, Reference)>,
@@ -117,15 +59,23 @@ impl Open {
     fn after(&self, settled: Option<&Order>) -> Option<Self> {
         let (&(order, batch), ahead) =
             self.ahead.split_first().filter(|_| self.lock.vote_in(0) == settled)?;
-        let lock = Lock { promised: 0, votes: [(0, order)].into() };
+        let lock = Lock { promised: 0, votes: [(0, order)].into(), prevote: None };
         Some(Self {
             seq: order.seq,
             lock,
             batches: [batch].into(),
+            prevoted_on: None,
             ahead: ahead.into(),
             opening: None,
             until: self.until,
         })
+    }
+
+    /// Each vote and prevote, and its paper.
+    fn backed(&self) -> impl Iterator<Item = (&Order, &Reference)> {
+        let votes = self.lock.votes.iter().map(|(_, order)| order).zip(&self.batches);
+        let ahead = self.ahead.iter().map(|(order, paper)| (order, paper));
+        votes.chain(ahead).chain(self.lock.prevote.iter().zip(&self.prevoted_on))
     }
 
     fn orders(&self) -> impl Iterator<Item = &Order> {
@@ -158,6 +108,38 @@ impl Locks {
         Ok(locks)
     }
 
+    /// Prevotes on each order of a genuine submission that needs a clearance, and returns what it turned down.
+    pub fn prevote(
+        &mut self,
+        submission: &Submission,
+        books: &Books,
+        charter: &Charter,
+        writes: &mut Writes,
+    ) -> Objections {
+        let Submission { batch, grounds, .. } = submission;
+        let reports = grounds.as_ref().map(|it| it.reports.to_vec()).unwrap_or_default();
+        let cleared_in = grounds.as_ref().and_then(|it| Some(it.clearance.as_ref()?.batch.round));
+        let (proof, paper) = (Proof { reports: &reports, cleared_in }, Paper::Submission(submission.clone()));
+        let mut objections = Objections::new();
+        for (place, order) in
+            (0..).zip(&batch.orders).filter(|(place, _)| batch.needs_clearance(usize::from(*place)))
+        {
+            let mut open = self.opened(order.payer, books.account(order.payer).next);
+            let before = open.lock.clone();
+            let verdict = books.admits(order, &[], submission.is_under_way(), charter);
+            if let Err(objection) = verdict.and_then(|()| open.lock.prevote(batch.round, order, &proof)) {
+                objections.insert(place, objection);
+            } else if open.lock != before {
+                let key = self.key_for(&paper);
+                open.prevoted_on = Some(key);
+                self.keep(key, || paper.clone(), writes);
+                self.save(order.payer, open, writes);
+            }
+        }
+        self.drop_unused_papers(writes);
+        objections
+    }
+
     /// Votes on each order of a genuine submission, and returns what it turned down.
     pub fn vote(
         &mut self,
@@ -168,9 +150,8 @@ impl Locks {
         writes: &mut Writes,
     ) -> Objections {
         let batch = &submission.batch;
-        let inquiries: Vec<_> = submission.inquiries().iter().map(Reports::to_locks).collect();
-        let proof = Proof { inquiries: &inquiries, thresholds: Thresholds::given(submission.admits_split()) };
-        let paper = Paper::Submission(submission.clone());
+        // A clearance makes the grounds needless, and without them a paper is no longer than a certificate.
+        let paper = Paper::Submission(Submission { grounds: None, ..submission.clone() });
         let reference = self.key_for(&paper);
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders) {
@@ -179,10 +160,16 @@ impl Locks {
                 .before(place.into())
                 .filter(|before| books.settled(before.payer, before.seq) != Some(before));
             let mut open = self.opened(order.payer, next);
-            let votes = open.batches.len() + open.ahead.len();
-            let has_room = open.lock.votes.len() < VOTES_MAX * (1 + charter.moves(order.payer));
-            let may_vote =
-                (has_room && footing(order) != Footing::Hearsay).then_some(()).ok_or(Objection::Locked);
+            let (is_repeat, ahead) = (open.lock.vote_in(batch.round).is_some(), open.ahead.len());
+            let may_vote = match footing(order) {
+                Footing::Hearsay => Err(Objection::Locked),
+                // The payer hears only of votes, so what stood in the way of the prevotes is passed on.
+                _ if submission.lacks_clearance(place.into()) => {
+                    let objections = submission.prevotes.iter().flat_map(|it| it.objections_to(place.into()));
+                    Err(objections.max().unwrap_or(Objection::Behind))
+                }
+                _ => Ok(()),
+            };
             let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
             let is_lapsed = (batch.orders[..place.into()].iter())
                 .filter(|earlier| earlier.payer == order.payer)
@@ -192,7 +179,7 @@ impl Locks {
                 None => books
                     .admits(order, &[], is_under_way, charter)
                     .and(may_vote)
-                    .and_then(|()| open.lock.vote(batch.round, order, &proof)),
+                    .and_then(|()| open.lock.vote(batch.round, order, submission.is_cleared(place.into()))),
                 Some(_) if order.seq < next => Err(Objection::Settled),
                 Some(_) if objections.contains_key(&(place - 1)) => Err(Objection::Behind),
                 Some(_) => {
@@ -207,15 +194,20 @@ impl Locks {
                 objections.insert(place, objection);
                 continue;
             }
-            if open.batches.len() < open.lock.votes.len() {
+            let is_new = before.is_none() && !is_repeat;
+            if is_new {
+                open.batches.truncate(open.lock.votes.len() - 1);
                 open.batches.push(reference);
             }
-            if open.batches.len() + open.ahead.len() > votes {
+            if is_new || open.ahead.len() > ahead {
                 self.keep(reference, || paper.clone(), writes);
             }
             open.until = open.until.max(batch.stamp);
             books.note_stamp(order, self.ward, batch.stamp);
             self.save(order.payer, open, writes);
+        }
+        if batch.has_two_phases() {
+            self.drop_unused_papers(writes);
         }
         objections
     }
@@ -245,7 +237,7 @@ impl Locks {
             Some(Paper::Opening(granted)) => granted.opener,
             _ => 0,
         };
-        Some(Report { lock: open.lock, opener })
+        Some(open.lock.report(opener))
     }
 
     /// The paper behind the vote in this round at an open number.
@@ -319,11 +311,9 @@ impl Locks {
 
     fn drop_unused_papers(&mut self, writes: &mut Writes) {
         let is_used = |paper: &Reference| {
-            self.open.values().any(|open| {
-                open.batches.contains(paper)
-                    || open.opening == Some(*paper)
-                    || open.ahead.iter().any(|(_, batch)| batch == paper)
-            })
+            self.open
+                .values()
+                .any(|open| open.opening == Some(*paper) || open.backed().any(|(_, it)| it == paper))
         };
         for (reference, _) in self.papers.extract_if(.., |reference, _| !is_used(reference)) {
             PAPERS.remove(writes, &(self.ward, reference));
@@ -346,24 +336,17 @@ impl Locks {
         &self.papers
     }
 
-    /// Each open vote's round, order and paper.
-    pub fn votes(&self) -> impl Iterator<Item = (Round, &Order, Reference)> {
-        self.open.values().flat_map(|open| {
-            let cast = open
-                .lock
-                .votes
-                .iter()
-                .zip(&open.batches)
-                .map(|((round, order), batch)| (*round, order, *batch));
-            cast.chain(open.ahead.iter().map(|(order, batch)| (0, order, *batch)))
-        })
+    /// The name of each open vote and prevote, and its paper.
+    pub fn votes(&self) -> impl Iterator<Item = (Reference, Reference)> {
+        let backed = self.open.values().flat_map(Open::backed);
+        backed.filter_map(|(order, paper)| Some((self.papers.get(paper)?.name_of(order), *paper)))
     }
 
-    /// Names that between them cover every vote and promise.
+    /// Names that between them cover every vote, prevote and promise.
     pub fn names(&self) -> Vec<Reference> {
         let mut names: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (round, order, paper) in self.votes() {
-            names.entry(paper).or_default().push(vote_name(round, order));
+        for (name, paper) in self.votes() {
+            names.entry(paper).or_default().push(name);
         }
         let name_of = |key| self.papers.get(&key).map(Paper::reference);
         let fewest = |(key, votes): (_, Vec<_>)| {

@@ -10,8 +10,7 @@ use harrow_charter::Charter;
 
 use super::books::Books;
 use crate::papers::{Deed, Order, Submission};
-use crate::proposal::Report;
-use crate::rules::{Objection, Standing, Thresholds};
+use crate::rules::{Objection, Standing, VOUCHERS};
 
 /// Why a witness is weighing an order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,10 +27,8 @@ impl Submission {
     /// Whether more witnesses than can be lying report a vote for its one order. Only such an order can
     /// be impossible to void.
     pub(super) fn is_under_way(&self) -> bool {
-        let [order] = self.batch.orders.as_slice() else { return false };
-        let has_voted = |report: &&Report<Order>| report.lock.votes.iter().any(|(_, voted)| voted == order);
-        (self.inquiries().iter())
-            .any(|reports| reports.by_seat.values().filter(has_voted).count() >= Thresholds::USUAL.backers)
+        let (Some(grounds), [order]) = (&self.grounds, self.batch.orders.as_slice()) else { return false };
+        grounds.reports.by_seat.values().filter(|report| report.is_for(order)).count() >= VOUCHERS
     }
 }
 

@@ -4,6 +4,8 @@
 //! Each step is said aloud, and names up to three seats in order. The first of them that can, adds its vote
 //! and says the next step, which silences the others and tells the seat before that it was heard. So a
 //! tour takes no acks, and one lost frame costs it a third of a second.
+//!
+//! A batch with an order that needs a clearance goes round twice: for prevotes, and then with those for votes.
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -15,7 +17,9 @@ use super::guests::{Guest, HOLD, Wait};
 use super::terms::Footing;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Spare, Step, Want};
-use crate::papers::{Closing, Objections, Order, RecordKey, Reference, Seat, Seats, Submission, Tally};
+use crate::papers::{
+    Closing, Objections, Order, Phase, RecordKey, Reference, Seat, Seats, Submission, Tally,
+};
 use crate::rules::Objection;
 use crate::turn::Turn;
 
@@ -69,6 +73,7 @@ impl Witness {
                 takers: Vec::new(),
                 spare: Spare::PLENTY,
                 tally: Tally::default(),
+                prevotes: None,
             };
             if let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() {
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Call { submission, clerk });
@@ -115,7 +120,7 @@ impl Witness {
         }
         let place = step.takers.iter().position(|&seat| seat == self.seat);
         // A step that is said again because its follower was not heard must not start a second branch.
-        let is_stale = self.trips.hear_progress(turn.now, batch, step.trip, step.tally.votes.len());
+        let is_stale = self.trips.hear_progress(turn.now, batch, step.trip, step.progress());
         if let Some(place) =
             place.or((is_addressed && step.takers.is_empty()).then_some(0)).filter(|_| !is_stale)
         {
@@ -178,30 +183,48 @@ impl Witness {
         let Guest { from, mut step, .. } = guest;
         // By a seat that could not get the batch. It gains no vote here, and must go on all the same.
         let is_handed_back = step.trip.visited.contains(self.seat) && step.takers.is_empty();
-        if !step.tally.is_genuine(&submission.batch, turn.charter, turn.verifier) {
+        let is_sound =
+            |phase, it: &Tally| it.is_genuine(phase, &submission.batch, turn.charter, turn.verifier);
+        let has_false_prevotes = step.prevotes.take_if(|it| !is_sound(Phase::Prevote, it)).is_some();
+        let phase = step.phase(&submission.batch);
+        if has_false_prevotes || !is_sound(phase, &step.tally) {
             (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
         }
-        if self.is_lying() {
-            step.tally.sign(&submission.batch, self.seat, Objections::new(), &self.secret, turn.charter);
-        } else if self.is_awake() {
-            let objections = self.locks.vote(
-                &submission,
-                |_| Footing::Signed,
-                &mut self.books,
-                turn.charter,
-                &mut turn.effects.writes,
-            );
-            step.tally.sign(&submission.batch, self.seat, objections, &self.secret, turn.charter);
-            submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+        let submission = Submission { prevotes: step.prevotes.clone(), ..submission };
+        if let Some(objections) = self.weigh(turn, phase, &submission) {
+            step.tally.sign_in(phase, &submission.batch, self.seat, objections, &self.secret, turn.charter);
         }
         step.trip = step.trip.past(self.seat);
         if self.is_awake() {
             step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
         }
         self.note_means(turn, &step);
-        if self.trips.is_ahead(turn.now, batch, step.trip, step.tally.votes.len()) || is_handed_back {
+        if self.trips.is_ahead(turn.now, batch, step.trip, step.progress()) || is_handed_back {
             self.pass_tour(turn, step);
         }
+    }
+
+    /// Casts this seat's votes or prevotes, and returns what it turned down. `None` while it is waking.
+    fn weigh(&mut self, turn: &mut Turn, phase: Phase, submission: &Submission) -> Option<Objections> {
+        if self.is_lying() || !self.is_awake() {
+            return self.is_lying().then(Objections::new);
+        }
+        let (books, writes) = (&mut self.books, &mut turn.effects.writes);
+        let objections = match phase {
+            Phase::Prevote => self.locks.prevote(submission, books, turn.charter, writes),
+            Phase::Vote => self.locks.vote(submission, |_| Footing::Signed, books, turn.charter, writes),
+        };
+        submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+        Some(objections)
+    }
+
+    /// The seat at which the prevotes end casts the first vote. Seats that the first lap got nothing from are left out.
+    fn begin_second_lap(&mut self, turn: &mut Turn, mut step: Step) {
+        let prevotes = core::mem::take(&mut step.tally);
+        step.trip.visited = prevotes.votes.keys().copied().fold(step.trip.visited, Seats::without);
+        let step = Step { prevotes: Some(prevotes), takers: Vec::new(), ..step };
+        self.guests.hear_step(&step);
+        self.entertain(turn, Guest::new(turn.now, None, step, 0));
     }
 
     fn do_without_batch(&mut self, turn: &mut Turn, mut guest: Guest) {
@@ -254,7 +277,10 @@ impl Witness {
     pub(super) fn pass_tour(&mut self, turn: &mut Turn, mut step: Step) {
         let (batch, ward) = (step.batch, self.ward);
         let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
+        let phase = step.phase(&submission.batch);
+        let submission = Submission { prevotes: step.prevotes.clone(), ..submission };
         let wanted = (0..submission.batch.orders.len())
+            .filter(|&place| submission.lacks_clearance(place) == (phase == Phase::Prevote))
             .map(|place| QUORUM.saturating_sub(step.tally.backers(place).count()));
         // Most of the batch has its five votes by now, and must not wait on a seat that may be off.
         if step.tally.votes.len() >= QUORUM {
@@ -266,7 +292,10 @@ impl Witness {
         let Some(&next) = ranked.first() else {
             // A tour that merely ran out of witnesses tells the clerk nothing.
             let votes = &step.tally.votes;
-            if votes.len() >= QUORUM || votes.values().any(|objections| !objections.is_empty()) {
+            let is_telling = votes.len() >= QUORUM || votes.values().any(|objections| !objections.is_empty());
+            if phase == Phase::Prevote && is_telling {
+                return self.begin_second_lap(turn, step);
+            } else if is_telling {
                 turn.send(
                     clerk,
                     Urgency::Payment,

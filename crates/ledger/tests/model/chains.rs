@@ -4,6 +4,7 @@
 //! all before it in its chain are for cheese, since no other can be part of a certificate. This puts every request,
 //! in every order, to one real [`Witness`], which starts afresh from its disk each time. At each number, its votes
 //! that count must be those of one ordinary lock, and its reports must show exactly that lock.
+//! The middle order for eggs is marked. It and the ballots are put forward both with a clearance and without.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,12 +13,12 @@ use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Address, Charter, QUORUM, RelayId};
 use harrow_ledger::audit::{chained_votes, open_votes};
-use harrow_ledger::message::Message;
+use harrow_ledger::message::{Message, Spare, Step, Trip};
 use harrow_ledger::papers::{
-    Batch, Certificate, Deed, Grounds, Opening, Order, Record, Reports, Stamp, Submission, Tally, Wire,
+    Batch, Certificate, Deed, Grounds, Mark, Opening, Order, Phase, Record, Reports, Stamp, Submission,
+    Tally, Wire,
 };
-use harrow_ledger::proposal::Report;
-use harrow_ledger::rules::{Lock, Round, Seq};
+use harrow_ledger::rules::{Lock, Report, Round, Seq};
 use harrow_ledger::{Carrier, Effects, Turn, Witness};
 use itertools::Itertools;
 use rand::SeedableRng;
@@ -69,7 +70,7 @@ fn order(seq: Seq, sum: u64) -> Order {
         payer: ANN,
         seq,
         deed: Deed::Pay { payee: BEN, amount: amount(sum) },
-        mark: None,
+        mark: ((seq, sum) == (1, EGGS)).then_some(Mark { random: 0, is_guest: false }),
         all_receipted: true,
     }
 }
@@ -82,26 +83,31 @@ fn counts(batch: &Batch, place: usize) -> bool {
 fn requests(charter: &Charter) -> Vec<Message> {
     let batch =
         |round, orders| Batch { ward: charter.member(ANN).ward, stamp: Stamp::at(NOW), round, orders };
-    let submit = |batch, grounds| Message::Submit {
-        submission: Submission { batch, signature: Signature::NONE, grounds },
+    let five = Tally { votes: (0..QUORUM).map(|seat| (seat, BTreeMap::new())).collect(), ..Tally::default() };
+    let submit = |batch: Batch, grounds| {
+        let laps = [None].into_iter().chain(batch.has_two_phases().then(|| Some(five.clone())));
+        let submission = Submission { batch, signature: Signature::NONE, grounds, prevotes: None };
+        laps.map(move |prevotes| Message::Submit {
+            submission: Submission { prevotes, ..submission.clone() },
+        })
     };
     let mut requests = Vec::new();
     for (first, end) in (0..=NUMBERS).tuple_combinations() {
         let chains =
             (first..end).map(|seq| [CHEESE, EGGS].map(|sum| order(seq, sum))).multi_cartesian_product();
-        requests.extend(chains.map(|orders| submit(batch(0, orders), None)));
+        requests.extend(chains.flat_map(|orders| submit(batch(0, orders), None)));
     }
     for seq in 0..NUMBERS {
-        let blank = Report { lock: Lock { promised: 1, votes: Vec::new() }, opener: 0 };
+        let blank = Report { promised: 1, vote: None, opener: 0 };
         let by_seat = (0..QUORUM).map(|seat| (seat, blank.clone())).collect();
-        let grounds =
-            Grounds { inquiries: vec![Reports { by_seat, ..Reports::none(ANN, seq) }], admits_split: false };
-        requests
-            .extend([CHEESE, EGGS].map(|sum| submit(batch(1, vec![order(seq, sum)]), Some(grounds.clone()))));
+        let grounds = Grounds { reports: Reports { by_seat, ..Reports::none(ANN, seq) }, clearance: None };
+        requests.extend(
+            [CHEESE, EGGS]
+                .into_iter()
+                .flat_map(|sum| submit(batch(1, vec![order(seq, sum)]), Some(grounds.clone().into()))),
+        );
         let opening = Opening { payer: ANN, seq, round: 1, opener: 0, signature: Signature::NONE };
-        let tally =
-            Tally { votes: (0..QUORUM).map(|seat| (seat, BTreeMap::new())).collect(), ..Tally::default() };
-        let certificate = Certificate { batch: batch(0, vec![order(seq, CHEESE)]), tally };
+        let certificate = Certificate { batch: batch(0, vec![order(seq, CHEESE)]), tally: five.clone() };
         requests
             .extend([Message::Open { opening }, Message::Show { record: Record::Certificate(certificate) }]);
     }
@@ -123,7 +129,27 @@ impl State {
             &mut Turn { now: NOW, charter, verifier: &Ideal, carrier: &Ideal, dice, effects: &mut effects };
         let (ward, secret) = (charter.member(ANN).ward, relay_secret(charter.witnesses(ANN)[0]));
         let mut witness = Witness::new(turn, ward, 0, secret, &self.disk, Start::Founding).unwrap();
-        witness.handle_message(turn, handset(ANN), request);
+        match request.clone() {
+            // A clearance comes from a peer, in a step of the second lap.
+            Message::Submit { submission: submission @ Submission { prevotes: Some(_), .. } } => {
+                let step = Step {
+                    batch: submission.batch.reference(),
+                    trip: Trip { visited: Default::default(), lap: 0 },
+                    is_being_called: false,
+                    is_from_waking: false,
+                    takers: Vec::new(),
+                    spare: Spare::PLENTY,
+                    tally: Tally::default(),
+                    prevotes: submission.prevotes.clone(),
+                };
+                for message in
+                    [Message::Call { submission, clerk: handset(ANN) }, Message::Tour { ward, step }]
+                {
+                    witness.handle_message(turn, Address::Relay(charter.witnesses(ANN)[1]), &message);
+                }
+            }
+            _ => witness.handle_message(turn, handset(ANN), request),
+        }
         // It holds a batch for a moment, in the hope of certificates that it lacks.
         turn.now = NOW + Duration::from_secs(10);
         witness.handle_timeout(turn);
@@ -136,10 +162,10 @@ impl State {
         for answer in next.ask(request, charter) {
             match (request, answer) {
                 (Message::Submit { submission }, Message::Tour { step, .. }) => {
-                    next.note_votes(&submission.batch, &step.tally)
+                    next.note_votes(submission, step.phase(&submission.batch), &step.tally)
                 }
                 (Message::Submit { submission }, Message::Seal { tally, .. }) => {
-                    next.note_votes(&submission.batch, &tally)
+                    next.note_votes(submission, Phase::Vote, &tally)
                 }
                 (_, Message::Inquiry { reports: Some(reports), .. }) => next.check_report(&reports, charter),
                 _ => {}
@@ -151,9 +177,11 @@ impl State {
         next
     }
 
-    fn note_votes(&mut self, batch: &Batch, tally: &Tally) {
+    fn note_votes(&mut self, submission: &Submission, phase: Phase, tally: &Tally) {
+        let batch = &submission.batch;
         for (place, order) in batch.orders.iter().enumerate() {
-            if !tally.backers(place).contains(0) || !counts(batch, place) {
+            let is_weighed = phase == Phase::Vote || batch.needs_clearance(place);
+            if !is_weighed || !tally.backers(place).contains(0) || !counts(batch, place) {
                 continue;
             }
             let lock = self.locks.entry(order.seq).or_default();
@@ -162,7 +190,11 @@ impl State {
             } else {
                 assert!(batch.round >= lock.promised, "a promise is kept");
                 lock.promise(batch.round);
-                lock.votes.push((batch.round, *order));
+                let is_cleared = phase == Phase::Vote && submission.is_cleared(place);
+                assert!(is_cleared || lock.prevote.is_none_or(|it| it == *order), "a prevote is kept to");
+                assert!(phase == Phase::Prevote || !submission.lacks_clearance(place), "a vote waits for it");
+                lock.prevote = (phase == Phase::Prevote).then_some(*order);
+                lock.votes.extend((phase == Phase::Vote).then_some((batch.round, *order)));
             }
         }
     }
@@ -170,7 +202,7 @@ impl State {
     fn check_report(&mut self, reports: &Reports, charter: &Charter) {
         let lock = self.locks.entry(reports.seq).or_default();
         lock.promise(1);
-        assert_eq!(reports.by_seat[&0].lock, *lock, "a report shows the votes that count, and no others");
+        assert_eq!(reports.by_seat[&0], lock.report(0), "a report shows the latest vote that counts");
         for (round, order) in lock.votes.clone() {
             let answers = self.ask(&Message::WantPaper { payer: ANN, seq: order.seq, round }, charter);
             assert!(answers.iter().any(|it| is_paper_for(it, round, &order)), "each vote has its paper");

@@ -1,168 +1,181 @@
-//! If the key signs one value a round, any five honest witnesses can settle the number, whatever has happened.
+//! Whatever has been signed, and by whom, the key holder can settle the number, unless a cheat has split round 0.
 //!
-//! Five *survivors* are modelled. The other two witnesses may report anything or nothing at any time, which covers
-//! one that has died, lied or forgotten. Each round is run by a device that remembers nothing and may want anything.
-//! It hears any five reports or more, sees any of the earlier papers, and stops after any of the votes.
+//! The honest *survivors* are modelled. The other witnesses may sign anything or nothing at any time, which covers one
+//! that has died, lied or forgotten. In each round any value that can get a clearance may get one, and any of the
+//! survivors may then vote for it. That covers any number of devices and old backups, and a thief.
 //!
-//! Rounds are played in order. A vote that arrives late is refused, or else could as well have come in time.
+//! Rounds are played in order, so there can be more of them than in `safety`, which checks that the order does not
+//! matter. No value may ever have a clearance once another could be certified.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_charter::{QUORUM, SEATS};
-use harrow_ledger::proposal::{Ballot, Evidence, Grant, Report, grant, propose};
-use harrow_ledger::rules::{Proof, Round, Thresholds};
+use harrow_ledger::proposal::{Evidence, Grant, Proposal, grant, propose};
+use harrow_ledger::rules::{Proof, Round, VOUCHERS};
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
-use crate::Value::Cheese;
-use crate::{Lock, VALUES, Value, every_record};
+use crate::Value::{Cheese, Eggs, Void};
+use crate::{Lock, OATH, Report, VALUES, Value, Vote, every_report};
 
-#[derive(Clone, Debug)]
-struct Paper {
-    ballot: Ballot<Value>,
-    inquiries: Vec<Vec<Lock>>,
-}
-
-impl Paper {
-    fn proof(&self) -> Proof<'_, Value> {
-        Proof { inquiries: &self.inquiries, thresholds: Thresholds::given(self.ballot.admits_split) }
-    }
-
-    /// All that can ever matter of it: the ballot, and what its grounds rule out.
-    fn gist(&self) -> (Ballot<Value>, Vec<bool>) {
-        let ruled_out = iproduct!(0..self.ballot.round, VALUES);
-        (
-            self.ballot.clone(),
-            ruled_out.map(|(round, value)| self.proof().rules_out_rivals(round, &value)).collect(),
-        )
-    }
-}
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct State {
     /// Sorted. Each has promised the round about to be played.
     survivors: Vec<Lock>,
-    papers: Vec<Paper>,
+    /// The values that were voted for with no clearance.
+    unmarked: BTreeSet<Value>,
+    /// The latest round in which each value had a clearance.
+    cleared: BTreeMap<Value, Round>,
+    /// The value that has five votes, if the other witnesses add theirs.
+    certified: Option<Value>,
 }
 
-fn sign(round: Round, wish: Value, reports: &[Lock], shown: &[&Paper]) -> Option<Paper> {
-    let ballots = shown.iter().map(|paper| paper.ballot.clone()).collect_vec();
-    let earlier = shown.iter().flat_map(|paper| paper.inquiries.clone()).collect_vec();
-    let proposal = propose(round, &wish, reports, Evidence { ballots: &ballots, inquiries: &earlier })?;
-    assert!(!proposal.ballot.admits_split, "there was no split: {reports:?}");
-    let inquiries =
-        proposal.relies_on.iter().map(|&it| earlier[it].clone()).chain([reports.into()]).collect();
-    Some(Paper { ballot: proposal.ballot, inquiries })
-}
-
-/// All that the other two can add to an inquiry.
-fn other_reports(round: Round) -> Vec<Vec<Lock>> {
-    let kinds = every_record(&vec![&VALUES[..]; round.into()], round);
-    (0..=SEATS - QUORUM)
-        .flat_map(|count| kinds.iter().cloned().combinations_with_replacement(count))
-        .collect()
+/// What a new device makes of the papers behind the survivors' votes.
+#[derive(Clone, Copy, PartialEq)]
+enum Papers {
+    Unseen,
+    WithoutClearances,
+    /// The account has a new key, which does not go by the old one's signatures.
+    WithoutSignatures,
+    Whole,
 }
 
 impl State {
-    /// Each way in which some of the survivors can vote on a paper, or none.
-    fn after(&self, round: Round, paper: Option<&Paper>) -> Vec<Self> {
-        let cast = |voters: Vec<usize>| {
-            let mut next = self.clone();
-            for (paper, voter) in iproduct!(paper, voters) {
-                assert_eq!(next.survivors[voter].vote(round, &paper.ballot.value, &paper.proof()), Ok(()));
+    /// Round 0 is under way, and the survivors have cast these votes with no clearance.
+    fn after_unmarked(votes: &[Option<Value>]) -> Self {
+        let mut survivors = vec![Lock::default(); votes.len()];
+        for (lock, value) in survivors.iter_mut().zip(votes).filter_map(|(lock, it)| Some((lock, (*it)?))) {
+            assert_eq!(lock.vote(0, &value, false), Ok(()));
+        }
+        Self { survivors, unmarked: votes.iter().flatten().copied().collect(), ..Self::default() }
+    }
+
+    fn reports(&self) -> Vec<Report> {
+        self.survivors.iter().map(|lock| lock.report(0)).collect()
+    }
+
+    fn has_quorum(&self, is_backer: impl Fn(&mut Lock) -> bool) -> bool {
+        self.survivors.iter().filter(|&lock| !is_backer(&mut lock.clone())).count() <= SEATS - QUORUM
+    }
+
+    fn successors(&self, round: Round) -> BTreeSet<Self> {
+        let mut reports = self.reports();
+        reports.resize(SEATS, OATH);
+        let mut states = vec![self.clone()];
+        for value in VALUES {
+            let proof = Proof { reports: &reports, cleared_in: self.cleared.get(&value).copied() };
+            if !self.has_quorum(|lock| lock.prevote(round, &value, &proof).is_ok()) {
+                continue;
             }
-            next.survivors.iter_mut().for_each(|lock| lock.promise(round + 1));
-            next.survivors.sort();
-            next.papers.extend(paper.cloned());
-            next
-        };
-        (0..QUORUM).powerset().map(cast).unique_by(|state| state.survivors.clone()).collect()
+            assert!(self.certified.is_none_or(|it| it == value), "{value:?} is cleared after {self:#?}");
+            for voters in (0..self.survivors.len()).powerset() {
+                let mut next = self.clone();
+                next.cleared.insert(value, round);
+                voters.into_iter().for_each(|voter| _ = next.survivors[voter].vote(round, &value, true));
+                states.push(next);
+            }
+        }
+        states.into_iter().map(|state| state.end(round)).collect()
     }
 
-    fn successors(&self, round: Round, others: &[Vec<Lock>]) -> Vec<Self> {
-        let heard = self.survivors.iter().cloned().powerset().unique().collect_vec();
-        let inquiries =
-            iproduct!(&heard, others).filter(|(heard, others)| heard.len() + others.len() >= QUORUM);
-        let shown = self.papers.iter().powerset().collect_vec();
-        let papers = iproduct!(inquiries, VALUES, &shown).filter_map(|((heard, others), wish, shown)| {
-            sign(round, wish, &[&heard[..], others].concat(), shown)
-        });
-        let papers = papers.unique_by(Paper::gist).flat_map(|paper| self.after(round, Some(&paper)));
-        papers.chain(self.after(round, None)).collect()
+    fn end(mut self, round: Round) -> Self {
+        let is_certified = |value: &Value| self.has_quorum(|lock| lock.vote_in(round) == Some(value));
+        self.certified = self.certified.or(VALUES.into_iter().find(is_certified));
+        self.survivors.iter_mut().for_each(|lock| lock.promise(round + 1));
+        self.survivors.sort();
+        self
     }
 
-    /// Whether a new device gets five votes, from the survivors and from what `fetch` keeps of their latest papers.
-    fn settles(&self, round: Round, others: &[Lock], fetch: Fetch) -> bool {
-        let is_latest = |paper: &&Paper| {
-            self.survivors
-                .iter()
-                .any(|lock| lock.votes.last() == Some(&(paper.ballot.round, paper.ballot.value)))
+    /// Whether a new device gets every survivor's vote, whatever it wishes.
+    fn settles(&self, round: Round, other: Option<&Report>, papers: Papers) -> bool {
+        let votes: Vec<Vote> = self.reports().into_iter().filter_map(|report| report.vote).collect();
+        let has_signatures = matches!(papers, Papers::WithoutClearances | Papers::Whole);
+        let signed = votes.iter().map(|vote| vote.1).filter(|_| has_signatures).collect_vec();
+        // A vote in round 0 has a clearance behind it only if its value is a marked one.
+        let has_clearance = |&(round, value): &Vote| {
+            matches!(papers, Papers::WithoutSignatures | Papers::Whole)
+                && (round > 0 || !self.unmarked.contains(&value))
         };
-        let fetched = self.papers.iter().filter(is_latest).filter_map(fetch).collect_vec();
-        let reports = [&self.survivors, others].concat();
-        VALUES.into_iter().all(|wish| {
-            sign(round, wish, &reports, &fetched.iter().collect_vec()).is_some_and(|paper| {
-                self.survivors
-                    .iter()
-                    .all(|lock| lock.clone().vote(round, &paper.ballot.value, &paper.proof()).is_ok())
+        let cleared = votes.into_iter().filter(has_clearance).collect_vec();
+        let reports = self.reports().into_iter().chain(other.cloned()).collect_vec();
+        VALUES.iter().all(|wish| {
+            let proposal = propose(round, wish, &reports, Evidence { signed: &signed, cleared: &cleared });
+            proposal.is_some_and(|Proposal { value, cleared_in }| {
+                let proof = Proof { reports: &reports, cleared_in };
+                let votes =
+                    |mut lock: Lock| lock.prevote(round, &value, &proof).and(lock.vote(round, &value, true));
+                self.survivors.iter().all(|lock| votes(lock.clone()).is_ok())
             })
         })
     }
 }
 
-type Fetch = fn(&Paper) -> Option<Paper>;
-
 /// The first state that does not settle, after up to so many rounds that were left half done.
-fn find_stuck(rounds: Round, fetch: Fetch) -> Option<State> {
-    let blank = State { survivors: vec![Lock::default(); QUORUM], papers: Vec::new() };
-    let first =
-        Paper { ballot: Ballot { round: 0, value: Cheese, admits_split: false }, inquiries: Vec::new() };
-    let mut states = [blank.after(0, Some(&first)), blank.after(0, None)].concat();
+fn find_stuck(
+    starts: impl Iterator<Item = Vec<Option<Value>>>,
+    rounds: Round,
+    papers: Papers,
+) -> Option<State> {
+    let mut states: BTreeSet<_> = starts.map(|votes| State::after_unmarked(&votes)).collect();
     for round in 1..=rounds {
-        // The other two are silent, or else one of them says anything. What a second adds only helps: see `proofs`.
-        let others = other_reports(round);
-        let last_words = others.iter().filter(|it| it.len() <= 1).collect_vec();
-        let is_stuck = |state: &&State| !last_words.iter().all(|others| state.settles(round, others, fetch));
+        states = states.par_iter().flat_map_iter(|state| state.successors(round - 1)).collect();
+        // The others are silent, or else one of them says anything. A report never lowers a count of oaths.
+        let lies = every_report(round);
+        let is_stuck = |state: &&State| {
+            let lies = lies.iter().filter(|_| state.survivors.len() < SEATS);
+            !lies.map(Some).chain([None]).all(|other| state.settles(round, other, papers))
+        };
         if let Some(stuck) = states.par_iter().find_first(is_stuck) {
             return Some(stuck.clone());
         }
-        println!("five survivors settle round {round} from all {} states", states.len());
-        if round < rounds {
-            let key =
-                |state: &State| (state.survivors.clone(), state.papers.iter().map(Paper::gist).collect_vec());
-            let next = states.par_iter().flat_map_iter(|state| state.successors(round, &others));
-            states =
-                next.map(|state| (key(&state), state)).collect::<HashMap<_, _>>().into_values().collect();
-        }
+        println!("round {round} settles all {} states", states.len());
     }
     None
 }
 
-#[test]
-fn five_honest_witnesses_settle_whatever_three_half_done_rounds_have_left() {
-    let stuck = find_stuck(3, |paper| Some(paper.clone()));
-    assert!(stuck.is_none(), "{stuck:#?}");
+/// An honest key has one order at most that needs no clearance.
+fn honest_starts() -> impl Iterator<Item = Vec<Option<Value>>> {
+    [None, Some(Cheese)].into_iter().combinations_with_replacement(QUORUM)
 }
 
 #[test]
-fn without_the_papers_one_half_done_round_would_stick_and_without_their_grounds_two() {
-    assert!(find_stuck(1, |_| None).is_some());
-    let bare: Fetch = |paper| Some(Paper { inquiries: Vec::new(), ..paper.clone() });
-    assert!(find_stuck(1, bare).is_none() && find_stuck(2, bare).is_some());
+fn five_honest_witnesses_settle_whatever_four_half_done_rounds_have_left() {
+    assert_eq!(find_stuck(honest_starts(), 4, Papers::Whole), None);
 }
 
-fn report(promised: Round, opener: u32) -> Report<Value> {
-    Report { lock: Lock { promised, votes: Vec::new() }, opener }
+#[test]
+fn without_the_papers_or_their_clearances_one_half_done_round_would_stick() {
+    assert!(find_stuck(honest_starts(), 1, Papers::Unseen).is_some());
+    assert!(find_stuck(honest_starts(), 1, Papers::WithoutClearances).is_some());
 }
 
-/// That is what keeps the key to one value a round. Each honest witness has granted round 1 to device 0 or 1.
+#[test]
+fn seven_settle_whatever_a_thief_has_left_unless_two_unmarked_orders_have_three_votes_each() {
+    let starts =
+        [None, Some(Cheese), Some(Eggs), Some(Void)].into_iter().combinations_with_replacement(SEATS);
+    let is_split =
+        |votes: &Vec<_>| votes.iter().flatten().counts().values().filter(|&&it| it >= VOUCHERS).count() > 1;
+    let (split, others): (Vec<_>, Vec<_>) = starts.partition(is_split);
+    assert_eq!(find_stuck(others.into_iter(), 3, Papers::WithoutSignatures), None);
+    assert!(
+        split
+            .into_iter()
+            .all(|votes| find_stuck([votes].into_iter(), 1, Papers::WithoutSignatures).is_some())
+    );
+}
+
+fn report(promised: Round, opener: u32) -> Report {
+    Report { promised, vote: None, opener }
+}
+
+/// That is what keeps two devices from splitting the prevotes of a round. Each honest witness has granted round 1 to device 0 or 1.
 #[test]
 fn two_liars_cannot_give_one_round_to_two_devices() {
     for to_first in 0..=QUORUM {
         let honest = (0..QUORUM).map(|seat| report(1, u32::from(seat >= to_first))).collect_vec();
         let may_hold = |device| {
             let reports = honest.iter().cloned().chain([report(1, device), report(1, device)]);
-            reports.powerset().any(|heard| grant(1, device, None, &heard) == Grant::Held)
+            reports.powerset().any(|heard| grant(1, device, false, &heard) == Grant::Held)
         };
         assert!(!(may_hold(0) && may_hold(1)), "{honest:?}");
     }
@@ -176,11 +189,8 @@ fn a_new_device_soon_holds_a_round_and_two_liars_cannot_make_it_skip_far() {
     for (promises, lies) in iproduct!((0..=4).combinations_with_replacement(QUORUM), &lies) {
         let (mut survivors, mut round) = (promises.into_iter().map(|it| report(it, 0)).collect_vec(), 1);
         loop {
-            survivors
-                .iter_mut()
-                .filter(|it| it.lock.promised < round)
-                .for_each(|it| *it = report(round, DEVICE));
-            match grant(round, DEVICE, None, &[&survivors[..], lies].concat()) {
+            survivors.iter_mut().filter(|it| it.promised < round).for_each(|it| *it = report(round, DEVICE));
+            match grant(round, DEVICE, false, &[&survivors[..], lies].concat()) {
                 Grant::Held => break,
                 Grant::Lost(later) if (round + 1..=5).contains(&later) => round = later,
                 other => panic!("{other:?} in round {round} with {survivors:?}"),

@@ -1,80 +1,94 @@
-//! Every lock that one honest witness can come to hold, found by calling the rules.
+//! Every past that one honest witness can come to have, found by calling the rules.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use harrow_ledger::rules::{Proof, Round, Thresholds};
+use harrow_charter::QUORUM;
+use harrow_ledger::rules::{Proof, Round};
 use itertools::{Itertools, iproduct};
 
-use crate::{Lock, VALUES, Value};
-
-pub type Vote = (Round, Value);
+use crate::Value::{Cheese, Eggs};
+use crate::{Lock, OATH, Report, Vote};
 
 /// What the key holder can ask of a witness.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Ask {
     Promise(Round),
-    Vote(Vote),
+    Prevote(Vote),
+    /// With a clearance, or without.
+    Vote(Vote, bool),
 }
 
-pub struct Locks {
+/// A lock forgets what it no longer needs, but a cheat keeps all that the witness has ever signed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Past {
+    pub lock: Lock,
+    pub prevotes: BTreeSet<Vote>,
+    pub votes: BTreeSet<Vote>,
+    pub reports: BTreeSet<Report>,
+}
+
+impl Past {
+    fn after(&self, ask: Ask) -> Option<Self> {
+        let mut past = self.clone();
+        match ask {
+            Ask::Promise(round) => past.lock.promise(round),
+            Ask::Prevote(vote @ (round, value)) => {
+                let anything_goes = Proof { reports: &[OATH; QUORUM], cleared_in: None };
+                past.lock.prevote(round, &value, &anything_goes).ok()?;
+                past.prevotes.insert(vote);
+            }
+            Ask::Vote(vote @ (round, value), is_cleared) => {
+                past.lock.vote(round, &value, is_cleared).ok()?;
+                past.votes.insert(vote);
+            }
+        }
+        // Nobody can ask for a report before a round has been opened.
+        past.reports.extend((past.lock.promised > 0).then(|| past.lock.report(0)));
+        assert!(past.votes.iter().map(|vote| vote.0).all_unique(), "one vote a round");
+        assert!(past.lock.votes.len() <= 2, "a lock stays short");
+        (past != *self).then_some(past)
+    }
+}
+
+pub struct Pasts {
     /// The first is the blank one.
-    pub all: Vec<Lock>,
-    /// For each lock, what can change it, given a good enough proof, and the lock that it then becomes.
+    pub all: Vec<Past>,
+    /// For each past, what can add to it, given a good enough proof or a clearance, and what it then becomes.
     pub steps: Vec<Vec<(Ask, usize)>>,
 }
 
-impl Locks {
+impl Pasts {
     pub fn explore(rounds: Round) -> Self {
-        let anything_goes =
-            Proof { inquiries: &[Vec::new()], thresholds: Thresholds { oaths: 0, backers: 0 } };
-        let asks =
-            (0..rounds).map(Ask::Promise).chain(iproduct!(0..rounds, VALUES).map(Ask::Vote)).collect_vec();
-        let mut locks = Self { all: vec![Lock::default()], steps: Vec::new() };
-        let mut numbers = HashMap::from([(Lock::default(), 0)]);
-        while let Some(before) = locks.all.get(locks.steps.len()).cloned() {
+        let votes = iproduct!(0..rounds, [Cheese, Eggs]);
+        let votes = votes.flat_map(|it| [Ask::Prevote(it), Ask::Vote(it, false), Ask::Vote(it, true)]);
+        let asks = (0..rounds).map(Ask::Promise).chain(votes).collect_vec();
+        let mut pasts = Self { all: vec![Past::default()], steps: Vec::new() };
+        let mut numbers = HashMap::from([(Past::default(), 0)]);
+        while let Some(before) = pasts.all.get(pasts.steps.len()).cloned() {
             let mut steps = Vec::new();
-            for &ask in &asks {
-                let mut after = before.clone();
-                match ask {
-                    Ask::Promise(round) => after.promise(round),
-                    Ask::Vote((round, value)) => {
-                        let voted = after.vote(round, &value, &anything_goes).is_ok();
-                        assert_eq!(
-                            voted,
-                            after.votes.contains(&(round, value)),
-                            "a lock holds the votes given"
-                        );
-                    }
-                }
-                assert!(after.votes.starts_with(&before.votes), "a vote is never forgotten");
-                assert!(after.votes.iter().map(|vote| vote.0).all_unique(), "one vote a round");
-                if after != before {
-                    let number = *numbers.entry(after.clone()).or_insert_with(|| {
-                        locks.all.push(after);
-                        locks.all.len() - 1
-                    });
-                    steps.push((ask, number));
-                }
+            for (ask, after) in asks.iter().filter_map(|&ask| Some((ask, before.after(ask)?))) {
+                let number = *numbers.entry(after.clone()).or_insert_with(|| {
+                    pasts.all.push(after);
+                    pasts.all.len() - 1
+                });
+                steps.push((ask, number));
             }
-            locks.steps.push(steps);
+            pasts.steps.push(steps);
         }
-        locks
+        pasts
     }
 
-    /// For each lock, whether it holds all of `votes` or can yet come to.
+    /// For each past, whether it holds all of `votes` or can yet come to.
     pub fn able_to(&self, votes: &[Vote]) -> Vec<bool> {
-        let mut able =
-            self.all.iter().map(|lock| votes.iter().all(|vote| lock.votes.contains(vote))).collect_vec();
-        while let Some(lock) =
-            (0..able.len()).find(|&lock| !able[lock] && self.steps[lock].iter().any(|&(_, next)| able[next]))
-        {
-            able[lock] = true;
+        let holds = |past: &Past| votes.iter().all(|vote| past.votes.contains(vote));
+        let mut able = self.all.iter().map(holds).collect_vec();
+        loop {
+            let is_news = |&past: &usize| !able[past] && self.steps[past].iter().any(|&(_, next)| able[next]);
+            let found = (0..able.len()).filter(is_news).collect_vec();
+            if found.is_empty() {
+                return able;
+            }
+            found.into_iter().for_each(|past| able[past] = true);
         }
-        able
     }
-}
-
-/// The report that does most for `value`: it backs it in every round, and swears against all else.
-pub fn best_lie(rounds: Round, value: Value) -> Lock {
-    Lock { promised: rounds, votes: (0..rounds).map(|round| (round, value)).collect() }
 }

@@ -1,19 +1,10 @@
 //! One number never gets certificates for two values, and no threshold is higher than that needs.
 
 use harrow_charter::QUORUM;
-use harrow_ledger::rules::Thresholds;
 
 use crate::search::World;
 
-/// The key cheats freely, and claims a split to get the lower thresholds.
-fn one_faulty() -> World {
-    World { rounds: 3, faulty: 1, quorum: QUORUM, thresholds: Thresholds::given(true) }
-}
-
-/// The key admits no split. It may still sign two values a round, which is more than is promised.
-fn two_faulty() -> World {
-    World { faulty: 2, thresholds: Thresholds::given(false), ..one_faulty() }
-}
+const TWO_LIARS: World = World { rounds: 2, faulty: 2, votes: QUORUM, prevotes: QUORUM, oaths: QUORUM };
 
 fn is_safe(world: World) {
     match world.check() {
@@ -28,46 +19,18 @@ fn is_unsafe(world: World) {
 }
 
 #[test]
-fn one_liar_or_amnesiac_cannot_help_a_cheat_to_spend_twice() {
-    is_safe(one_faulty());
+fn two_liars_or_amnesiacs_cannot_help_a_cheat_to_spend_twice() {
+    is_safe(TWO_LIARS);
 }
 
 #[test]
-fn nor_can_two_where_the_key_admits_no_split() {
-    is_safe(two_faulty());
+fn three_can() {
+    is_unsafe(World { faulty: 3, ..TWO_LIARS });
 }
 
 #[test]
-fn two_can_where_it_does_and_so_can_three_anywhere() {
-    is_unsafe(World { faulty: 2, ..one_faulty() });
-    is_unsafe(World { faulty: 3, ..two_faulty() });
-}
-
-#[test]
-fn one_oath_fewer_is_unsafe() {
-    for mut world in [one_faulty(), two_faulty()] {
-        world.thresholds.oaths -= 1;
-        is_unsafe(world);
-    }
-}
-
-#[test]
-fn one_backer_fewer_is_unsafe() {
-    for mut world in [one_faulty(), two_faulty()] {
-        world.thresholds.backers -= 1;
-        is_unsafe(world);
-    }
-}
-
-#[test]
-fn a_quorum_of_four_is_unsafe() {
-    for world in [one_faulty(), two_faulty()] {
-        is_unsafe(World { quorum: QUORUM - 1, ..world });
-    }
-}
-
-#[test]
-#[ignore = "takes minutes and gigabytes"]
-fn a_third_recovery_round_does_not_help_two_liars() {
-    is_safe(World { rounds: 4, ..two_faulty() });
+fn one_oath_prevote_or_vote_fewer_is_unsafe() {
+    is_unsafe(World { oaths: QUORUM - 1, ..TWO_LIARS });
+    is_unsafe(World { prevotes: QUORUM - 1, ..TWO_LIARS });
+    is_unsafe(World { votes: QUORUM - 1, ..TWO_LIARS });
 }

@@ -5,7 +5,8 @@ use harrow_base::disk::Disk;
 use harrow_charter::keys::Card;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, SEATS};
-use harrow_ledger::audit::open_votes;
+use harrow_ledger::audit::{open_prevotes, open_votes};
+use harrow_ledger::make_room_for_prevotes;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Submission;
 use harrow_ledger::wallet::Outcome::{Completed, Released};
@@ -14,6 +15,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::exchange::*;
+use crate::forged_papers::{prevotes_of, take_step};
 use crate::stewards_word::{amend, exchange, freeze};
 
 const HOUR_S: u64 = 3600;
@@ -27,18 +29,46 @@ fn submissions(exchange: &Exchange) -> impl DoubleEndedIterator<Item = &Submissi
 }
 
 /// Hands the last submission that a device sent to these seats alone, and leaves the network down.
+/// If it needs a clearance, they only prevote.
 fn deliver_only_to(exchange: &mut Exchange, seats: &[usize]) {
-    let (submission, witnesses) =
-        (submissions(exchange).next_back().unwrap().clone(), exchange.witnesses(ANN));
-    let vote = (submission.batch.round, submission.batch.orders[0]);
+    let submission = submissions(exchange).next_back().unwrap().clone();
+    submit_only_to(exchange, &submission, seats);
+}
+
+pub fn submit_only_to(exchange: &mut Exchange, submission: &Submission, seats: &[usize]) {
+    let (witnesses, vote) = (exchange.witnesses(ANN), (submission.batch.round, submission.batch.orders[0]));
+    let cast = if submission.batch.has_two_phases() { open_prevotes } else { open_votes };
     for witness in seats.iter().map(|&seat| witnesses[seat]) {
         exchange.lose(move |from, to, _| from != handset(DAN) || to != witness);
         exchange.say(handset(DAN), witness, Message::Submit { submission: submission.clone() });
         exchange.wait_s(1);
-        assert!(open_votes(&exchange.disks[&witness]).unwrap().contains(&vote));
+        assert!(cast(&exchange.disks[&witness]).unwrap().contains(&vote));
     }
     // Until the tours that they began have been given up.
     exchange.lose(|_, _, _| true);
+    exchange.wait_s(600);
+}
+
+/// The same, but five seats prevote, and the second lap reaches only the `voters`.
+fn clear_and_deliver_only_to(exchange: &mut Exchange, prevoters: [usize; 5], voters: &[usize]) {
+    let submission = submissions(exchange).next_back().unwrap().clone();
+    clear_only_for(exchange, &submission, prevoters, voters);
+}
+
+pub fn clear_only_for(
+    exchange: &mut Exchange,
+    submission: &Submission,
+    prevoters: [usize; 5],
+    voters: &[usize],
+) {
+    submit_only_to(exchange, submission, &prevoters);
+    let (prevotes, witnesses) =
+        (prevotes_of(exchange, &submission.batch, &prevoters), exchange.witnesses(ANN));
+    for &voter in voters {
+        take_step(exchange, submission, prevotes.clone(), voter);
+        let vote = (submission.batch.round, submission.batch.orders[0]);
+        assert!(open_votes(&exchange.disks[&witnesses[voter]]).unwrap().contains(&vote));
+    }
     exchange.wait_s(600);
 }
 
@@ -51,12 +81,12 @@ fn half_pay(exchange: &mut Exchange, voters: &[usize]) -> RequestId {
     request
 }
 
-fn kill(exchange: &mut Exchange, seats: &[usize]) {
+pub fn kill(exchange: &mut Exchange, seats: &[usize]) {
     let witnesses = exchange.witnesses(ANN);
     seats.iter().for_each(|&seat| exchange.switch_off(witnesses[seat]));
 }
 
-fn replace(exchange: &mut Exchange, seat: usize) {
+pub fn replace(exchange: &mut Exchange, seat: usize) {
     let node @ Address::Relay(relay) = exchange.witnesses(ANN)[seat] else { unreachable!() };
     amend(exchange, Change::Replace { relay, card: Card::of(&successor_secret()) }, &[]);
     exchange.restart_from(node, Disk::new());
@@ -166,7 +196,7 @@ fn a_guest_finishes_what_a_lost_handset_began_and_then_pays() {
     assert_never_split(&exchange, "");
 }
 
-/// Neither order has five reports against it, nor three for it. The first inquiry's reports still clear the void.
+/// Neither order has five reports against it, nor three for it. The void's clearance stands in for them.
 #[test]
 fn a_release_that_was_itself_left_half_done_is_finished() {
     for is_handset_lost in [false, true] {
@@ -174,14 +204,35 @@ fn a_release_that_was_itself_left_half_done_is_finished() {
         let request = half_pay(&mut exchange, &[0, 1]);
         exchange.release(ANN, request);
         inquire_without(&mut exchange, [0, 1]);
-        deliver_only_to(&mut exchange, &[2, 3]);
-        kill(&mut exchange, &[6]);
+        clear_and_deliver_only_to(&mut exchange, [2, 3, 4, 5, 6], &[2, 3]);
+        kill(&mut exchange, &[5, 6]);
         if is_handset_lost {
             exchange.restart_from(handset(ANN), Disk::new());
         }
         assert_recovers(&mut exchange, "");
         assert_eq!(exchange.balance(BEN), 0);
     }
+}
+
+/// The file has the rows that the same story left in two seats before there were prevotes: seat, key and value.
+#[test]
+fn a_half_done_release_outlasts_the_upgrade_to_prevotes() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    for row in include_str!("locks_before_prevotes.txt").lines() {
+        let (seat, key, value) = row.split(' ').collect_tuple().unwrap();
+        for witness in &witnesses[seat.parse().unwrap()..][..2] {
+            let disk = exchange.disks.get_mut(witness).unwrap();
+            disk.insert(hex::decode(key).unwrap(), hex::decode(value).unwrap());
+        }
+    }
+    witnesses.iter().for_each(|it| make_room_for_prevotes(exchange.disks.get_mut(it).unwrap()).unwrap());
+    let rounds = witnesses.iter().flat_map(|it| open_votes(&exchange.disks[it]).unwrap()).map(|vote| vote.0);
+    assert_eq!(rounds.collect_vec(), [0, 0, 1, 1]);
+    witnesses.into_iter().for_each(|witness| exchange.switch_on(witness));
+    exchange.restart_from(handset(ANN), Disk::new());
+    assert_recovers(&mut exchange, "");
+    assert!(witnesses.into_iter().all(|witness| exchange.is_awake(witness)));
 }
 
 /// The second handset hears from five witnesses, none of which has seen what the first one signed for round 1.
@@ -215,39 +266,79 @@ fn five_witnesses_settle_a_chain_for_a_blank_handset() {
     assert_eq!(exchange.balance(BEN), 1320);
 }
 
-/// A disk that is put back unnoticed makes an honest key sign two orders for the first round.
-fn split(first: &[usize], second: &[usize]) -> Exchange {
+/// Ann's disk is put back unnoticed, to just before a payment that these seats have voted for. She pays again.
+fn after_old_copy(voters: &[usize]) -> (Exchange, Disk, RequestId) {
     let mut exchange = exchange();
     exchange.pay(ANN, DAN, 1);
     exchange.wait_s(300);
     let backup = exchange.disks[&handset(ANN)].clone();
-    half_pay(&mut exchange, first);
+    half_pay(&mut exchange, voters);
+    exchange.restart_from(handset(ANN), backup.clone());
+    let request = half_pay(&mut exchange, &[]);
+    (exchange, backup, request)
+}
+
+#[test]
+fn five_witnesses_settle_however_an_old_copy_has_divided_them() {
+    let sides = (1..=4).cartesian_product(1..=4).filter(|(first, second)| first + second <= SEATS);
+    let cases = sides.cartesian_product([[0, 1], [0, 6], [5, 6]]).collect_vec();
+    cases.into_par_iter().for_each(|((first, second), dead)| {
+        let (mut exchange, _, request) = after_old_copy(&(0..first).collect_vec());
+        deliver_only_to(&mut exchange, &(first..first + second).collect_vec());
+        kill(&mut exchange, &dead);
+        if (first + second) % 2 == 1 {
+            exchange.release(ANN, request);
+        }
+        assert_recovers(&mut exchange, &format!("{first} against {second}, dead {dead:?}"));
+        assert!(exchange.outcome(request).is_some());
+    });
+}
+
+/// Both orders then have votes in the first round, and only the clearance says which of them cannot have five.
+#[test]
+fn five_witnesses_settle_an_old_copys_order_that_was_cleared_and_half_voted_for() {
+    for voters in [&[2][..], &[2, 3], &[2, 3, 4], &[4, 5, 6]] {
+        let (mut exchange, ..) = after_old_copy(&[0, 1]);
+        clear_and_deliver_only_to(&mut exchange, [2, 3, 4, 5, 6], voters);
+        kill(&mut exchange, &[5, 6]);
+        exchange.restart_from(handset(ANN), Disk::new());
+        assert_recovers(&mut exchange, &format!("{voters:?}"));
+    }
+}
+
+#[test]
+fn five_witnesses_settle_after_the_same_backup_has_been_put_back_twice() {
+    let (mut exchange, backup, _) = after_old_copy(&[0]);
+    deliver_only_to(&mut exchange, &[1, 2]);
     exchange.restart_from(handset(ANN), backup);
-    half_pay(&mut exchange, second);
-    exchange
+    half_pay(&mut exchange, &[3, 4]);
+    kill(&mut exchange, &[5, 6]);
+    assert_recovers(&mut exchange, "");
 }
 
+/// Both devices know the first payment, and each has others to follow it. Were they both to leave those unmarked,
+/// or to chain them on, they could split the witnesses.
 #[test]
-fn six_witnesses_settle_any_split_but_three_against_three() {
-    for (first, second) in [(1, 4), (2, 2), (2, 3), (2, 4), (4, 1), (4, 2)] {
-        let mut exchange = split(&(0..first).collect_vec(), &(first..first + second).collect_vec());
-        kill(&mut exchange, &[6]);
-        assert_recovers(&mut exchange, &format!("{first} against {second}"));
-    }
-}
-
-#[test]
-fn a_split_that_the_living_cannot_settle_ends_when_the_dead_relay_is_replaced() {
-    for (second, dead) in [(&[3, 4, 5][..], &[6][..]), (&[3, 4, 5, 6], &[6]), (&[3, 4], &[6, 2])] {
-        let mut exchange = split(&[0, 1, 2], second);
-        kill(&mut exchange, dead);
-        exchange.heal();
-        exchange.wait_s(24 * HOUR_S);
-        assert_eq!(exchange.audit().payments, 1);
-        replace(&mut exchange, dead[0]);
-        exchange.wait_s(3 * HOUR_S);
-        assert_recovers(&mut exchange, &format!("{second:?}, dead {dead:?}"));
-    }
+fn of_two_live_copies_of_one_disk_only_one_signs_orders_that_need_no_clearance() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, _| true);
+    [10, 20, 30].into_iter().for_each(|sum| _ = exchange.pay(ANN, BEN, sum));
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.switch_off(handset(ANN));
+    exchange.restart_from(GUEST, backup.clone());
+    exchange.restart_from(handset(ANN), backup);
+    exchange.said.clear();
+    exchange.pay(ANN, CAT, 40);
+    exchange.pay_from(GUEST, ANN, DAN, 50);
+    exchange.wait_s(600);
+    exchange.heal();
+    exchange.wait_s(HOUR_S);
+    let direct = submissions(&exchange).flat_map(|Submission { batch, .. }| {
+        (0..batch.orders.len()).filter(|&it| !batch.needs_clearance(it)).map(|it| batch.orders[it])
+    });
+    // The first was signed before the copy was made.
+    assert_eq!(direct.map(|order| order.seq).filter(|&seq| seq < 3).unique().collect_vec(), [0]);
+    assert_eq!(exchange.audit().findings, Vec::<String>::new());
 }
 
 /// Two votes for a frozen account's payment could be two liars', so the freeze holds until there is a third.

@@ -1,12 +1,14 @@
 //! Both sides of the fault envelope in `docs/protocol.md`, and what lying witnesses can show an honest payer.
 
+use harrow_base::disk::Disk;
+use harrow_charter::Address;
 use harrow_charter::signature::Signature;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::audit::certificates;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Batch, Grounds, Opening, Order, Reports, Submission};
-use harrow_ledger::proposal::Report;
-use harrow_ledger::rules::Lock;
+use harrow_ledger::rules::Report;
+use harrow_ledger::wallet::Outcome::Completed;
 use itertools::Itertools;
 
 use crate::cheats::{chain, order, submission};
@@ -16,7 +18,7 @@ use crate::stewards_word::{WORDS, amend, exchange};
 
 /// Ann pays Ben, hides the certificate, and asks for a later round in which to pay Cat instead.
 /// Counts the orders that are then certified at that one number.
-fn certified_with(liars: usize, admits_split: bool) -> usize {
+fn certified_with(liars: usize) -> usize {
     let mut exchange = with_hidden_certificate(order(ANN, 0, BEN, LIMIT), &[]);
     let (witnesses, charter) = (exchange.witnesses(ANN), exchange.charter.clone());
     witnesses[..liars].iter().for_each(|&liar| exchange.start_lying(liar));
@@ -30,11 +32,14 @@ fn certified_with(liars: usize, admits_split: bool) -> usize {
     let rival = order(ANN, 0, CAT, LIMIT);
     let submission = Submission {
         batch: Batch { round: 1, ..submission(&exchange, rival, ANN).batch },
-        signature: secret(ANN).sign(&rival.claim(1, admits_split, &charter).message),
-        grounds: Some(Grounds {
-            inquiries: exchange.said.iter().filter_map(reported).collect(),
-            admits_split,
-        }),
+        signature: secret(ANN).sign(&rival.claim(1, &charter).message),
+        grounds: exchange
+            .said
+            .iter()
+            .rev()
+            .find_map(reported)
+            .map(|reports| Grounds { reports, clearance: None }.into()),
+        prevotes: None,
     };
     exchange.say(handset(ANN), witnesses[0], Message::Submit { submission });
     exchange.wait_s(60);
@@ -43,9 +48,43 @@ fn certified_with(liars: usize, admits_split: bool) -> usize {
 }
 
 #[test]
-fn a_payer_spends_twice_with_two_liars_by_claiming_a_split_or_with_three_and_in_no_other_case() {
-    let with = |admits_split| [0, 1, 2, 3].map(|liars| certified_with(liars, admits_split));
-    assert_eq!((with(false), with(true)), ([1, 1, 1, 2], [1, 1, 2, 2]));
+fn a_payer_spends_twice_with_three_liars_and_with_no_fewer() {
+    assert_eq!([0, 1, 2, 3].map(certified_with), [1, 1, 1, 2]);
+}
+
+/// Nobody lies here, and it once ended in a second certificate all the same.
+#[test]
+fn two_wiped_relays_and_a_split_by_an_old_backup_undo_no_payment() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 0);
+    exchange.wait_s(60);
+    let (witnesses, backup) = (exchange.witnesses(ANN), exchange.disks[&handset(ANN)].clone());
+    // Two seats are cut off. The last to vote is then cut off too, before anyone has overheard its seal.
+    let cut_off = [3, 4].map(|seat| exchange.pause(witnesses[seat]));
+    exchange.lose(|_, to, it| matches!((to, it), (Address::Relay(_), Message::Seal { .. })));
+    let paid = exchange.pay(ANN, BEN, LIMIT);
+    exchange.wait_until_said(|it| matches!(it, Message::Seal { .. }));
+    let sealer = exchange.pause(witnesses[6]);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(paid), Some(Completed));
+
+    // Ann's backup reaches only the two that were cut off, and her handset is then switched off.
+    cut_off.into_iter().for_each(|it| exchange.resume(it));
+    let others = [0, 1, 2, 5].map(|seat| exchange.pause(witnesses[seat]));
+    exchange.restart_from(handset(ANN), backup);
+    exchange.pay(ANN, CAT, LIMIT);
+    exchange.wait_s(120);
+    exchange.switch_off(handset(ANN));
+    others.into_iter().for_each(|it| exchange.resume(it));
+
+    exchange.heal();
+    witnesses[..2].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    exchange.wait_s(600);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3600);
+    exchange.resume(sealer);
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.audit().findings.first(), None);
 }
 
 /// Ann's handset wants her open number voided, and hears from five witnesses. Two of them report a vote for
@@ -62,8 +101,8 @@ fn is_talked_into(mut exchange: Exchange, claimed: Order, paper: Submission) -> 
     let Opening { seq, round, opener, .. } = exchange.said.iter().find_map(opening).unwrap();
     let mut reports = Reports::none(ANN, seq);
     for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate().take(5) {
-        let lock = Lock { promised: round, votes: Vec::from_iter((seat < 2).then_some((0, claimed))) };
-        reports.sign(seat, Report { lock, opener }, &relay_secret(relay), &exchange.charter);
+        let report = Report { promised: round, vote: (seat < 2).then_some((0, claimed)), opener };
+        reports.sign(seat, report, &relay_secret(relay), &exchange.charter);
     }
     for message in [Message::Reported { reports }, Message::Paper { submission: paper }] {
         exchange.say(exchange.witnesses(ANN)[0], handset(ANN), message);

@@ -1,19 +1,18 @@
 //! No honest node makes these papers, so no storm puts them to the test.
 
 use harrow_base::disk::Disk;
-use harrow_charter::signature::Signature;
+use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::open_votes;
-use harrow_ledger::message::{Message, Nonce};
+use harrow_ledger::message::{Message, Nonce, Spare, Step, Trip};
 use harrow_ledger::papers::{
-    Batch, Endorsement, Figures, Grounds, Opening, Order, Record, Reports, SignedOrder, Stamp, Statement,
-    Submission,
+    Batch, Certificate, Clearance, Endorsement, Figures, Grounds, Mark, Opening, Order, Phase, Record,
+    Reports, SignedOrder, Stamp, Statement, Submission, Tally,
 };
-use harrow_ledger::proposal::Report;
-use harrow_ledger::rules::Lock;
+use harrow_ledger::rules::Report;
 use harrow_ledger::wallet::Outcome::Completed;
 
-use crate::cheats::{order, signed_by, submit_everywhere};
+use crate::cheats::{order, signed_by, submission, submit_everywhere};
 use crate::exchange::*;
 
 fn submit(exchange: &mut Exchange, signed: SignedOrder) {
@@ -63,32 +62,90 @@ fn two_chains_that_start_alike_cannot_both_be_certified() {
     assert_cat_is_not_paid(&exchange);
 }
 
+/// As these witnesses sign them, counted in the order in which a tour prefers them.
+pub fn prevotes_of(exchange: &Exchange, batch: &Batch, prevoters: &[usize]) -> Tally {
+    let (mut tally, charter) = (Tally::default(), &exchange.charter);
+    for (seat, &relay) in charter.witnesses(ANN).iter().enumerate() {
+        if prevoters.iter().any(|&it| exchange.witnesses(ANN)[it] == Address::Relay(relay)) {
+            tally.sign_in(Phase::Prevote, batch, seat, Default::default(), &relay_secret(relay), charter);
+        }
+    }
+    tally
+}
+
+/// A peer hands one witness the second lap of a tour, which gets no further. The network is left down.
+pub fn take_step(exchange: &mut Exchange, submission: &Submission, prevotes: Tally, voter: usize) {
+    let (witness, peer) = (exchange.witnesses(ANN)[voter], exchange.witnesses(ANN)[(voter + 1) % 7]);
+    let step = Step {
+        batch: submission.batch.reference(),
+        trip: Trip { visited: Default::default(), lap: voter as u8 },
+        is_being_called: false,
+        is_from_waking: false,
+        takers: Vec::new(),
+        spare: Spare::PLENTY,
+        tally: Tally::default(),
+        prevotes: Some(prevotes),
+    };
+    exchange.lose(move |from, to, _| (from, to) != (peer, witness));
+    exchange.say(peer, witness, Message::Call { submission: submission.clone(), clerk: handset(DAN) });
+    exchange.say(peer, witness, Message::Tour { ward: submission.batch.ward, step });
+    exchange.wait_s(0);
+    exchange.lose(|_, _, _| true);
+}
+
 #[test]
-fn a_later_round_undoes_no_certificate_on_true_forged_borrowed_or_missing_reports() {
+fn a_marked_order_gets_a_vote_only_on_five_true_prevotes_for_its_own_batch() {
+    let marked = |sum| Order { mark: Some(Mark { random: 1, is_guest: false }), ..order(ANN, 0, BEN, sum) };
+    let [paper, other] = [1, 2].map(|sum| submission(&Exchange::new(), marked(sum), ANN));
+    let prevotes =
+        |of: &Submission, count| prevotes_of(&Exchange::new(), &of.batch, &[0, 1, 2, 3, 4][..count]);
+    let forged = Tally { signature: prevotes(&paper, 4).signature, ..prevotes(&paper, 5) };
+    let votes = [prevotes(&paper, 5), prevotes(&paper, 4), prevotes(&other, 5), forged].map(|prevotes| {
+        let mut exchange = Exchange::new();
+        take_step(&mut exchange, &paper, prevotes, 6);
+        open_votes(&exchange.disks[&exchange.witnesses(ANN)[6]]).unwrap().len()
+    });
+    assert_eq!(votes, [1, 0, 0, 0]);
+    let as_votes = Certificate { tally: prevotes(&paper, 5), batch: paper.batch };
+    assert!(!as_votes.is_genuine(&charter(), &Pairings));
+}
+
+#[test]
+fn a_later_round_undoes_no_certificate_on_true_forged_borrowed_or_missing_grounds() {
     let (paid, rival) = (order(ANN, 0, BEN, LIMIT), order(ANN, 0, CAT, LIMIT));
     let charter = charter();
     let reports = |payer: MemberId, seq, voters| {
         let mut reports = Reports::none(payer, seq);
         for (seat, &relay) in charter.witnesses(ANN).iter().enumerate() {
-            let votes = Vec::from_iter((seat < voters).then_some((0, paid)));
-            reports.sign(
-                seat,
-                Report { lock: Lock { promised: 1, votes }, opener: 0 },
-                &relay_secret(relay),
-                &charter,
-            );
+            let report = Report { promised: 1, vote: (seat < voters).then_some((0, paid)), opener: 0 };
+            reports.sign(seat, report, &relay_secret(relay), &charter);
         }
         reports
     };
     let forged = Reports { signature: reports(ANN, 0, 5).signature, ..reports(ANN, 0, 0) };
     let borrowed = [reports(DAN, 0, 0), reports(ANN, 1, 0)];
-    for reports in [reports(ANN, 0, 5), forged].into_iter().chain(borrowed).map(Some).chain([None]) {
+    let mut grounds = Vec::from_iter(
+        [reports(ANN, 0, 5), forged]
+            .into_iter()
+            .chain(borrowed)
+            .map(|reports| Grounds { reports, clearance: None }),
+    );
+    // Clearances that are too few, forged, and another order's.
+    let marked = |order| Order { mark: Some(Mark { random: 1, is_guest: false }), ..order };
+    let (rival, exchange) = (marked(rival), Exchange::new());
+    let [own, other] = [rival, marked(paid)].map(|order| submission(&exchange, order, ANN).batch);
+    let (few, five) =
+        (prevotes_of(&exchange, &own, &[0, 1, 2, 3]), prevotes_of(&exchange, &other, &[0, 1, 2, 3, 4]));
+    for (batch, prevotes) in [(own.clone(), few), (own, five.clone()), (other, five)] {
+        grounds.push(Grounds { reports: reports(ANN, 0, 5), clearance: Some(Clearance { batch, prevotes }) });
+    }
+    for grounds in grounds.into_iter().map(Box::new).map(Some).chain([None]) {
         let mut exchange = with_hidden_certificate(paid, &[]);
-        let admits_split = reports.is_some();
         let submission = Submission {
             batch: Batch { ward: charter.member(ANN).ward, stamp: Stamp(0), round: 1, orders: vec![rival] },
-            signature: secret(ANN).sign(&rival.claim(1, admits_split, &charter).message),
-            grounds: reports.map(|reports| Grounds { inquiries: vec![reports], admits_split }),
+            signature: secret(ANN).sign(&rival.claim(1, &charter).message),
+            grounds,
+            prevotes: None,
         };
         exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
         exchange.wait_s(60);

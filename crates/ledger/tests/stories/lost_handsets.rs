@@ -160,11 +160,7 @@ fn witnesses_split_four_to_three_are_unlocked_and_the_money_is_spent_once() {
     let mut outcomes = requests.map(|request| exchange.outcome(request).unwrap());
     outcomes.sort_by_key(|outcome| *outcome == Refused);
     assert_eq!((outcomes, exchange.balance(ANN)), ([Completed, Refused], -i128::from(LIMIT)));
-    assert!(exchange.said.iter().any(|(.., message)| match message {
-        Message::Submit { submission } =>
-            submission.grounds.as_ref().is_some_and(|grounds| grounds.admits_split),
-        _ => false,
-    }));
+    assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Open { .. })));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::open_account;
 
 use crate::exchange::*;
+use crate::market::announce;
 
 /// Ann's ward is so large that an unprompted proof is days away, and summaries come within hours.
 const NEIGHBOURS: u32 = 150;
@@ -234,6 +235,32 @@ fn a_fence_is_not_shared_at_a_market_and_the_order_is_marked_instead() {
     exchange.pay(ANN, BEN, 300);
     exchange.wait_s(300);
     assert!(matches!(batches(&exchange)[..], [[Order { seq: 0, mark: Some(_), .. }]]));
+}
+
+#[test]
+fn at_a_busy_market_marked_orders_wait_for_each_other_and_unmarked_ones_do_not() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.market = Some(0.7);
+    [ANN, BEN].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    // A first payment shows when the ward's turn for marked orders is.
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_until_said(|it| matches!(it, Message::Offer { .. }));
+    exchange.wait_s(150);
+    exchange.switch_on(handset(ANN));
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange.said.clear();
+
+    let mut requests = vec![exchange.pay(ANN, DAN, 2), exchange.pay(CAT, DAN, 3)];
+    exchange.wait_s(120);
+    requests.push(exchange.pay(BEN, DAN, 4));
+    exchange.wait_s(300);
+    let payers =
+        Vec::from_iter(batches(&exchange).iter().map(|it| Vec::from_iter(it.iter().map(|it| it.payer))));
+    assert_eq!(payers, [vec![CAT], vec![ANN, BEN]]);
+    assert!(requests.into_iter().all(|request| exchange.outcome(request) == Some(Completed)));
 }
 
 #[test]

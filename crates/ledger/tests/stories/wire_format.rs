@@ -33,7 +33,7 @@ fn example() -> Certificate {
 fn the_documented_certificate_is_the_one_that_witnesses_make() {
     let (charter, certificate) = (charter(), example());
     let bytes = certificate.to_bytes(&charter);
-    let order = certificate.batch.orders[0].claim(0, false, &charter).message;
+    let order = certificate.batch.orders[0].claim(0, &charter).message;
     let document: String = PROTOCOL.split_whitespace().collect();
     let shown = [hex::encode(&bytes), hex::encode(certificate.batch.digest()), hex::encode(order)];
     assert!(shown.iter().all(|it| document.contains(it)), "the document does not show {shown:#?}");

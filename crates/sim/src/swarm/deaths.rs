@@ -18,7 +18,7 @@ pub fn add(draft: &mut Draft, dice: &mut Dice) {
     seats.shuffle(dice);
     let dead = choose_dead(&storm, &seats, dice);
 
-    // A handset's disk that is put back unnoticed can make a true split, which may wait for the steward.
+    // Old copies of handsets meet dead witnesses in the ledger's stories, in every placement.
     let is_kept = |action: &Action| match *action {
         Action::Restore(node) if !storm.is_relay(node) => false,
         _ => action.node().is_none_or(|node| !dead.contains(&node)),

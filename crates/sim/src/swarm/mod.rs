@@ -8,6 +8,7 @@ mod calamities;
 mod clocks;
 mod deaths;
 mod growth;
+mod liars;
 mod pranks;
 mod scrutineer;
 mod steward;
@@ -65,6 +66,7 @@ enum Hardship {
     Deaths,
     Calamity,
     WrongClocks,
+    Liars,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -81,7 +83,7 @@ pub struct Verdict {
 pub struct Coverage {
     /// Sequence numbers that were voted on.
     pub numbers: usize,
-    /// Those at which witnesses voted for rival orders in the first round.
+    /// Those at which witnesses voted or prevoted for rival orders in the first round.
     pub split: usize,
     /// Those at which they voted in a later round.
     pub unlocked: usize,
@@ -132,6 +134,11 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::WrongClocks))
     }
 
+    /// The same storm with two lying witnesses in one ward, and then an old copy that signs a rival order.
+    pub fn draw_with_liars(seed: u64) -> Self {
+        Self::draw_any(seed, Business::None, None, Some(Hardship::Liars))
+    }
+
     fn draw_any(seed: u64, business: Business, days: Option<u32>, hardship: Option<Hardship>) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
@@ -161,6 +168,7 @@ impl Trial {
             Some(Hardship::Deaths) => deaths::add(&mut draft, &mut dice),
             Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
             Some(Hardship::WrongClocks) => clocks::add(&mut draft, &mut dice),
+            Some(Hardship::Liars) => liars::add(&mut draft, &mut dice),
             None => {}
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
@@ -171,7 +179,7 @@ impl Trial {
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
-        mischief.cheats_split = matches!(hardship, None | Some(Hardship::WrongClocks));
+        mischief.cheats_split = matches!(hardship, None | Some(Hardship::WrongClocks | Hardship::Liars));
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::{MemberId, QUORUM, RelayId, WardId};
-use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_prevotes, open_votes};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
@@ -31,6 +31,8 @@ pub struct Scrutineer<'a> {
     certified: BTreeSet<Order>,
     /// Who has written a vote in a chain, which is always of the first round.
     chained: BTreeSet<(RelayId, Order)>,
+    /// Every order that has had a vote or a prevote in the first round.
+    backed: BTreeSet<Order>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
     /// The digest of each closing that any witness has gone on from.
@@ -48,6 +50,7 @@ impl<'a> Scrutineer<'a> {
             holders: BTreeSet::new(),
             certified: BTreeSet::new(),
             chained: BTreeSet::new(),
+            backed: BTreeSet::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
             closings: BTreeMap::new(),
@@ -57,10 +60,14 @@ impl<'a> Scrutineer<'a> {
 
     pub fn coverage(&self) -> Coverage {
         let count = |is_so: fn(&Votes) -> bool| self.votes.values().filter(|votes| is_so(votes)).count();
+        let backed = Vec::from_iter(&self.backed);
         Coverage {
             numbers: self.votes.len(),
             closings: self.closings.len(),
-            split: count(|votes| votes.keys().filter(|(round, _)| *round == 0).count() > 1),
+            split: backed
+                .chunk_by(|a, b| (a.payer, a.seq) == (b.payer, b.seq))
+                .filter(|rivals| rivals.len() > 1)
+                .count(),
             unlocked: count(|votes| votes.keys().any(|(round, _)| *round > 0)),
         }
     }
@@ -117,6 +124,8 @@ impl<'a> Scrutineer<'a> {
     }
 
     fn read(&mut self, relay: RelayId, written: &Disk) -> Result<(), Damaged> {
+        let backed = open_votes(written)?.into_iter().chain(open_prevotes(written)?);
+        self.backed.extend(backed.filter(|(round, _)| *round == 0).map(|(_, order)| order));
         for (round, order) in open_votes(written)? {
             self.count(relay, round, order);
         }

@@ -1,12 +1,14 @@
 //! One member's account, as their device walks along it one number at a time.
 //!
-//! The device may be an old backup, or one of several with the key, and cannot tell. Four habits make
+//! The device may be an old backup, or one of several with the key, and cannot tell. Five habits make
 //! that harmless:
 //!
 //! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
 //!   the ward answers with the certificate, and the device moves on by one.
+//! - It leaves an order unmarked, or chains one on, only if the number before is settled by an order that it has made since its
+//!   start. So at each number one device at most does, and all others' orders need a clearance, which cannot split the votes.
 //! - When it knows that another device or a forgotten life has been at work, it reads before it writes: it
-//!   opens a round and hears five reports. Its own order in the first round could split the witnesses.
+//!   opens a round and hears five reports.
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
 //!   mark. So a backup that brings the request back also finds out what became of it.
 //! - After every start it marks its orders until one of them is settled. Nothing that it signed before and has
@@ -19,7 +21,7 @@ mod refunds;
 pub(super) mod restoring;
 mod rivals;
 mod settling;
-mod shared_fence;
+pub(super) mod shared_fence;
 mod signing;
 mod telling;
 
@@ -111,6 +113,8 @@ pub struct Purse {
     is_blank: bool,
     /// No order that was marked since the start has been settled.
     is_unfenced: bool,
+    /// The number before `next` was settled by an order that no other device or life can take for its own.
+    is_sole_signer: bool,
     /// Until proof that the disk is current has been sent for.
     check: Option<Check>,
     /// When to put up a fence, if there is cause for one.
@@ -180,6 +184,7 @@ impl Purse {
             secret,
             is_blank,
             is_unfenced: is_restart,
+            is_sole_signer: !is_restart,
             check: (is_restart && !is_guest && !is_known_stale)
                 .then(|| Check::new(turn, member, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
@@ -380,7 +385,7 @@ impl Purse {
             }
             self.account =
                 Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
-            self.is_blank = false;
+            (self.is_blank, self.is_sole_signer) = (false, false);
             self.save(turn);
         }
     }

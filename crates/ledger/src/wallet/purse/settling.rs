@@ -62,6 +62,7 @@ impl Purse {
         let is_fresh = known
             .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
         let last_was_foreign = known.is_none() && !is_own_fence;
+        self.is_sole_signer = is_fresh && (order.mark.is_some() || self.is_sole_signer);
         if last_was_foreign {
             self.meet_foreign_order(turn, &order, &certificate.batch);
         }

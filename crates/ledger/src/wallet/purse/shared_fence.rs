@@ -2,17 +2,23 @@
 //!
 //! Until a marked order has been settled since the start, every order is marked, which more than doubles its length.
 //! Most handsets are switched off now and then, so that would halve what a market's first batches can hold.
+//! One marked order also sends its whole batch round twice, so at a busy market those that are left travel together.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use rand::Rng;
 
 use super::Purse;
-use super::checking::is_idle;
 use crate::turn::Turn;
 
-/// Each spot has one appointment in this long. The spots' appointments are spread over it.
-const PERIOD: Duration = Duration::from_secs(1200);
+/// Each spot has one appointment in this long. The spots' appointments are spread over it. A batch of fences makes two
+/// laps, so it had better be full.
+const PERIOD: Duration = Duration::from_secs(3600);
+/// A fence saves a market more than it costs, so it is signed among busier relays than a summary is asked of.
+const SCARCITY_MAX: f32 = 0.65;
+/// At a busy market, a ward's marked orders are offered only in the first part of each such period.
+const MARKED_PERIOD: Duration = Duration::from_secs(300);
+const MARKED_OFFERING: Duration = Duration::from_secs(15);
 /// The batch leaves this long after the appointment. Fences are offered in the first part of that, and the rest allows
 /// for clocks that differ.
 const GATHERING: Duration = Duration::from_secs(60);
@@ -31,9 +37,7 @@ pub(in crate::wallet) struct Appointment {
 impl Appointment {
     /// `None` for a member whose marks would not slow any market.
     pub(super) fn first(turn: &mut Turn, member: MemberId) -> Option<Self> {
-        let ward = turn.charter.ward(turn.charter.member(member).ward);
-        let is_worth_it = ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN;
-        is_worth_it.then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
+        do_marks_matter(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
 
     fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
@@ -42,13 +46,30 @@ impl Appointment {
     }
 }
 
+fn do_marks_matter(turn: &Turn, member: MemberId) -> bool {
+    let ward = turn.charter.ward(turn.charter.member(member).ward);
+    ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN
+}
+
+/// Multiples of the golden ratio put numbers that are next to each other far apart in the period.
+fn phase(period: Duration, number: u16) -> Duration {
+    period.mul_f32(f32::from(number.wrapping_mul(40_503)) / 65_536.0)
+}
+
 /// By this handset's own clock. It is worked out from the relays' time, so everyone who lives at one spot agrees on it.
 fn beginning_after(turn: &Turn, member: MemberId, earliest: Time) -> Time {
     let home = turn.charter.handset(turn.charter.member(member).handset).home;
-    // Multiples of the golden ratio put spots that are next to each other in the list far apart in time.
-    let phase = PERIOD.mul_f32(f32::from(home.0.wrapping_mul(40_503)) / 65_536.0);
-    let date = turn.carrier.date(earliest) + phase;
+    let date = turn.carrier.date(earliest) + phase(PERIOD, home.0);
     earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(PERIOD.as_secs())).since(date)
+}
+
+/// When to offer a marked order at a market, if not now.
+pub(in crate::wallet) fn put_off_marked(turn: &mut Turn, member: MemberId) -> Option<Time> {
+    let date = turn.date() + phase(MARKED_PERIOD, turn.charter.member(member).ward.0);
+    let past = Duration::from_secs(date.as_secs() % MARKED_PERIOD.as_secs());
+    let is_busy = do_marks_matter(turn, member) && turn.carrier.scarcity() >= SCARCITY_MAX;
+    (is_busy && past > MARKED_OFFERING)
+        .then(|| turn.now + (MARKED_PERIOD - past) + (MARKED_OFFERING / 2).mul_f32(turn.dice.random()))
 }
 
 impl Purse {
@@ -59,7 +80,10 @@ impl Purse {
         }
         // The handset may have learnt the time since it made the appointment.
         let begins = beginning_after(turn, self.member, turn.now - GATHERING);
-        let is_kept = begins <= turn.now && is_idle(turn) && !turn.is_any_jam_on();
+        let is_kept = begins <= turn.now
+            && !turn.carrier.is_in_crowd()
+            && turn.carrier.scarcity() < SCARCITY_MAX
+            && !turn.is_any_jam_on();
         self.appointment = Some(match is_kept {
             true => Appointment { offer_at: turn.now, leaves_at: begins + GATHERING },
             false => Appointment::after(turn, self.member, turn.now),

@@ -23,7 +23,7 @@ impl Purse {
             if is_payment {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
-            (deed, (!is_payment || keyed.must_mark || self.account.last_was_foreign).then_some(keyed.mark))
+            (deed, (!is_payment || keyed.must_mark || !self.is_sole_signer).then_some(keyed.mark))
         } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn) {
             self.fence_mark = self.draw_mark(turn);
             (Deed::Void(Reason::Fence), Some(self.fence_mark))
@@ -51,6 +51,10 @@ impl Purse {
     /// Chains on the payments that are next in line, as far as they are plainly affordable.
     pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
         let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
+        // A request from before the start may be on another copy of this disk, which would chain other orders to it.
+        if !self.payments.first_in_line().is_some_and(|(_, keyed)| self.payments.is_fresh(keyed)) {
+            return;
+        }
         let is_stuck = self.attempt.as_ref().is_some_and(Attempt::is_repeated);
         let may_be_regretted =
             |keyed: &Keyed, now: Time| is_stuck && now.since(keyed.keyed_at) < SECOND_THOUGHTS;

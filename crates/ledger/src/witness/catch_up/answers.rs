@@ -14,7 +14,7 @@ use crate::papers::{Order, RecordKey, Reference, Seat, Stamp, Wire};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::books::position;
-use crate::witness::locks::Paper;
+use crate::witness::paper::Paper;
 
 /// As many names as fit in a frame.
 const RECORDS_NAMED_MAX: usize = 48;

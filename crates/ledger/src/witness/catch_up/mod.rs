@@ -24,7 +24,7 @@ use self::answers::Gist;
 use self::comparison::Comparison;
 pub(crate) use self::sources::memory_on;
 pub use self::sources::{Sources, open_seats};
-use super::locks::Paper;
+use super::paper::Paper;
 use crate::message::{Memory, Question};
 use crate::papers::{Reference, Seat};
 use crate::turn::{Backoff, Turn};

@@ -6,11 +6,11 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use crate::message::Fingerprint;
-use crate::papers::{Certificate, Order, Record, RecordKey, Reference, Seats};
-use crate::rules::{Seq, Thresholds};
+use crate::papers::{Certificate, Order, Phase, Record, RecordKey, Reference, Seats, Submission};
+use crate::rules::{Seq, VOUCHERS};
 use crate::turn::Turn;
 use crate::witness::Witness;
-use crate::witness::locks::{Paper, vote_name};
+use crate::witness::paper::{Paper, vote_name};
 use crate::witness::terms::Footing;
 
 /// A peer that missed a certificate still lists its batch. That is known for what it is so many records back.
@@ -18,7 +18,7 @@ const RECENT_RECORDS: usize = 200;
 /// And its votes so many numbers back: a whole chain.
 const RECENT_NUMBERS: Seq = 4;
 /// So many peers' votes make an order under way already. On fewer, a waking witness could be the one that makes it so.
-const RECALLERS_MIN: usize = Thresholds::USUAL.backers;
+const RECALLERS_MIN: usize = VOUCHERS;
 
 impl Witness {
     pub(in crate::witness) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
@@ -39,10 +39,10 @@ impl Witness {
             return Seats::default();
         }
         for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)) {
-            state.papers.push(Paper::Submission(submission.clone()));
+            state.papers.push(Paper::Submission(Submission { prevotes: None, ..submission.clone() }));
         }
         let mut known: BTreeSet<_> = self.ended_locks().into_keys().collect();
-        known.extend(self.locks.votes().map(|(round, order, _)| vote_name(round, order)));
+        known.extend(self.locks.votes().map(|(name, _)| name));
         known.extend(self.locks.papers().values().map(Paper::reference));
         known.extend(self.catch_up.papers.iter().flat_map(Paper::names));
         let comparisons = self.catch_up.comparisons.iter_mut();
@@ -63,7 +63,8 @@ impl Witness {
             let Some(Record::Certificate(Certificate { batch, .. })) = books.record(&key) else { continue };
             let settled = batch.orders.iter().filter(|order| is_settled(order));
             let is_recent = |order: &&Order| books.account(order.payer).next - order.seq <= RECENT_NUMBERS;
-            ended.extend(settled.filter(is_recent).map(|order| (vote_name(0, order), key)));
+            let names = |order| [Phase::Prevote, Phase::Vote].map(|phase| (vote_name(phase, 0, order), key));
+            ended.extend(settled.filter(is_recent).flat_map(names));
             ended.extend(batch.orders.iter().all(is_settled).then(|| (batch.reference(), key)));
         }
         ended
@@ -75,10 +76,8 @@ impl Witness {
         for paper in &self.catch_up.papers {
             let Paper::Submission(submission) = paper else { continue };
             for order in &submission.batch.orders {
-                let (names, seats) = (
-                    [paper.reference(), vote_name(submission.batch.round, order)],
-                    voters.entry(*order).or_default(),
-                );
+                let (names, seats) =
+                    ([paper.reference(), paper.name_of(order)], voters.entry(*order).or_default());
                 for (&peer, comparison) in &self.catch_up.comparisons {
                     if names.iter().any(|name| comparison.listed.contains(name)) {
                         *seats = seats.with(peer);
@@ -127,6 +126,7 @@ impl Witness {
             let mut rivals = voters.iter().filter(|(it, _)| (it.payer, it.seq) == (order.payer, order.seq));
             rivals.any(|(_, seats)| seats.count() > voters[order].count())
         };
+        let mut signed = Vec::new();
         for paper in papers {
             let alone = if paper.is_genuine(turn.charter, turn.verifier) {
                 Footing::Signed
@@ -145,8 +145,13 @@ impl Witness {
                 Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
                 Paper::Submission(it) => {
                     self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
+                    signed.extend((alone == Footing::Signed).then_some(it));
                 }
             }
+        }
+        // Prevotes come last, so that none stands in the way of a vote that most peers hold.
+        for submission in signed {
+            self.locks.prevote(&submission, &self.books, turn.charter, &mut turn.effects.writes);
         }
         self.locks.payers().collect::<Vec<_>>().into_iter().for_each(|payer| self.watch(turn, payer));
     }
