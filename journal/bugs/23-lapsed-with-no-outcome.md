@@ -10,7 +10,7 @@ Only the witnesses were asked, and they had dropped the records.
 ## Fix
 Books are closed only on payments that were receipted, so the payer asks the payee (`Trace`). It names the request by its mark, or if it may have had none, by the number that
 its place in the line gave it. The payee shows the certificate, and the payment is completed by a receipt as usual. Or it says, under the two members' shared key, that it was not paid,
-and the payment is released. It says that only if it knows that it has forgotten less than the sum, and the payer asks only after a fence, when nothing old can still be certified.
+and the payment is released, unless it may have been refused ([65](65-refused-comes-back-released.md)). It says that only if it knows that it has forgotten less than the sum, and the payer asks only after a fence, when nothing old can still be certified.
 The request is pending meanwhile, and is shown as lapsed only if the payee cannot tell, so no state but `pending` ever changes.
 
 ## Tests
@@ -22,10 +22,21 @@ In `crates/ledger/tests/stories/closing_the_books.rs`: `each_request_in_an_old_b
 The outside check's R8 demanded that such a request be shown as lapsed. A second reader replaced it with [one as strict](../../tests/outside/PROMISES.md#three-checks-that-were-replaced).
 
 ## Cost
-Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away, even one who has left the exchange. The airtime was not measured.
+Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away. The airtime was not measured.
 
 ## What is left
 A request lapses, and is never paid again, if its payee has since lost or dropped takings that could hide it. So does an unmarked one that stood behind a request which was not paid,
 if the payee holds another payment of the same sum. The members must then settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
-The payer takes the payee's word for "not paid", as it did when it had to ask in person. A request that a forgotten life saw refused, in books that are now closed, is shown as released.
+The payer takes the payee's word for "not paid", as it did when it had to ask in person. The closed books keep only sums, so nothing can gainsay it. A payee with altered firmware
+can thus have a paid request shown as released, and the member should look at their balance before paying it again. `a_payee_cannot_have_a_paid_request_shown_as_released` is expected to fail.
+
+## Review
+A second reader found four holes, and each now has a test in the same file.
+- A refused request came back as released, which is bug 65.
+- Anyone could record a true "not paid" while a payment was on its way, and replay it to a restored handset a week later. The question now bears a challenge (`an_answer_to_an_earlier_question…`).
+- A payee who denied a payment that a running device had never heard the end of was paid again. A request over a day old is now never signed again (`a_payee_who_denies…`).
+- A request whose payee had left stayed pending for ever. It lapses after five questions (`a_request_lapses_if_its_payee_has_left…`).
+
+By reading, an unmarked request behind a released one is never taken for another: it lapses if the payee holds any payment like it.
+The replaced test was as strict about the money and stricter about the outcome. `a_payee_that_has_lost_its_disk…` keeps its demand for a lapse.

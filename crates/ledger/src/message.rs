@@ -103,7 +103,7 @@ messages! {
     /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
     /// A payer who has skipped closed numbers, to a payee: was this request paid? If so the answer is `Show`.
-    42 Trace Retries { sought: Sought }
+    42 Trace Retries { sought: Sought, challenge: Nonce }
     /// The answer to `Trace`: it was not, or the payee cannot tell. `tag` authenticates it.
     43 Traced Retries { payer: MemberId, is_unpaid: bool, tag: Nonce }
 

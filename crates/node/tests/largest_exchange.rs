@@ -156,7 +156,10 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
-        Message::Trace { sought: Sought { order: order.order, unmarked: Unmarked::Anywhere } },
+        Message::Trace {
+            sought: Sought { order: order.order, unmarked: Unmarked::Anywhere },
+            challenge: tag,
+        },
         Message::Traced { payer, is_unpaid: true, tag },
         Message::Delayed { queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },

@@ -150,11 +150,12 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Market => " (the market is overloaded, and it will go by itself later)",
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Witnesses => " (waiting for five witnesses)",
-        Waiting::Lapsed | Waiting::PayeeLeft => "",
+        Waiting::Lapsed | Waiting::LapsedUnpaid | Waiting::PayeeLeft => "",
         Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });
+    let why = if payment.said_unpaid { " (their handset says that it was not)" } else { why };
     format!("payment {id}: {} from {payer} to {payee}: {}{why}", money::show(*amount), state(payment.state))
 }
 

@@ -144,7 +144,7 @@ pub enum State {
     Completed,
     Refused,
     Released,
-    /// It came back with a backup older than the witnesses' records. Only the payee knows whether it was paid.
+    /// It came back with a backup older than the witnesses' records. Only the payee may know whether it was paid.
     Lapsed,
     /// It is final and the money has moved, but its payee left the exchange without confirming it.
     Unreceipted,
@@ -154,7 +154,7 @@ impl State {
     pub fn of(payment: &harrow_node::Payment) -> Self {
         match payment.outcome {
             Some(outcome) => outcome.into(),
-            None if payment.waiting == Some(Waiting::Lapsed) => Self::Lapsed,
+            None if matches!(payment.waiting, Some(Waiting::Lapsed | Waiting::LapsedUnpaid)) => Self::Lapsed,
             None if payment.waiting == Some(Waiting::PayeeLeft) => Self::Unreceipted,
             None => Self::Pending,
         }
@@ -189,6 +189,9 @@ pub struct Payment {
     pub state: State,
     /// Why it is pending.
     pub waiting: Option<Waiting>,
+    /// It has lapsed, and its payee says that it was not paid.
+    #[serde(default)]
+    pub said_unpaid: bool,
 }
 
 impl Payment {
@@ -205,6 +208,7 @@ impl Payment {
             keyed_s: payment.keyed_at.as_secs_f64(),
             state,
             waiting: payment.waiting.filter(|_| state == State::Pending),
+            said_unpaid: payment.waiting == Some(Waiting::LapsedUnpaid),
         }
     }
 }

@@ -43,11 +43,21 @@ impl Sought {
         self.unmarked == Unmarked::Anywhere && order.mark.is_none() && order.deed == self.order.deed
     }
 
-    /// What authenticates the payee's answer. `secret` is either party's, and `other` the other party.
-    pub fn tag(&self, is_unpaid: bool, secret: &Secret, other: MemberId, charter: &Charter) -> Nonce {
+    /// What authenticates the payee's answer to one question. `secret` is either party's, and `other` the other party.
+    pub fn tag(
+        &self,
+        challenge: Nonce,
+        is_unpaid: bool,
+        secret: &Secret,
+        other: MemberId,
+        charter: &Charter,
+    ) -> Nonce {
         let key = secret.shared_with(&charter.member(other).key, "harrow 2027 trace");
         let said = [self.unmarked as u8, is_unpaid.into()];
-        Nonce::tag(&key, &[&charter.id[..], &self.order.canonical(), &said].concat())
+        Nonce::tag(
+            &key,
+            &[&charter.id[..], &self.order.canonical(), &said, &challenge.0.to_be_bytes()].concat(),
+        )
     }
 }
 

@@ -90,6 +90,8 @@ pub enum Waiting {
     PayeeLeft,
     /// The payee's word on whether it was paid, since the witnesses' records do not go back so far.
     Payee,
+    /// Nothing. It has lapsed, and the payee says that it was not paid. Nobody knows any more if it was refused or released.
+    LapsedUnpaid,
 }
 
 /// A payment that was keyed in on this handset.

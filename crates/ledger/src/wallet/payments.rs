@@ -13,6 +13,8 @@ use crate::papers::{Deed, Order, Reason};
 use crate::turn::Turn;
 
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
+/// Of the requests that may yet be traced.
+const MEANS: Table<RequestId, Means> = Table::new(0x2a);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -24,6 +26,8 @@ pub enum Stage {
     Lapsed,
     /// Final, and its payee has left without a receipt.
     PayeeLeft,
+    /// Lapsed, and its payee says that it was not paid.
+    LapsedUnpaid,
 }
 
 impl Stage {
@@ -51,8 +55,18 @@ pub struct Keyed {
     pub stage: Stage,
 }
 
+/// How the account stood when a request was keyed in. Every disk that holds the request began from this.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Means {
+    /// The credit limit, and all the takings that were known.
+    pub funds: i128,
+    /// The charter's.
+    pub edition: u32,
+}
+
 pub struct Payments {
     all: BTreeMap<RequestId, Keyed>,
+    pub means: BTreeMap<RequestId, Means>,
     line: VecDeque<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
@@ -62,7 +76,7 @@ impl Payments {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
-        let mut payments = Self { loaded: all.len(), all, line: VecDeque::new() };
+        let mut payments = Self { loaded: all.len(), all, means: MEANS.load(disk)?, line: VecDeque::new() };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         Ok(payments)
@@ -75,6 +89,7 @@ impl Payments {
         purchase: Purchase,
         random: u32,
         must_mark: bool,
+        means: Means,
     ) {
         let (place, keyed_at) = (self.count(), turn.now);
         let challenge = purchase.sale().filter(|sale| sale.is_challenge());
@@ -82,7 +97,9 @@ impl Payments {
         let keyed =
             Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage: Stage::InLine };
         PAYMENTS.put(turn.writes(), &request, &keyed);
+        MEANS.put(turn.writes(), &request, &means);
         self.all.insert(request, keyed);
+        self.means.insert(request, means);
         self.line.push_back(request);
     }
 
@@ -101,6 +118,9 @@ impl Payments {
         keyed.stage = stage;
         PAYMENTS.put(turn.writes(), &request, keyed);
         self.line.retain(|other| *other != request);
+        if stage != Stage::Lapsed && self.means.remove(&request).is_some() {
+            MEANS.remove(turn.writes(), &request);
+        }
         if let Stage::Done(outcome) = stage {
             turn.effects.notices.push(Notice::Shown { request, outcome });
         }

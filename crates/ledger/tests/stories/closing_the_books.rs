@@ -1,5 +1,6 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
@@ -8,6 +9,7 @@ use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_ledger::wallet::Waiting;
 
 use crate::exchange::*;
+use crate::stewards_word::{self, amend, freeze};
 
 const DAY_S: u64 = 86_400;
 const WEEK_S: u64 = 7 * DAY_S;
@@ -441,9 +443,36 @@ fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
     }
 }
 
+/// The payee knows only that it was not paid, and the void that ended it is in closed books.
+#[test]
+fn a_request_that_was_refused_does_not_come_back_from_an_old_backup_as_released() {
+    for is_frozen in [false, true] {
+        let mut exchange = stewards_word::exchange();
+        exchange.pay(ANN, CAT, if is_frozen { 1 } else { LIMIT - 400 });
+        let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+        if is_frozen {
+            amend(&mut exchange, freeze(true), &[]);
+            exchange.wait_s(600);
+            amend(&mut exchange, freeze(false), &[]);
+        }
+        trade(&mut exchange, ANN, BEN);
+        assert_eq!(exchange.outcome(requests[0]), Some(Refused));
+        // She can afford it by the time that the backup is restored, and is paid again before it has caught up.
+        exchange.pay(DAN, ANN, LIMIT);
+        exchange.wait_s(WEEK_S);
+        exchange.pay(BEN, ANN, LIMIT);
+
+        exchange.restart_from(handset(ANN), backup);
+        exchange.settle();
+        exchange.switch_on(handset(ANN));
+        assert_eq!(exchange.outcome(requests[0]), Some(Refused));
+        assert_eq!(exchange.payments(ANN)[1].waiting, Some(Waiting::LapsedUnpaid));
+    }
+}
+
 /// Ann's request was paid, and is traced by a handset that hears nothing from Cat.
 fn lapse() -> (Exchange, RequestId) {
-    let mut exchange = Exchange::new();
+    let mut exchange = stewards_word::exchange();
     let (requests, backup) = pay_and_back_up(&mut exchange, 1);
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
@@ -457,19 +486,59 @@ fn lapse() -> (Exchange, RequestId) {
     (exchange, requests[0])
 }
 
+/// What a member would answer to the last question.
+fn answer(exchange: &Exchange, member: MemberId, is_unpaid: bool) -> Nonce {
+    let asked = |(.., message): &(_, _, Message)| match message {
+        Message::Trace { sought, challenge } => Some((*sought, *challenge)),
+        _ => None,
+    };
+    let (sought, challenge) = exchange.said.iter().rev().find_map(asked).unwrap();
+    sought.tag(challenge, is_unpaid, &secret(member), ANN, &exchange.charter)
+}
+
+fn say_unpaid(exchange: &mut Exchange, tag: Nonce) {
+    exchange.say(handset(BEN), handset(ANN), Message::Traced { payer: ANN, is_unpaid: true, tag });
+    exchange.wait_s(1);
+}
+
+/// Anyone could have asked the payee, and kept the answer, while the payment was still on its way.
+#[test]
+fn an_answer_to_an_earlier_question_does_not_release_a_request() {
+    let (mut exchange, request) = lapse();
+    let earlier = answer(&exchange, CAT, true);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(600);
+    say_unpaid(&mut exchange, earlier);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+#[should_panic(expected = "it was paid")]
+fn a_payee_cannot_have_a_paid_request_shown_as_released() {
+    let (mut exchange, request) = lapse();
+    let lie = answer(&exchange, CAT, true);
+    say_unpaid(&mut exchange, lie);
+    assert_ne!(exchange.outcome(request), Some(Released), "it was paid");
+}
+
+#[test]
+fn a_request_lapses_if_its_payee_has_left_and_does_not_answer() {
+    let (mut exchange, _) = lapse();
+    for membership in [Membership::Leaving, Membership::Left] {
+        amend(&mut exchange, Change::Membership { member: CAT, membership }, &[]);
+    }
+    exchange.wait_s(DAY_S);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    assert!(exchange.wallet(ANN).is_settled());
+}
+
 #[test]
 fn only_its_payee_can_say_that_a_lapsed_request_was_not_paid() {
     let (mut exchange, request) = lapse();
-    let asked = |(.., message): &(_, _, Message)| match message {
-        Message::Trace { sought } => Some(*sought),
-        _ => None,
-    };
-    let sought = exchange.said.iter().find_map(asked).unwrap();
-    let tag = |is_unpaid, member| sought.tag(is_unpaid, &secret(member), ANN, &exchange.charter);
-    for tag in [Nonce(0), tag(true, BEN), tag(false, CAT)] {
-        exchange.say(handset(BEN), handset(ANN), Message::Traced { payer: ANN, is_unpaid: true, tag });
+    for tag in [Nonce(0), answer(&exchange, BEN, true), answer(&exchange, CAT, false)] {
+        say_unpaid(&mut exchange, tag);
     }
-    exchange.wait_s(1);
     assert_eq!(exchange.outcome(request), None);
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
@@ -515,9 +584,8 @@ fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_released() {
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 0));
 }
 
-/// By its own clock the guest's request is minutes old when the books are closed on it.
-#[test]
-fn a_request_that_was_paid_unheard_is_not_paid_again_when_the_valleys_date_leaps() {
+/// A guest pays Cat 500, hears nothing of it, and is set aside, still running, until the books are closed.
+fn pay_unheard() -> (Exchange, RequestId, Paused) {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     exchange.switch_on(GUEST);
@@ -531,11 +599,29 @@ fn a_request_that_was_paid_unheard_is_not_paid_again_when_the_valleys_date_leaps
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 505));
+    (exchange, request, guest)
+}
 
+/// By its own clock the guest's request is minutes old when the books are closed on it.
+#[test]
+fn a_request_that_was_paid_unheard_is_not_paid_again_when_the_valleys_date_leaps() {
+    let (mut exchange, request, guest) = pay_unheard();
     exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
     exchange.resume(guest);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 505));
+}
+
+#[test]
+fn a_payee_who_denies_a_payment_of_last_week_is_not_paid_again() {
+    let (mut exchange, _, guest) = pay_unheard();
+    exchange.lose(|from, to, _| (from, to) == (handset(CAT), GUEST));
+    exchange.resume(guest);
+    exchange.wait_until_said(|message| matches!(message, Message::Trace { .. }));
+    let tag = answer(&exchange, CAT, true);
+    exchange.say(handset(BEN), GUEST, Message::Traced { payer: ANN, is_unpaid: true, tag });
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 505);
 }
 
 #[test]

@@ -26,6 +26,7 @@ const VERDICTS = {
 };
 
 const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";
+const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either.";
 const REFUND_RELEASED = "It was cancelled, by you or because the handset found that it may have made this refund before. No money has moved.";
 
 /** Past this, and past a few times the usual wait, something is probably in the way. */
@@ -56,9 +57,9 @@ export function payment({ id }) {
     isReleasing = true;
     wake();
   };
-  const drawSign = ({ payee, amount, note, state, waiting, refund_of }) => {
+  const drawSign = ({ payee, amount, note, state, waiting, refund_of, said_unpaid }) => {
     const [tone, heading, usual = WHY[waiting]] = VERDICTS[state];
-    const why = state === "refused" ? obstacle(amount) ?? usual : state === "released" && refund_of != null ? REFUND_RELEASED : usual;
+    const why = state === "refused" ? obstacle(amount) ?? usual : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
   const drawChoices = ([mayRelease]) => [

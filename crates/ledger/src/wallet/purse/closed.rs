@@ -4,20 +4,23 @@
 //! that it skips, and no clock can tell whether a request is too young to be among them. So it keeps only those that it
 //! knows it never sent, and *traces* the others: books are closed only on payments that were receipted, so it asks the payee.
 //!
-//! A request from before the start *lapses* meanwhile. A forgotten life may have shown it as released, so it is never signed
-//! again. It is shown as lapsed only once the payee cannot tell. One from since the start waits in line for a while, and goes ahead if it was not paid.
+//! A request from before the start is never signed again, since a forgotten life may have shown it as refused or released.
+//! It is pending until the payee answers. If it was not paid it is released, unless it may have been refused. Then, or if
+//! the payee cannot tell, it *lapses*. A young one from since the start waits in line for a while, and goes ahead if it was not paid.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{RequestId, Time};
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, MemberId, Urgency};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Purse;
 use crate::message::{Message, Nonce, Sought, Unmarked};
-use crate::papers::{Certificate, Closing, Deed, Mark, Order, Record, Wire};
+use crate::papers::{Certificate, Closing, DAY, Deed, Mark, Order, Record, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
@@ -28,7 +31,7 @@ use crate::wallet::payments::Stage;
 const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
 
 const ASK_AGAIN: Backoff = Backoff::secs(20, 6 * 3600);
-/// A request waits in line for so many questions.
+/// A request waits in line for so many questions, and a payee who has left is asked no more often.
 const PROMPT_TRIES: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +39,9 @@ pub(super) struct Trace {
     sought: Sought,
     /// The request that was before it in line. If that is found, this one can be unmarked only at the next number.
     behind: Option<RequestId>,
+    /// Drawn anew when the request lapses, and so at each start, since an earlier "not paid" may be true no longer.
+    #[serde(skip)]
+    challenge: u32,
     #[serde(skip)]
     tries: u32,
     #[serde(skip)]
@@ -76,10 +82,11 @@ impl Purse {
             };
             let sought = Sought { order: Order { payer, seq, deed, mark, all_receipted: false }, unmarked };
             let behind = place.checked_sub(1).map(|before| line[before].0);
-            let trace = Trace { sought, behind, tries: 0, due: turn.now };
+            let trace = Trace { sought, behind, challenge: turn.dice.random(), tries: 0, due: turn.now };
             TRACES.put(turn.writes(), &(payer, *request), &trace);
             self.traces.insert(*request, trace);
-            if !is_fresh || !keyed.must_mark {
+            // A payee that lies would be paid again. Books are closed on nothing so young, unless the date has leapt.
+            if !is_fresh || !keyed.must_mark || turn.now.since(keyed.keyed_at) > DAY {
                 self.lapse(turn, *request);
             }
         }
@@ -94,7 +101,7 @@ impl Purse {
         self.payments.move_to(turn, request, Stage::Lapsed);
         self.fence_at = self.fence_at.or(Some(turn.now));
         if let Some(trace) = self.traces.get_mut(&request) {
-            (trace.tries, trace.due) = (0, turn.now);
+            (trace.challenge, trace.tries, trace.due) = (turn.dice.random(), 0, turn.now);
         }
     }
 
@@ -127,15 +134,21 @@ impl Purse {
         for request in Vec::from_iter(due.map(|(request, _)| request)) {
             let is_in_line = self.is_in_line(request);
             let Some(trace) = self.traces.get_mut(&request) else { continue };
+            let payee = trace.sought.order.payment().map(|(payee, _)| payee);
+            let payee = payee.filter(|&payee| trace.tries < PROMPT_TRIES || !turn.charter.has_left(payee));
             if is_in_line && trace.tries >= PROMPT_TRIES {
                 self.lapse(turn, request);
-                continue;
-            }
-            (trace.due, trace.tries) = (turn.after_about(ASK_AGAIN.after(trace.tries)), trace.tries + 1);
-            if let Some((payee, _)) = trace.sought.order.payment() {
+            } else if let Some(payee) = payee {
+                (trace.due, trace.tries) = (turn.after_about(ASK_AGAIN.after(trace.tries)), trace.tries + 1);
                 let urgency = if is_in_line { Urgency::Payment } else { Urgency::Text };
                 let to = Address::Handset(turn.charter.member(payee).handset);
-                turn.send(to, urgency, &Message::Trace { sought: trace.sought });
+                turn.send(
+                    to,
+                    urgency,
+                    &Message::Trace { sought: trace.sought, challenge: Nonce(trace.challenge) },
+                );
+            } else {
+                self.end_trace(turn, request);
             }
         }
     }
@@ -177,7 +190,9 @@ impl Purse {
     /// The payee says that a request was not paid, or that it cannot tell.
     pub(super) fn hear_traced(&mut self, turn: &mut Turn, tag: Nonce, is_unpaid: bool) {
         let is_answered = |trace: &Trace| {
-            let tag_of = |(payee, _)| trace.sought.tag(is_unpaid, &self.secret, payee, turn.charter);
+            let tag_of = |(payee, _)| {
+                trace.sought.tag(Nonce(trace.challenge), is_unpaid, &self.secret, payee, turn.charter)
+            };
             trace.sought.order.payment().map(tag_of) == Some(tag)
         };
         let Some((request, trace)) = self.ripe_traces().find(|(_, trace)| is_answered(trace)) else { return };
@@ -185,7 +200,9 @@ impl Purse {
         match (is_unpaid, self.is_in_line(request)) {
             (true, true) => self.end_trace(turn, request),
             (true, false) => {
-                self.payments.move_to(turn, request, Stage::Done(Outcome::Released));
+                let is_released = self.was_never_refused(turn, request);
+                let stage = if is_released { Stage::Done(Outcome::Released) } else { Stage::LapsedUnpaid };
+                self.payments.move_to(turn, request, stage);
                 self.end_trace(turn, request);
             }
             (false, true) => self.lapse(turn, request),
@@ -194,8 +211,23 @@ impl Purse {
         }
     }
 
+    /// Whether no forgotten life can have shown it as refused: what the member had when they keyed it in covers it beside
+    /// all that they have spent since, and the steward has not stepped in. Only for a device that has caught up.
+    fn was_never_refused(&self, turn: &Turn, request: RequestId) -> bool {
+        let Some((keyed, means)) = self.payments.get(request).zip(self.payments.means.get(&request)) else {
+            return false;
+        };
+        let is_curb = |change: &Change| match *change {
+            Change::Limit { member, .. } | Change::Freeze { member, .. } => member == self.member,
+            Change::Membership { member, .. } => [self.member, keyed.purchase.payee].contains(&member),
+            _ => false,
+        };
+        i128::from(keyed.purchase.amount) <= means.funds - self.account.spent
+            && !turn.charter.amendments().iter().skip(means.edition as usize).any(|it| is_curb(&it.change))
+    }
+
     /// As the payee. It says "not paid" only if it knows that it would hold the certificate.
-    pub(super) fn answer_trace(&mut self, turn: &mut Turn, from: Address, sought: &Sought) {
+    pub(super) fn answer_trace(&mut self, turn: &mut Turn, from: Address, sought: &Sought, challenge: Nonce) {
         let (Order { payer, seq, .. }, amount) = (sought.order, sought.order.amount());
         let (ward, home) = (turn.charter.member(payer).ward, turn.charter.member(payer).handset);
         let to = if matches!(from, Address::Guest { .. }) { from } else { Address::Handset(home) };
@@ -219,7 +251,7 @@ impl Purse {
             return self.till.prove(turn, ward);
         };
         let is_unpaid = !is_in_doubt && amount > unseen;
-        let tag = sought.tag(is_unpaid, &self.secret, payer, turn.charter);
+        let tag = sought.tag(challenge, is_unpaid, &self.secret, payer, turn.charter);
         turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, tag });
     }
 }

@@ -44,7 +44,7 @@ use super::clerk::Handover;
 use super::client::{Outcome, PayError, Payment, Purchase, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
-use super::payments::{Keyed, Payments, Stage};
+use super::payments::{Keyed, Means, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
 use crate::message::{Message, Nonce};
@@ -235,13 +235,10 @@ impl Purse {
         }
         let is_refused = self.is_surely_refused(turn, purchase.payee, purchase.amount.into());
         let mark = self.draw_mark(turn);
-        self.payments.key_in(
-            turn,
-            request,
-            purchase,
-            mark,
-            self.is_guest || self.is_unfenced || self.fence_at.is_some(),
-        );
+        let must_mark = self.is_guest || self.is_unfenced || self.fence_at.is_some();
+        let funds = i128::from(turn.charter.member(self.member).credit_limit) + self.till.at_least();
+        let means = Means { funds, edition: turn.charter.edition() };
+        self.payments.key_in(turn, request, purchase, mark, must_mark, means);
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {
             self.payments.move_to(turn, request, Stage::Done(Outcome::Refused));
@@ -330,11 +327,11 @@ impl Purse {
                     self.till.acknowledge_link(turn, from, order);
                 }
             }
-            Message::Trace { sought }
+            Message::Trace { sought, challenge }
                 if sought.order.payment().is_some_and(|(payee, _)| payee == self.member)
                     && !self.is_guest =>
             {
-                self.answer_trace(turn, from, sought);
+                self.answer_trace(turn, from, sought, *challenge);
             }
             Message::Traced { payer, is_unpaid, tag } if *payer == self.member => {
                 self.hear_traced(turn, *tag, *is_unpaid);
@@ -427,6 +424,7 @@ impl Purse {
                 Stage::Done(outcome) => (Some(outcome), None),
                 Stage::Lapsed if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
+                Stage::LapsedUnpaid => (None, Some(Waiting::LapsedUnpaid)),
                 Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
