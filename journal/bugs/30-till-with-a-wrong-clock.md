@@ -1,5 +1,5 @@
 # 30. A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale
-**State:** partly fixed. The till's own clock no longer matters. A cheat's stamp still can, at an old disk that was put back unannounced and is not checked yet.
+**State:** partly fixed. The till's own clock no longer matters. A clerk's stamp still can, at a till that has been switched on and is not checked yet.
 
 ## How it showed
 With its clock ten minutes ahead, or set back, a till left paid sales unpaid and their money out of the day's total. With a lost date, or a stamp that a cheat had set ahead,
@@ -38,3 +38,14 @@ A till's old disk is copied back by hand, and a sale is opened before its balanc
 between the start and the sale. A restore through Harrow is safe, so never copy a disk back. `nor_does_an_unchecked_till_take_one…` in `sale_links.rs` is expected to fail.
 
 A cheat can also tie a payment that *another copy* of the till took to a sale on this one, if both are in use at once or the sale came back unpaid with a backup. The money is the stallholder's all the same.
+So run one till for each account. `a_payment_that_one_of_two_tills_with_one_key_has_taken…` is expected to fail.
+
+At an unchecked till, an honest payment is shown as an *earlier payment*, and its sale as unpaid, if its clerk goes by a date that the till never hears: over five minutes ahead, or from before the till's start.
+The money is there, and the stallholder should not ask for it again. Only a challenge can tell it from an old payment, and that was tried. `and_though_its_clerk_goes_by_a_date…` is expected to fail.
+
+## Review
+A second reader moved the radio's date by an hour, either way, between an unchecked till's opening of a sale and the certificate's arrival. The paid sale stayed unpaid for good.
+The till now accepts a stamp that fits any of the last four dates that it has heard, and looks at doubted takings again when it hears a new one (`an_unchecked_till_shows_a_paid_sale_as_paid…`).
+
+The till in `a_sale_is_paid_and_counted_whatever…` had never paid anyone, so that its disk looked blank, and none of the rows met an unchecked till. It now pays first.
+The two replaced tests are as strict as they were. A challenge leaves 16 random bits in a mark, so two requests share one only if they name the same sale, and then once in 65,536.

@@ -15,16 +15,23 @@ use crate::turn::{Carrier, Turn};
 
 /// An honest clerk takes the time by radio, and is no further from it than this.
 pub const STAMP_LEAD_MAX: Duration = Duration::from_secs(300);
+/// The date has not moved if it is this close to what it was.
+const DRIFT_MAX: Duration = Duration::from_secs(30);
+/// Relays that are coming to one date pass through a few others.
+const DATES_KEPT: usize = 4;
 
 pub struct Today {
     started_at: Time,
-    /// The takings that were doubted before the radio had given the time.
-    undated: Vec<(MemberId, Seq)>,
+    /// The date of the start, by each of the last dates that the radio has given. A clerk may learn that the valley's
+    /// date has moved before the till does, or after.
+    starts: Vec<Time>,
+    /// The takings that were doubted since the start, and when each came.
+    doubted: Vec<(MemberId, Seq, Time)>,
 }
 
 impl Today {
     pub fn new(started_at: Time) -> Self {
-        Self { started_at, undated: Vec::new() }
+        Self { started_at, starts: Vec::new(), doubted: Vec::new() }
     }
 
     /// The date of the start, once every honest stamp is sure to be later.
@@ -33,23 +40,34 @@ impl Today {
             .then(|| carrier.date(self.started_at))
     }
 
-    fn is_since_start(&self, turn: &Turn, stamp: Stamp) -> bool {
-        (turn.carrier.date(self.started_at)..=turn.date() + STAMP_LEAD_MAX).contains(&stamp.time())
+    fn is_since_start(&self, turn: &Turn, stamp: Stamp, received_at: Time) -> bool {
+        let span = received_at.since(self.started_at) + STAMP_LEAD_MAX;
+        let mut starts = self.starts.iter().copied().chain([turn.carrier.date(self.started_at)]);
+        starts.any(|start| (start..=start + span).contains(&stamp.time()))
     }
 
     /// Whether the order seems to have been certified at some other time than since the handset started.
     pub fn doubts(&mut self, turn: &Turn, order: &Order, stamp: Stamp) -> bool {
-        let is_doubted = !self.is_since_start(turn, stamp);
-        self.undated.extend((is_doubted && !turn.carrier.has_time()).then_some((order.payer, order.seq)));
+        let is_doubted = !self.is_since_start(turn, stamp, turn.now);
+        self.doubted.extend(is_doubted.then_some((order.payer, order.seq, turn.now)));
         is_doubted
     }
 
+    /// Looks at the doubted takings again when the radio gives a new date.
     pub fn review(&mut self, turn: &mut Turn, member: MemberId, drawers: &mut [Drawer]) {
-        while turn.carrier.has_time()
-            && let Some((payer, seq)) = self.undated.pop()
-        {
-            if let Some(held) = drawers.iter_mut().find_map(|drawer| drawer.held.get_mut(&(payer, seq))) {
-                held.is_recovered = !self.is_since_start(turn, held.stamp);
+        let start = turn.carrier.date(self.started_at);
+        let is_known = |known: &Time| start.since(*known).max(known.since(start)) < DRIFT_MAX;
+        if !turn.carrier.has_time() || self.starts.iter().any(is_known) {
+            return;
+        }
+        self.starts.insert(0, start);
+        self.starts.truncate(DATES_KEPT);
+        for &(payer, seq, received_at) in &self.doubted {
+            if let Some(held) = drawers.iter_mut().find_map(|drawer| drawer.held.get_mut(&(payer, seq)))
+                && held.is_recovered
+                && self.is_since_start(turn, held.stamp, received_at)
+            {
+                held.is_recovered = false;
                 TAKINGS.put(turn.writes(), &(member, payer, seq), held);
             }
         }

@@ -6,7 +6,7 @@ use harrow_charter::Address;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::Completed;
-use harrow_ledger::wallet::{PaidFor, Purchase};
+use harrow_ledger::wallet::{Memory, PaidFor, Purchase};
 
 use crate::exchange::*;
 use crate::market::{announce, market};
@@ -240,6 +240,70 @@ fn nor_does_an_unchecked_till_take_one_whose_stamp_was_set_ahead_to_just_after_i
     assert!(!does_an_unchecked_old_disk_take_an_old_payment(300), "an old payment paid a new sale");
 }
 
+/// Ben's till has been on for ten minutes, and is not checked. Ann pays its sale, and the certificate is held up while
+/// the date by radio moves. The dates are in hours behind: at the opening, at the stamping, at the arrival, and later.
+fn is_a_sale_paid_and_counted_while_the_date_moves(hours_behind: [u64; 4]) -> bool {
+    let [opening, stamping, arrival, later] = hours_behind.map(|hours| Duration::from_secs(hours * 3600));
+    let mut exchange = Exchange::with_neighbours(150);
+    exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(3 * 3600);
+    exchange.switch_off(handset(ANN));
+    exchange.date_set_back = opening;
+    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(600);
+    let sale = exchange.open_sale(BEN);
+    assert!(matches!(sale.0.memory, Memory::Unchecked(_)));
+
+    let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, ..anns_order(0) };
+    let link = SaleLink::make(&order, &memo(sale.1.0, ""), &secret(ANN), &exchange.charter).unwrap();
+    exchange.say(handset(ANN), handset(BEN), Message::Link { order, link, wants_receipt: false });
+    let show = exchange.certify_as_ann(order, Stamp::at(exchange.now - stamping));
+    exchange.date_set_back = arrival;
+    exchange.say(handset(ANN), handset(BEN), show);
+    exchange.wait_s(60);
+    exchange.date_set_back = later;
+    exchange.heal();
+    exchange.wait_s(4 * 3600);
+    let till = exchange.wallet(BEN);
+    !till.is_recovered(&till.takings()[0]) && exchange.is_sale_paid(BEN, sale)
+}
+
+#[test]
+fn an_unchecked_till_shows_a_paid_sale_as_paid_though_the_date_moves_meanwhile() {
+    // The till learns of the move first, or the clerk does.
+    let moves = [[0, 0, 1, 1], [1, 1, 0, 0], [0, 1, 0, 1], [1, 0, 1, 0]];
+    assert_eq!(moves.map(is_a_sale_paid_and_counted_while_the_date_moves), [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "a paid sale is shown as unpaid")]
+fn and_though_its_clerk_goes_by_a_date_that_the_till_never_hears() {
+    assert!(is_a_sale_paid_and_counted_while_the_date_moves([0, 1, 0, 0]), "a paid sale is shown as unpaid");
+}
+
+/// The two take turns on the air, and neither restarts.
+#[test]
+#[should_panic(expected = "one payment paid a sale at each")]
+fn a_payment_that_one_of_two_tills_with_one_key_has_taken_pays_no_sale_at_the_other() {
+    let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
+    exchange.switch_off(handset(ANN));
+    let second = exchange.pause(till);
+    exchange.switch_on(till);
+    exchange.wait_s(3600);
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
+    let cheat = |exchange: &mut Exchange| {
+        let sale = exchange.open_sale(VENDOR);
+        tell(exchange, anns_order(0), sale.1.0);
+        exchange.say(handset(ANN), till, show.clone());
+        exchange.wait_s(60);
+        exchange.is_sale_paid(VENDOR, sale)
+    };
+    assert!(cheat(&mut exchange));
+    exchange.resume(second);
+    assert!(!cheat(&mut exchange), "one payment paid a sale at each");
+}
+
 #[test]
 fn a_till_that_has_lost_the_date_does_not_take_an_old_payment_for_a_new_sale() {
     let mut exchange = Exchange::new();
@@ -265,6 +329,8 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             let mut exchange = Exchange::with_neighbours(150);
             exchange.set_all_back(hour * 2);
             exchange.pay(ANN, BEN, 450);
+            // Until it has paid someone, its disk cannot be told from a blank one.
+            exchange.pay(BEN, CAT, 1);
             exchange.wait_s(3 * 3600);
             exchange.clock_lags.insert(handset(BEN), hour * lag_at_opening);
             let disk = if is_blank { Disk::new() } else { exchange.disks[&handset(BEN)].clone() };
