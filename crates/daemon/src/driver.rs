@@ -141,6 +141,8 @@ pub struct Driver<N, R: Radio> {
     lag: Lag,
     /// See [`Turn::start`].
     start: u64,
+    /// When that time began.
+    started_at: Time,
 }
 
 impl<N: Node + 'static, R: Radio> Driver<N, R> {
@@ -175,6 +177,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             set_back,
             lag,
             start: Client::fresh_id(),
+            started_at: now,
         };
         Ok((driver, Handle { send, last_notice: watcher }))
     }
@@ -183,6 +186,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     /// cannot be used, or if nothing can reach the node any more.
     pub fn run(mut self) -> Result<(), StoreError> {
         let mut last_said = None;
+        self.started_at = self.tick();
         loop {
             let error = match self.start().and_then(|(node, store)| self.turn_over(node, store)) {
                 Err(error @ (StoreError::InUse | StoreError::Format(_) | StoreError::Foreign)) => {
@@ -224,8 +228,9 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
         // Each signing is in the feed, so a disk that comes back with its whole feed has forgotten none.
         if self.last_notice.send_replace(store.last_notice()) > store.last_notice() {
-            self.start = Client::fresh_id();
+            (self.start, self.started_at) = (Client::fresh_id(), self.now);
         }
+        node.note_running_since(self.started_at);
         self.carry_out(&mut node, &mut store)?;
         let mut log = TroubleLog::default();
         while !self.timekeeper.must_step() {
@@ -350,6 +355,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         self.timekeeper.step();
         let now = self.tick();
         self.set_back += before.since(now);
+        self.started_at = now - before.since(self.started_at);
     }
 
     fn radio_timeout(&self) -> Option<Time> {

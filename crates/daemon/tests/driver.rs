@@ -22,6 +22,7 @@ const PROMISES: Table<u32, ()> = Table::new(0x50);
 
 struct Toy {
     start: Start,
+    running_since: Time,
     promises: Vec<(u32, ())>,
     outputs: Vec<Output>,
     duty: Duty,
@@ -40,6 +41,9 @@ impl Toy {
 }
 
 impl Node for Toy {
+    fn note_running_since(&mut self, since: Time) {
+        self.running_since = since;
+    }
     fn handle_frame(&mut self, _: Time, _: Heard) -> bool {
         false
     }
@@ -97,7 +101,13 @@ impl Running {
         let thread = thread::spawn(move || {
             let boot = |disk: &Disk, start, now| {
                 let duty = Duty::new(&Band::EU868, start, now);
-                Ok(Toy { start, promises: PROMISES.load(disk)?, outputs: Vec::new(), duty })
+                Ok(Toy {
+                    start,
+                    running_since: now,
+                    promises: PROMISES.load(disk)?,
+                    outputs: Vec::new(),
+                    duty,
+                })
             };
             let (driver, handle) =
                 Driver::new(folder.clone(), [0; 16], CLOCK, Timekeeper::new(read_clocks), boot, |_| {
@@ -263,6 +273,29 @@ async fn a_node_restarts_to_follow_a_lasting_step_either_way() {
         assert_eq!(wound.after(0, unix_s + 60).await, unix_s + 60);
         assert_eq!(wound.node.stop().await, (Start::Restart, 1));
     }
+}
+
+#[tokio::test]
+async fn a_machine_that_is_built_afresh_is_told_for_how_long_its_disk_has_forgotten_nothing() {
+    let wound = Wound::start().await;
+    let handle = &wound.node.handle;
+    let running_s = async || handle.ask(|turn| turn.now.since(turn.node.running_since).as_secs()).await;
+    wound.after(600, 1600).await;
+    let old = handle.restart_after(|turn| Snapshot::take(&turn.folder.database()).unwrap()).await.unwrap();
+    assert_eq!(running_s().await, Ok(600));
+
+    wound.after(0, YEAR_S).await;
+    wound.wind(60, YEAR_S + 60);
+    while handle.ask(|turn| turn.now.as_secs()).await != Ok(YEAR_S + 60) {}
+    assert_eq!(running_s().await, Ok(660));
+
+    wound.node.promise(2).await;
+    let put_back = |database: &Path, old: Snapshot| {
+        fs::remove_file(database).unwrap();
+        fs::write(database, old.0).unwrap();
+    };
+    handle.restart_after(move |turn| put_back(&turn.folder.database(), old)).await.unwrap();
+    assert_eq!(running_s().await, Ok(0));
 }
 
 /// What a radio that sends whenever it may has sent in its busiest true hour of three. At each true second, the

@@ -250,6 +250,10 @@ impl Handset {
 }
 
 impl Node for Handset {
+    fn note_running_since(&mut self, since: Time) {
+        self.wallet.note_running_since(since);
+    }
+
     fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
         self.chassis.mesh.handle_frame(now, heard)
     }

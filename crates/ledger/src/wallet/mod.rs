@@ -47,7 +47,7 @@ use self::purse::Purse;
 pub use self::purse::open_account;
 pub use self::purse::restoring::{add_takings, has_own_past, mark_as_restored};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
-use self::today::STAMP_LEAD_MAX;
+use self::today::{STAMP_LEAD_MAX, Today};
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::{Carrier, Turn};
@@ -107,6 +107,12 @@ impl Wallet {
         };
         wallet.handle_timeout(turn);
         Ok(wallet)
+    }
+
+    /// Straight after the start, if the disk is known to have forgotten nothing since an earlier time. What was paid
+    /// since then is no old payment, though it comes late.
+    pub fn note_running_since(&mut self, since: Time) {
+        self.purses.iter_mut().for_each(|purse| purse.till.today = Today::new(since));
     }
 
     pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {

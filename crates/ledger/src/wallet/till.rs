@@ -51,7 +51,7 @@ pub struct Till {
     pub started_at: Time,
     /// The handset started from a disk that was blank or restored.
     pub is_known_stale: bool,
-    today: Today,
+    pub(super) today: Today,
     receipts: Receipts,
     paid_at: Option<Time>,
 }

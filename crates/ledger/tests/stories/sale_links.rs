@@ -359,6 +359,20 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
 }
 
 #[test]
+fn a_payment_that_was_made_while_the_tills_disk_was_full_counts_in_the_days_total() {
+    let mut exchange = Exchange::new();
+    let running_since = exchange.now;
+    exchange.switch_off(handset(VENDOR));
+    exchange.pay(ANN, VENDOR, 450);
+    exchange.wait_s(3600);
+    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.carry_on(handset(VENDOR), running_since);
+    exchange.wait_s(4 * 3600);
+    let till = exchange.wallet(VENDOR);
+    assert!(!till.is_recovered(&till.takings()[0]));
+}
+
+#[test]
 fn a_payer_cannot_fill_a_tills_disk_with_orders_that_are_never_paid() {
     let mut exchange = Exchange::new();
     buy(&mut exchange, handset(ANN), 0);
