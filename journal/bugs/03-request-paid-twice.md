@@ -24,3 +24,7 @@ takes its place: the request is completed if it had been paid, is released if no
 ## Cost
 A young request on a device that is behind the closed books is released where it used to be paid, and must be keyed in again. The first payment of a guest that was last used before
 a closing, or of an old disk that was put back unannounced, waits for its payee's answer, and is never signed again after a quarter of an hour without one. Neither was measured.
+
+## Review
+A second reader found one more route to a second payment, a payee who lies, and it is mended under [23](23-lapsed-with-no-outcome.md#review).
+The replaced test is as strict about paying once, and stricter about the outcome, which must now survive from before the restore. What it no longer demands is the cost above.

@@ -28,3 +28,8 @@ The outside check's M9 did not allow a second till to release its refund. A seco
 A handset that finds forgotten payments fetches one more statement from each ward concerned, and its balance is not *checked* until they come. The airtime was not measured.
 A taking that comes before that cannot be refunded with the button, and must be paid back by name. So must small ones for as long as a forgotten taking's stamp
 is ahead, which is a day at most. A forgotten payment to one member no longer stops refunds to others. The disk's format changed (`daemon/src/format/ticks.rs`).
+
+## Review
+A second reader found no second refund, by reading. A certificate that a cheat had made twice and hid under its later stamp is not taken for new, since witnesses count the stamps of their votes too.
+Only ordinary statements set the horizon, and never the two narrower kinds of [20](20-abandoned-payments.md). So while a payer has abandoned a payment to a till that has also forgotten takings,
+a new taking from that ward which is no larger than either sum must be paid back by name. Otherwise blank and restored tills do refund new takings, as the tests show.

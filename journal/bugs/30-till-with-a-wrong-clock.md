@@ -48,4 +48,4 @@ A second reader moved the radio's date by an hour, either way, between an unchec
 The till now accepts a stamp that fits any of the last four dates that it has heard, and looks at doubted takings again when it hears a new one (`an_unchecked_till_shows_a_paid_sale_as_paid…`).
 
 The till in `a_sale_is_paid_and_counted_whatever…` had never paid anyone, so that its disk looked blank, and none of the rows met an unchecked till. It now pays first.
-The two replaced tests are as strict as they were. A challenge leaves 16 random bits in a mark, so two requests share one only if they name the same sale, and then once in 65,536.
+The two replaced tests are as strict as they were. A challenge leaves 15 random bits in a mark, so two requests share one only if they name the same sale, and then once in 32,768.

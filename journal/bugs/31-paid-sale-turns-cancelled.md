@@ -17,3 +17,7 @@ forgotten, and is not called unpaid. A taking is old only if the radio's date ag
 
 ## Cost
 A small stall's disk grows to about what the busiest one's 40 days already took. Not measured.
+
+## Review
+A second reader looked at whether the 10,000 only moves the bug. It does not: a taking is dropped only once 10,000 later ones name a sale, and its sale is then unknown (404), never *cancelled*.
+The first case was run again. A sale whose taking had been dropped before the upgrade, or was lost with a disk, cannot be shown as paid again.

@@ -22,3 +22,6 @@ Texts wait longer on market day. This is one run of each, with no other change, 
 | after | 0 | 60 s, 463 s, 22,056 s | 40 s, 14,803 s | 1,696 s |
 | seed 902, before | 681 | 60 s, 171 s, 762 s | 30 s, 9,550 s | 1,411 s |
 | after | 0 | 61 s, 225 s, 12,471 s | 47 s, 14,845 s | 1,805 s |
+
+## Review
+A second reader ran the tests again, and played no market day.

@@ -16,3 +16,6 @@ The payment has no line of its own, since the till cannot tell it from one that 
 
 ## Cost
 One statement whenever a dropped certificate is shown again. Not measured.
+
+## Review
+A second reader found no way to lose the payment, by reading: a restart before the statement comes leads to a summary, which differs. Anyone who replays a dropped certificate can make the till fetch a statement, one at a time.

@@ -31,3 +31,4 @@ The CSV has an eighth column.
 ## Review
 A second reader found that a damaged disk could send a deleted text's 24 bits as its body. That is mended: see bug 12.
 A second reader compared the two tests in `stewards_word.rs` with those that they replace. Only the word differs, and one case is added. The word is in the certified void, so no backup can change it.
+The changed patterns for the CSV in `tests/browser/paying.test.js` are as strict as before, with one more column. A second reader found no other way for a refused sale to stay open, short of a crash before its answer.
