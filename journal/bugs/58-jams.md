@@ -34,19 +34,23 @@ These are single runs in `harrow sim`, on builds from the middle of this round. 
 | The storm and four ordinary days, seed 1 | 6,543 texts left at hour 132 | Market day had cleared by hour 78, in two runs. One was played to the end, and kept every promise |
 | The same, seed 2 | | Market day had cleared by hour 54, in two runs. Neither was played to the end |
 | `market-hour` | Clear at hour 57 | Every payment had ended by hour 18, in four runs. With 55 alone it was hour 36 |
-| `market-day`, and with `--rough` | Every promise kept | The same. Some hundreds of handsets were not settled at hour 36 |
-| `market-day-outage` | 2,034 texts left at hour 36 | 123 left, and 1,307 not acknowledged |
+| `market-day` | Every promise kept | The same, in two runs. Payments took 65 s at the median and 385 s at p99 in the first, and 62 and 192 in the later, against 63 and 262 |
+| `market-day --rough` | Every promise kept | The same, with 686 handsets not settled at hour 36 |
+| `market-day-storm` alone | Clear at hour 62 | 4,489 texts and 3,818 payments were left at hour 36, counting some hundreds that went with their disks. It was not played further |
+| `market-day-one-channel --seed 901` | 102 texts left at hour 36 | 45 with these fixes alone, and 4,329 without word of jams. With others of this round's fixes too, 2,089 to 4,126 texts and up to 396 payments: that was not traced |
+| `market-day-outage` | 2,034 texts left at hour 36 | 16 left, with every queue empty. It was 123, and 1,307 not acknowledged, before errands counted towards a jam and starved probes were dropped |
 | `hamlet-rush` | 2 of 20 seeds not clean | 1 of 40, and none of the first 20. Other builds had 1 to 4 of 40, some among the first 20 |
 
 ## Cost
 A relay's frame has one more bit, and up to 13 during a jam, so the frame format has changed. While a jam lasts, a text that is truly lost between villages is asked after only every 8 hours, and
-a receipt every 12. A member who poses as a relay can claim a jam, and so impose those waits on the whole valley. The plain market day's payments took 65 s at the median and 385 s at p99, against 63 and 262,
-with this round's other fixes up to then.
+a receipt every 12. A member who poses as a relay can claim a jam, and so impose those waits on the whole valley.
 
 ## What is left
-When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, `market-day-outage` about 40 hours
-after its start, and `market-hour` in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
+When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, `market-day-outage` in a little over
+36 hours, and `market-hour` in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
 `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` is expected to fail.
+
+The doubled day, other valleys, and `market-hour` as 1,000 processes were not played. The one run of `tests/ordeal --seed 2`, on a machine at twice its capacity, failed with 107 payments and 145 texts open.
 
 In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest. So `tests/ordeal --seed 2` can still miss its six hours. Its
 likeness in `harrow sim` (`harrow draw S --seed 2 --relays 20 --members 40 --minutes 90 --payments 400 --texts 300 --faults 60`) misses them too, as it did before.
