@@ -19,7 +19,7 @@ At one number, at most one order of an honest key gets votes with no clearance. 
 is its own alone: a marked one that it has made since its start, or an unmarked one in a run that follows it. An old copy of its disk has started again, so it is never that device.
 Every other vote has a clearance behind it. Among any five honest reports, the latest such vote's clearance rules out all the rest. If there is none, only one order has votes.
 
-That first step is argued, and tested by a story. It is not model-checked. It fails if two devices draw the same mark for the same sum, which is one chance in 2^32, or in 2^16
+That first step is argued, and tested by a story. It is not model-checked. It fails if two devices draw the same mark for the same sum, which is one chance in 2^31, or in 2^15
 when both pay one sale whose number is in the mark. It also fails for a copy of a running process, memory and all.
 
 ## The model check

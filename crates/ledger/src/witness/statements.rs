@@ -136,7 +136,8 @@ impl Witness {
             else {
                 continue;
             };
-            submission.batch.stamp = stamp;
+            // Prevotes are on the old stamp, so the tour gathers them again.
+            (submission.batch.stamp, submission.prevotes) = (stamp, None);
             let batch = submission.batch.reference();
             if self.hearsay.submission(batch).is_none() && self.hear_batch(turn, submission, clerk) {
                 self.lobby.admit(turn.now, batch);

@@ -341,6 +341,18 @@ fn of_two_live_copies_of_one_disk_only_one_signs_orders_that_need_no_clearance()
     assert_eq!(exchange.audit().findings, Vec::<String>::new());
 }
 
+#[test]
+fn witnesses_finish_an_abandoned_marked_payment_when_its_payee_asks() {
+    let (mut exchange, ..) = after_old_copy(&[]);
+    clear_and_deliver_only_to(&mut exchange, [0, 1, 2, 3, 4], &[0, 1, 2, 3]);
+    [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
+    exchange.heal();
+    exchange.wait_s(12 * HOUR_S);
+    exchange.restart_from(handset(BEN), Disk::new());
+    exchange.wait_s(12 * HOUR_S);
+    assert_eq!(exchange.audit().balances[&BEN], 300);
+}
+
 /// Two votes for a frozen account's payment could be two liars', so the freeze holds until there is a third.
 #[test]
 fn a_frozen_payment_with_two_votes_waits_for_the_dead_relay_to_be_replaced() {
