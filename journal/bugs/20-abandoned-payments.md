@@ -19,7 +19,7 @@ The top two bits of a statement's challenge name its scope, so the challenge has
 A refusal takes eight inexact statements first. A half-done payment may be finished in its payer's absence, and its payee gets the certificate only when the payer's key is next used.
 One that cannot be finished costs a tour at every third question, which is every three hours in the end.
 ## What is left
-The witnesses cannot finish a payment if its key has since opened a later round or been moved, or if a curb stops it. With four votes, or three and a dead witness among the rest, the payee's balance is then unchecked
+The witnesses cannot finish a payment if it is from a later round, if its key has since opened one or been moved, or if a curb stops it. With four votes, or three and a dead witness among the rest, the payee's balance is then unchecked
 after a restart until the payer's key settles that number. It can still be spent. The witnesses look exactly as they would if the dead or lying one had cast a fifth vote, and the till had been paid and forgotten it.
 Should that be so, a payment that needs that taking is refused until the dead witness returns. The steward should have the payer recover their account on any handset.
 `a_payees_balance_is_checked_though_a_payment_with_four_votes_cannot_be_finished` is expected to fail.

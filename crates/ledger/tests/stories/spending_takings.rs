@@ -157,6 +157,29 @@ fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_with_four_votes
     }
 }
 
+#[test]
+fn an_abandoned_payment_that_is_marked_is_finished_too() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|_, _, it| {
+        matches!(it, Message::Tour { step, .. } if step.prevotes.is_some() && step.tally.votes.len() == 4)
+    });
+    exchange.pay(ANN, VENDOR, 900);
+    exchange.wait_s(30);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(3600);
+    exchange.heal();
+    assert_eq!(
+        (exchange.audit().payments, exchange.disks.values().any(|it| !open_votes(it).unwrap().is_empty())),
+        (1, true)
+    );
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(DAY_S / 2);
+    assert_eq!(checked_balance(&mut exchange), Some(900));
+}
+
 /// Ann's replacement opens a round at that number, and is lost too. No witness can then vote in the first.
 fn abandon_a_later_round(exchange: &mut Exchange) {
     exchange.lose(|_, _, message| matches!(message, Message::Reported { .. }));
