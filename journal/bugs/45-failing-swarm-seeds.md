@@ -22,4 +22,8 @@ Passing seeds prove little, so a second reader gave the two known classes tests 
 - A run that ends during a scrub: in `--growth` 119, 20133 and 21020 the unsettled handset had restarted about two hours before the end, and was on the air in the last minutes. Nothing is stuck there, and nothing false is shown.
   `a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes` bounds it. The swarm can still draw such a seed. Calling the balance checked during a scrub would hide that, but each cause of real doubt would then have to be told from the scrub's own, so it was left.
 
+`--steward --days 12` had got worse: 6 of seeds 15 to 28 failed, 20 among them, from the fix to bug 3. A new payment on a backup older than the books is traced, and it lapsed unpaid whenever its payee had once forgotten takings.
+The payee's answer now says for how long its till has been running, which is two spans and no date: `a_new_payment_on_a_backup_older_than_the_books_goes_ahead…` in `stories/closing_the_books.rs`.
+Such a payment still lapses if its payee does not answer within about ten minutes.
+
 `--growth` 20825 (a leaver who stayed) and 22199 (a settler's text) were not traced.

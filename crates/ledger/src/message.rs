@@ -104,8 +104,9 @@ messages! {
     10 Missed Retries { payer: MemberId, seq: Seq }
     /// A payer who has skipped closed numbers, to a payee: was this request paid? If so the answer is `Show`.
     42 Trace Retries { sought: Sought, challenge: Nonce }
-    /// The answer to `Trace`: it was not, or the payee cannot tell. `tag` authenticates it.
-    43 Traced Retries { payer: MemberId, is_unpaid: bool, tag: Nonce }
+    /// The answer to `Trace`: it was not, or the payee cannot tell. Its till has forgotten nothing for `sure_min` minutes.
+    /// `tag` authenticates it.
+    43 Traced Retries { payer: MemberId, is_unpaid: bool, sure_min: u32, tag: Nonce }
 
     // Unlocking a number.
 

@@ -160,7 +160,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             sought: Sought { order: order.order, unmarked: Unmarked::Anywhere },
             challenge: tag,
         },
-        Message::Traced { payer, is_unpaid: true, tag },
+        Message::Traced { payer, is_unpaid: true, sure_min: u32::MAX, tag },
         Message::Delayed { queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },
         Message::WantPaper { payer, seq, round: u16::MAX },

@@ -47,13 +47,13 @@ impl Sought {
     pub fn tag(
         &self,
         challenge: Nonce,
-        is_unpaid: bool,
+        (is_unpaid, sure_min): (bool, u32),
         secret: &Secret,
         other: MemberId,
         charter: &Charter,
     ) -> Nonce {
         let key = secret.shared_with(&charter.member(other).key, "harrow 2027 trace");
-        let said = [self.unmarked as u8, is_unpaid.into()];
+        let said = [&[self.unmarked as u8, is_unpaid.into()][..], &sure_min.to_be_bytes()].concat();
         Nonce::tag(
             &key,
             &[&charter.id[..], &self.order.canonical(), &said, &challenge.0.to_be_bytes()].concat(),

@@ -493,11 +493,15 @@ fn answer(exchange: &Exchange, member: MemberId, is_unpaid: bool) -> Nonce {
         _ => None,
     };
     let (sought, challenge) = exchange.said.iter().rev().find_map(asked).unwrap();
-    sought.tag(challenge, is_unpaid, &secret(member), ANN, &exchange.charter)
+    sought.tag(challenge, (is_unpaid, 0), &secret(member), ANN, &exchange.charter)
 }
 
 fn say_unpaid(exchange: &mut Exchange, tag: Nonce) {
-    exchange.say(handset(BEN), handset(ANN), Message::Traced { payer: ANN, is_unpaid: true, tag });
+    exchange.say(
+        handset(BEN),
+        handset(ANN),
+        Message::Traced { payer: ANN, is_unpaid: true, sure_min: 0, tag },
+    );
     exchange.wait_s(1);
 }
 
@@ -619,9 +623,38 @@ fn a_payee_who_denies_a_payment_of_last_week_is_not_paid_again() {
     exchange.resume(guest);
     exchange.wait_until_said(|message| matches!(message, Message::Trace { .. }));
     let tag = answer(&exchange, CAT, true);
-    exchange.say(handset(BEN), GUEST, Message::Traced { payer: ANN, is_unpaid: true, tag });
+    exchange.say(handset(BEN), GUEST, Message::Traced { payer: ANN, is_unpaid: true, sure_min: 0, tag });
     exchange.wait_s(3600);
     assert_eq!(exchange.balance(CAT), 505);
+}
+
+#[test]
+fn a_new_payment_on_a_backup_older_than_the_books_goes_ahead_though_its_payee_once_lost_a_disk() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Traced { is_unpaid: false, .. })));
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 1000));
+}
+
+/// The payee has started blank since it was paid.
+#[test]
+fn a_request_that_was_paid_unheard_is_not_paid_again_by_the_word_of_a_till_that_is_younger() {
+    let (mut exchange, _, guest) = pay_unheard();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(3600);
+    exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
+    exchange.resume(guest);
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert_eq!(exchange.audit().balances[&CAT], 505);
 }
 
 #[test]

@@ -188,16 +188,26 @@ impl Purse {
     }
 
     /// The payee says that a request was not paid, or that it cannot tell.
-    pub(super) fn hear_traced(&mut self, turn: &mut Turn, tag: Nonce, is_unpaid: bool) {
+    pub(super) fn hear_traced(&mut self, turn: &mut Turn, tag: Nonce, is_unpaid: bool, sure_min: u32) {
         let is_answered = |trace: &Trace| {
             let tag_of = |(payee, _)| {
-                trace.sought.tag(Nonce(trace.challenge), is_unpaid, &self.secret, payee, turn.charter)
+                trace.sought.tag(
+                    Nonce(trace.challenge),
+                    (is_unpaid, sure_min),
+                    &self.secret,
+                    payee,
+                    turn.charter,
+                )
             };
             trace.sought.order.payment().map(tag_of) == Some(tag)
         };
         let Some((request, trace)) = self.ripe_traces().find(|(_, trace)| is_answered(trace)) else { return };
         let may_learn_more = trace.behind.is_some_and(|before| self.traces.contains_key(&before));
-        match (is_unpaid, self.is_in_line(request)) {
+        // Books are closed only on what was receipted, and a till holds all that it has receipted since it started.
+        let is_too_young = self.payments.get(request).is_some_and(|keyed| {
+            keyed.stage == Stage::InLine && turn.now.since(keyed.keyed_at).as_secs() / 60 < sure_min.into()
+        });
+        match (is_unpaid || is_too_young, self.is_in_line(request)) {
             (true, true) => self.end_trace(turn, request),
             (true, false) => {
                 let is_released = self.was_never_refused(turn, request);
@@ -251,7 +261,8 @@ impl Purse {
             return self.till.prove(turn, ward);
         };
         let is_unpaid = !is_in_doubt && amount > unseen;
-        let tag = sought.tag(challenge, is_unpaid, &self.secret, payer, turn.charter);
-        turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, tag });
+        let sure_min = (turn.now.since(self.till.started_at).as_secs() / 60) as u32;
+        let tag = sought.tag(challenge, (is_unpaid, sure_min), &self.secret, payer, turn.charter);
+        turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, sure_min, tag });
     }
 }

@@ -333,8 +333,8 @@ impl Purse {
             {
                 self.answer_trace(turn, from, sought, *challenge);
             }
-            Message::Traced { payer, is_unpaid, tag } if *payer == self.member => {
-                self.hear_traced(turn, *tag, *is_unpaid);
+            Message::Traced { payer, is_unpaid, sure_min, tag } if *payer == self.member => {
+                self.hear_traced(turn, *tag, *is_unpaid, *sure_min);
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
