@@ -10,7 +10,7 @@ with waits that grow to an hour, so it could ask the liar again and again.
 - A handset asks the seats in turn (`wallet/till.rs`).
 ## Tests
 `stories/spending_takings.rs`: `a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins` and `a_till_asks_each_seat_in_turn…`.
-Seed 5830 and the seven `--growth` seeds now pass, but any change moves their dice, so that proves little. The `--days 12` seeds were not run again.
+Seed 5830 and the seven `--growth` seeds now pass, but any change moves their dice, so that proves little.
 ## Cost
 None measured. A statement that a lagging witness signs second may be drafted once more.
 ## What is left
@@ -24,6 +24,6 @@ Passing seeds prove little, so a second reader gave the two known classes tests 
 
 `--steward --days 12` had got worse: 6 of seeds 15 to 28 failed, 20 among them, from the fix to bug 3. A new payment on a backup older than the books is traced, and it lapsed unpaid whenever its payee had once forgotten takings.
 The payee's answer now says for how long its till has been running, which is two spans and no date: `a_new_payment_on_a_backup_older_than_the_books_goes_ahead…` in `stories/closing_the_books.rs`.
-Such a payment still lapses if its payee does not answer within about ten minutes.
+All 14 seeds then passed. Such a payment still lapses if its payee does not answer within about ten minutes.
 
 `--growth` 20825 (a leaver who stayed) and 22199 (a settler's text) were not traced.
