@@ -13,6 +13,7 @@ The proposer forgot its round as soon as it had signed in it, so every timeout o
 Silence opens no round. A retry repeats the same opening, and sends the same ballot with the new reports, which costs a witness no new vote.
 A later round is opened only when the round has gone to another device, a witness objects that it is locked, or the reports call for another order. Each round that is given up
 adds five seconds to the wait before the next, so that a rival or a lying witness would need over a year to use up a key's 4,096.
+That count starts again when the handset does, so against one that is restarted daily it would take about three weeks without a pause. A move to a new key brings fresh rounds.
 
 Trials that resent a ballot for an hour, or a growing number of times, only put the end off. The cap of 64 votes has since gone too ([27](27-a-thief-locks-an-account.md)).
 
@@ -22,3 +23,6 @@ The first cases were played again in the simulator: after 48 hours with four vot
 
 ## Cost
 A retry sends what it sent before. No format changes.
+
+## Review
+A second reader looked for a retry that opens a round, and found none. Each restart of the handset at an unsettled number takes one. The figure for a lying witness left restarts out, and was corrected above.

@@ -22,3 +22,8 @@ The first of those replaces `six_witnesses_settle_any_split_but_three_against_th
 
 ## Cost
 See [bug 2](02-two-faulty-witnesses.md). Payments that were pending across a restart now go one to a batch, and not four. That was not measured.
+
+## Review
+A second reader followed each way in which a device comes to sign without a clearance: restarts, backups with a chain half signed, guests, releases, and skips past closed books.
+None gave a second such order. The story that replaced the two old ones asks for more than they did, with five witnesses where they had six.
+Seeds 1 to 80 of `harrow swarm --deaths` also passed with the restoring of handsets left in, which that swarm otherwise takes out.

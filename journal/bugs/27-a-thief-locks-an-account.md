@@ -18,6 +18,11 @@ In the model, `seven_settle_whatever_a_thief_has_left_unless_two_unmarked_orders
 ## Cost
 See [bug 2](02-two-faulty-witnesses.md).
 
+## Review
+A second reader found that the key after a sixteenth move began in the last round that there is, so that one half-done round locked it for good. Such a key now begins in round 1
+(`the_key_after_sixteen_moves_has_more_than_one_round`). It shares its rounds with the keys before it, so a thief who has one of those can use them all up.
+Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). The reader agrees that no safe rule settles the split below.
+
 ## What is left
 A key holder with altered firmware can sign two unmarked orders at one number, and get three votes or more for each. That number then cannot be settled, under any key, as in FastPay.
 **This is new.** The lower thresholds used to settle it, and they were the double spend of bug 2, which is worse.

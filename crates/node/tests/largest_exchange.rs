@@ -10,18 +10,18 @@ use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{
-    Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Relay, RelayId,
-    Site, SiteId, Survey, Urgency, Ward, WardId,
+    Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Parcel, Relay,
+    RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::message::{
     Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Sought, Spare, Step,
     Summary, Ticket, Trip, Unmarked, Want,
 };
 use harrow_ledger::papers::{
-    Batch, Certificate, Closing, Deed, Figures, Memo, NOTE_BYTES_MAX, Opening, Order, Record, Reports,
-    SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
+    Batch, Certificate, Clearance, Closing, Deed, Figures, Grounds, Mark, Memo, NOTE_BYTES_MAX, Opening,
+    Order, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
 };
-use harrow_ledger::rules::Report;
+use harrow_ledger::rules::{Objection, Report};
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
@@ -225,6 +225,36 @@ fn every_message_about_money_can_name_the_last_of_everything() {
         assert_eq!(Message::from_bytes(&bytes, &CHARTER), Ok(message));
     }
     assert_eq!(kinds, Message::NUMBERS.iter().copied().collect(), "some kind of message was left out");
+}
+
+/// The longest is a ballot, whose grounds hold another batch with its prevotes.
+#[test]
+fn whatever_goes_with_a_batch_fits_in_a_parcel() {
+    let order = |random| Order {
+        payer: MEMBER,
+        seq: 1_000_000,
+        deed: Deed::Pay { payee: MEMBER, amount: ((1 << 53) - 1).try_into().unwrap() },
+        mark: Some(Mark { random, is_guest: true }),
+        all_receipted: true,
+    };
+    let (round, signature) = (u16::MAX, Signature::NONE);
+    let batch = Batch { ward: WARD, stamp: Stamp::at(NOW), round, orders: vec![order(0)] };
+    let objections = |seat: usize| {
+        let objection = [Objection::Funds, Objection::Locked][seat % 2];
+        (seat, (0..Batch::ORDERS_MAX as u8).map(|place| (place, objection)).collect())
+    };
+    let tally = Tally { votes: (0..7).map(objections).collect(), signature };
+    let report = |seat| {
+        (seat as usize, Report { promised: round, vote: Some((round, order(seat))), opener: seat + 1 })
+    };
+    let reports = Reports { payer: MEMBER, seq: 1_000_000, by_seat: (0..7).map(report).collect(), signature };
+    let padding = Batch::BYTES_MAX - batch.to_bytes(&CHARTER).len();
+    let clearance = Some(Clearance { batch: batch.clone(), prevotes: tally });
+    let grounds = Some(Grounds { reports, clearance }.into());
+    let submission = Submission { batch, signature, grounds, prevotes: None };
+    let call = Message::Call { submission, clerk: Address::Guest { near: SPOT, number: u16::MAX } };
+    let bytes = call.to_bytes(&CHARTER).len() + padding;
+    assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
 }
 
 #[test]

@@ -71,6 +71,12 @@ pub struct Batch {
 
 impl Batch {
     pub const ORDERS_MAX: usize = 64;
+    /// Twice what a clerk aims for. It leaves room in a parcel for all the objections and reports that can go with a batch.
+    pub const BYTES_MAX: usize = 360;
+
+    pub fn is_too_long(&self, charter: &Charter) -> bool {
+        self.orders.len() > Self::ORDERS_MAX || self.to_bytes(charter).len() > Self::BYTES_MAX
+    }
 
     pub fn digest(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();

@@ -20,9 +20,10 @@ pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool 
     usize::from(round) < ROUNDS_PER_KEY * (1 + charter.moves(payer))
 }
 
-/// The first round that the account's present key should open. No earlier key can have been there.
+/// The first round that the account's present key should open. No earlier key can have been there, until sixteen
+/// keys have taken up all the rounds. Later ones start from the beginning.
 pub fn first_round(payer: MemberId, charter: &Charter) -> Round {
-    (ROUNDS_PER_KEY * charter.moves(payer)).max(1).try_into().unwrap_or(Round::MAX)
+    (ROUNDS_PER_KEY * charter.moves(payer)).max(1).try_into().unwrap_or(1)
 }
 
 fn about(heading: Vec<u8>, payer: MemberId, seq: Seq, round: Round, opener: Opener) -> Vec<u8> {

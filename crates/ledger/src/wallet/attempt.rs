@@ -41,7 +41,7 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// Each round that is given up adds this to the wait before the next. So a rival device or a lying witness would need
-/// years to make a handset use up its key's rounds.
+/// over a year to make a running handset use up its key's rounds.
 const ROUND_WAIT: Duration = Duration::from_secs(5);
 /// Stands in for the wait while the order is still being handed to a clerk.
 const HANDOVER_WAIT: Duration = Duration::from_secs(3000);

@@ -128,10 +128,10 @@ impl Hearsay {
 }
 
 impl Witness {
-    /// Remembers a batch if it is genuine, and says whether it is.
+    /// Remembers a batch if it is genuine and could be handed on with its votes, and says whether it is.
     pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
         let batch = submission.batch.reference();
-        if !self.hearsay.is_genuine(turn, &submission) {
+        if submission.batch.is_too_long(turn.charter) || !self.hearsay.is_genuine(turn, &submission) {
             return false;
         }
         let rumour = self.hearsay.rumour(turn.now, batch);

@@ -109,9 +109,11 @@ impl Locks {
     }
 
     /// Prevotes on each order of a genuine submission that needs a clearance, and returns what it turned down.
+    /// It takes no notice of those that it `passes_over`.
     pub fn prevote(
         &mut self,
         submission: &Submission,
+        passes_over: impl Fn(&Order) -> bool,
         books: &Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -121,9 +123,10 @@ impl Locks {
         let cleared_in = grounds.as_ref().and_then(|it| Some(it.clearance.as_ref()?.batch.round));
         let (proof, paper) = (Proof { reports: &reports, cleared_in }, Paper::Submission(submission.clone()));
         let mut objections = Objections::new();
-        for (place, order) in
-            (0..).zip(&batch.orders).filter(|(place, _)| batch.needs_clearance(usize::from(*place)))
-        {
+        for (place, order) in (0..).zip(&batch.orders) {
+            if !batch.needs_clearance(usize::from(place)) || passes_over(order) {
+                continue;
+            }
             let mut open = self.opened(order.payer, books.account(order.payer).next);
             let before = open.lock.clone();
             let verdict = books.admits(order, &[], submission.is_under_way(), charter);

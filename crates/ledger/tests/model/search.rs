@@ -105,7 +105,10 @@ impl<'a> Search<'a> {
         clearances.map(Some).chain([None]).any(|cleared_in| {
             let worth =
                 |it: &&Report| Proof { reports: std::slice::from_ref(*it), cleared_in }.oaths(round, &value);
-            let best = self.honest(state).filter_map(|past| past.reports.iter().max_by_key(worth).cloned());
+            // What a witness said before it had promised anything stands for any report from too early a round.
+            let early = Lock::default().report(0);
+            let best = (self.honest(state))
+                .filter_map(|past| past.reports.iter().chain([&early]).max_by_key(worth).cloned());
             let reports = best.chain(vec![OATH; self.world.faulty + QUORUM - self.world.oaths]).collect_vec();
             let proof = Proof { reports: &reports, cleared_in };
             self.past(state[seat]).lock.clone().prevote(round, &value, &proof).is_ok()

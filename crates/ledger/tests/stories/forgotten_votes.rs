@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
+use harrow_ledger::audit::open_prevotes;
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Batch, Stamp, Submission};
+use harrow_ledger::papers::{Batch, Mark, Order, Stamp, Submission};
 
 use crate::cheats::order;
+use crate::dead_witnesses::submit_only_to;
 use crate::exchange::*;
 
 /// Two batches of six orders, which witnesses name as wholes. Ann pays Ben in the first, and Cat in the second, whose
@@ -73,6 +75,27 @@ fn findings_after_wipes_in_turn(are_alike: bool) -> Vec<String> {
 #[test]
 fn a_wiped_witness_whose_peers_disagree_asks_them_all_and_sides_with_most() {
     assert_eq!(findings_after_wipes_in_turn(false), [""; 0]);
+}
+
+/// The rival shares a batch with an order of Dan's, which has more prevotes than either.
+#[test]
+fn a_wiped_witness_sides_with_most_in_its_prevotes_too() {
+    let mut exchange = exchange();
+    let [first, rival, dans] = [(ANN, BEN), (ANN, CAT), (DAN, CAT)].map(|(payer, payee)| {
+        let mark = Some(Mark { random: 1, is_guest: false });
+        Order { mark, ..order(payer, 0, payee, 1) }.sign(&secret(payer), &exchange.charter)
+    });
+    for (orders, seats) in
+        [(&[rival, dans][..], &[0, 1][..]), (&[dans], &[2, 3, 4]), (&[first], &[2, 3, 4, 5, 6])]
+    {
+        let submission = Submission::gather(orders, Stamp(0), &exchange.charter).unwrap();
+        submit_only_to(&mut exchange, &submission, seats);
+    }
+    let wiped = exchange.witnesses(ANN)[6];
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
+    exchange.restart_from(wiped, Disk::new());
+    exchange.wait_s(300);
+    assert_eq!(open_prevotes(&exchange.disks[&wiped]).unwrap(), [(0, first.order), (0, dans.order)]);
 }
 
 /// See `journal/bugs/26-clashing-names.md`.

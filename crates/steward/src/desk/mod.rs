@@ -303,7 +303,7 @@ impl Desk {
         self.reports.follow(turn, amendment, charter);
     }
 
-    /// A new relay counts as its ward's one faulty witness until it has caught up. Only a ward's last replacement can
+    /// A new relay counts as one of its ward's faulty witnesses until it has caught up. Only a ward's last replacement can
     /// be in that state, since it waited for the one before, even if this desk has no record of that.
     /// With four seats dead no new relay can catch up alone, so the steward may overrule the wait, each time afresh.
     fn changing_seat_beside(&self, relay: RelayId, charter: &Charter) -> Option<RelayId> {

@@ -7,7 +7,7 @@ use harrow_charter::{Address, MemberId, Urgency};
 use super::sent::Sent;
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare};
-use crate::papers::{Batch, Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::papers::{Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
 
@@ -25,11 +25,14 @@ fn send_back_to_market(turn: &mut Turn, certificate: &Certificate) {
 
 impl Clerk {
     pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, mut orders: Vec<SignedOrder>) {
-        // A cheat can fill a tray to the brim with short offers, before the household adds its own.
-        if orders.iter().flat_map(SignedOrder::chain).count() > Batch::ORDERS_MAX {
+        let Some(submission) = Submission::gather(&orders, Stamp::at(turn.date()), turn.charter) else {
+            return;
+        };
+        // A cheat can fill a tray to the brim, before the household adds its own.
+        if orders.len() > 1 && submission.batch.is_too_long(turn.charter) {
             let half = orders.split_off(orders.len() / 2);
             [orders, half].into_iter().for_each(|orders| self.dispatch_orders(turn, orders));
-        } else if let Some(submission) = Submission::gather(&orders, Stamp::at(turn.date()), turn.charter) {
+        } else {
             self.dispatch(turn, submission, orders);
         }
     }

@@ -151,7 +151,8 @@ impl Witness {
         }
         // Prevotes come last, so that none stands in the way of a vote that most peers hold.
         for submission in signed {
-            self.locks.prevote(&submission, &self.books, turn.charter, &mut turn.effects.writes);
+            let passes_over = |order: &Order| submission.batch.round == 0 && is_outvoted(order);
+            self.locks.prevote(&submission, passes_over, &self.books, turn.charter, &mut turn.effects.writes);
         }
         self.locks.payers().collect::<Vec<_>>().into_iter().for_each(|payer| self.watch(turn, payer));
     }
