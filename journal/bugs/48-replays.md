@@ -20,3 +20,8 @@ Each node remembers the frames of the last 140 s, but for a handset's neighbours
 ## What is left
 Whoever plays a frame within seconds to a node that missed it is a repeater, and no node can tell: the frame's strength counts once, and 42 undoes that. A handset that has heard no relay since its start, or for 17 minutes, believes a recording up to 68 minutes old until it hears that relay.
 `a_handset_that_a_recording_has_misled_recovers_when_it_hears_honest_relays` shows both halves. The cure would be for every handset to ask, and a village's questions would use up its relays' answers.
+
+## Review
+A second reader broke it where two dates coexist. With one neighbour an hour behind, a relay opened hour-old recordings of its other neighbours, took them for a change to that date, and followed them.
+A relay now believes a neighbour's step back only if it is to the relay's own date, and otherwise asks (`replays::a_recording_is_not_believed_because_some_neighbour_has_its_date`). The extra questions were not counted.
+The changed echo test is as strict: only the way in which it gets its recording differs.

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_charter::RelayId;
 
-use super::{Clock, STEP_MS, Seniority, Vote};
+use super::{Clock, STEP_MS, Seniority, VOTE_MEMORY, Vote};
 
 impl Clock {
     pub(super) fn has_known_date(&self) -> bool {
@@ -40,14 +40,11 @@ impl Clock {
 
     /// A relay takes the median of its seniors, if a second relay bears that out. If not, it takes the median of all.
     pub(super) fn relays_choice_ms(&self, seniority: &Seniority, this: RelayId) -> i64 {
-        let own_clock_ms = (!self.is_lost).then_some(0);
-        let leads = self.counted().map(|vote| vote.lead_ms).chain(own_clock_ms);
-        let usual_ms = median(leads, self.lead_ms).unwrap_or(self.lead_ms);
-        let seniors = self.seniors(seniority, this);
+        let (usual_ms, seniors) = (self.usual_ms(), self.seniors(seniority, this));
         let Some(first) = seniors.first() else {
-            // Its juniors repeat its own date, and a frame that is handled late seems earlier. To follow them by less than a
-            // step would take the whole valley back without end.
-            let is_echo = (usual_ms - self.lead_ms).abs() < STEP_MS;
+            // Its juniors repeat its own date, and a frame that is handled late seems earlier. To follow their frames
+            // would take the whole valley back without end. An answer is never very late, and brings its speaker's clock.
+            let is_echo = (usual_ms - self.lead_ms).abs() < STEP_MS || self.has_strayed();
             return if is_echo || self.is_beyond_clocks(usual_ms) {
                 self.lead_ms
             } else {
@@ -61,6 +58,19 @@ impl Clock {
         }
         let nearest_ms = self.borne_out_ms(seniors_ms);
         if (nearest_ms - seniors_ms).abs() < STEP_MS { nearest_ms } else { self.borne_out_ms(usual_ms) }
+    }
+
+    fn usual_ms(&self) -> i64 {
+        let leads = self.counted().map(|vote| vote.lead_ms).chain((!self.is_lost).then_some(0));
+        median(leads, self.lead_ms).unwrap_or(self.lead_ms)
+    }
+
+    /// Whether most relays in earshot seem to have another date, and none of them has lately said so in an answer.
+    pub(super) fn has_strayed(&self) -> bool {
+        let usual_ms = self.usual_ms();
+        let is_usual = |lead_ms: i64| (lead_ms - usual_ms).abs() < STEP_MS;
+        let is_answered = |vote: &Vote| vote.heard_at.since(vote.answered_at) < VOTE_MEMORY;
+        !is_usual(self.lead_ms) && !self.counted().any(|vote| is_usual(vote.lead_ms) && is_answered(vote))
     }
 
     /// The date begins at a relay with no senior, and relays that only repeated each other would keep a false one for ever.

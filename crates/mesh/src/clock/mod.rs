@@ -135,11 +135,16 @@ impl Clock {
         if same.is_some() && !is_later {
             return true;
         }
-        // A change of date is believed if it is to one that is known already. Only a handset takes a frame's word for more,
-        // and not for a step back while it has a fresh vote from that relay.
+        // A relay believes a step forward to a date that it knows already. A step back may be a recording, even if another
+        // neighbour has that date. A handset takes a frame's word for more, but not for a step back to an unknown date while it
+        // has a fresh vote from that relay.
         let like = same.or_else(|| self.votes.iter().find(|vote| is_near(vote.lead_ms)).copied());
         let is_stale = last.is_some_and(|last| began.since(last.heard_at) >= VOTE_STALE);
-        if like.is_none() && !is_near(self.lead_ms) && (self.relay.is_some() || !is_later && !is_stale) {
+        let is_believed = match self.relay {
+            Some(_) => like.is_some() && is_later,
+            None => like.is_some() || is_later || is_stale,
+        };
+        if !is_believed && !is_near(self.lead_ms) {
             return false;
         }
         // What agrees with a clock that has lost the date has lost it too.
@@ -202,7 +207,8 @@ impl Clock {
         let mut seniors = self.seniors(seniority, this);
         let has_seniors = !seniors.is_empty();
         seniors.retain(|vote| (vote.lead_ms - self.lead_ms).abs() < STEP_MS);
-        if has_seniors && seniors.is_empty() || self.correction_ms(seniority, this).is_some() {
+        let is_apart = if has_seniors { seniors.is_empty() } else { self.has_strayed() };
+        if is_apart || self.correction_ms(seniority, this).is_some() {
             return Some(Time::ZERO);
         }
         // Only an answer tells of a relay's own clock, or whether a junior still stands in for a senior.

@@ -153,22 +153,46 @@ fn relays_that_a_death_has_left_with_one_link_come_to_one_date() {
     assert_they_agree(valley);
 }
 
-/// Each hears its neighbours' dates two seconds late, as on a busy processor.
+/// Every relay hears two on each side well, so that no one death leaves a single link. The first relay is one of them.
+#[test]
+fn relays_come_to_one_date_whichever_of_them_is_dead() {
+    let survey = (0..6).fold(survey(), |survey, relay| with_link(survey, relay, relay + 2, Some(3.0)));
+    let survey = (0..5).fold(survey, |survey, relay| with_link(survey, relay, relay + 3, Some(-8.0)));
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        scatter_clocks(valley, 3600, 0.25);
+        valley.switch_off(1 + valley.seed as usize % 6);
+        assert!(assert_they_agree(valley).abs() <= 1801);
+    });
+}
+
 #[test]
 fn relays_that_handle_frames_late_do_not_drag_each_other_back() {
+    assert_lag_does_not_drag(2);
+}
+
+#[test]
+fn nor_do_they_if_a_frame_is_five_to_nine_seconds_late() {
+    (5..10).for_each(assert_lag_does_not_drag);
+}
+
+/// Each hears its neighbours' dates so late for an hour, as on a busy processor. The lag adds up along a chain of seniors.
+fn assert_lag_does_not_drag(lag_s: u64) {
     let valley = &mut Valley::new(0);
     valley.medium.fade(60.0);
     for _ in 0..120 {
         for (speaker, hearer) in (0..RELAYS).flat_map(|one| (0..RELAYS).map(move |other| (one, other))) {
             if (1..=2).contains(&speaker.abs_diff(hearer)) {
                 let date = valley.with(speaker, |mesh, now| mesh.date(now)).unwrap();
-                valley.hear(hearer, &valley.beacon(speaker, date - Duration::from_secs(2)), Sf7, 6.0);
+                valley.hear(hearer, &valley.beacon(speaker, date - Duration::from_secs(lag_s)), Sf7, 6.0);
             }
         }
         valley.run(30);
     }
     let dates_s = dates_s(valley);
-    assert!(dates_s.iter().all(|date_s| date_s.abs() < 15), "{dates_s:?}");
+    assert!(
+        dates_s.iter().all(|date_s| date_s.unsigned_abs() <= 7 * lag_s),
+        "the date is dragged at {lag_s} s: {dates_s:?}"
+    );
 }
 
 #[test]

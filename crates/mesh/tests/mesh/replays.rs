@@ -113,3 +113,20 @@ fn late_frames_of_all_its_neighbours_do_not_move_a_relays_date() {
         valley.run(120);
     }
 }
+
+/// A death has left relays 0 and 1 an hour behind, so relay 3 opens frames at the date that its other neighbours had an hour ago.
+#[test]
+fn a_recording_is_not_believed_because_some_neighbour_has_its_date() {
+    let valley = &mut Valley::new(0);
+    valley.switch_off(2);
+    [0, 1].into_iter().for_each(|relay| valley.restart_with_clock_error(relay, -3600));
+    valley.run(7200);
+    for _ in 0..60 {
+        let late = valley.now - Duration::from_secs(3600);
+        for relay in [1, 4, 5] {
+            valley.hear(3, &valley.beacon(relay, late), Sf7, 6.0);
+        }
+        assert!(valley.with(3, |mesh, now| now.since(mesh.date(now))).unwrap() < Duration::from_secs(2));
+        valley.run(30);
+    }
+}
