@@ -20,5 +20,8 @@ Two other forgeries lasted as long. Faint frames in a relay's name are now outwe
 An advertisement is up to 48 bytes longer, which is 0.4 s at SF10, and only the 24 relays that hear it best use it. Old and new relays cannot read each other's. A handset that is away sends up to five times as many words while the relays are idle.
 
 ## What is left
-A guess at a code is right once in 32,768 frames for each hearer. Where the relays near a handset are busy, a false word that it is home lasts until it next sends, or four hours at most.
+A guess at a code is right once in 32,768, and a hearer soon holds all posers to one member's share of its airtime. Where the relays near a handset are busy, a false word that it is home lasts until it next sends, or four hours at most.
 To repeat words more often then would feed a jam, and the cure is a word that its handset proves to its home. `forgeries::so_is_one_whose_relays_are_busy` is expected to fail.
+
+## Review
+A second reader tried every code in turn, and none was believed: the hearers had found the poser out long before the right one came (`forgeries::nor_does_a_member_who_tries_every_code`).

@@ -16,7 +16,7 @@ On seeds 40 to 399 they failed 31 times, so nearly any change to the mesh failed
 `the_longest_parcel…`, `a_text_waits_for_a_handset_that_is_off` and `a_text_gets_through_heavy_rain` each failed on one seed in 400 on the way, and were not traced. They too sent their parcels once.
 
 ## Fix
-The two faults are mended. The mesh promises that a parcel arrives if it is sent again, and not that one sending does. So each story named here keeps its first limit, which may be missed on two seeds and one in fifty more (`Valley::is_late`).
+The two faults are mended. The mesh promises that a parcel arrives if it is sent again, and not that one sending does. So each story named here keeps its first limit, and is played on 400 seeds, of which fewer than one in 40 may miss it (`nearly_always`).
 On every seed the parcel must arrive within three more sendings (`Valley::assert_arrived`).
 
 ## Tests
@@ -24,3 +24,7 @@ With `HARROW_SEEDS=0..399`, `cargo test -p harrow-mesh` plays 400 seeds of each 
 
 ## Cost
 Not measured apart: see 40.
+
+## Review
+As first written, a story could be late on 2 of its 40 seeds, and a second reader found that an easing. A change that made one parcel in 20 late failed the old story 87 times in 100, and the new one only 32.
+On 400 seeds with at most 9 late it fails 99 times in 100, and one that makes 1 in 30 late is caught more often than before too. These are binomial figures. Every other story may be late on no seed.

@@ -40,7 +40,7 @@ fn a_payment_for_a_dead_relay_is_handed_back_and_the_relay_is_found_again() {
 
 #[test]
 fn word_of_a_dead_relay_reaches_those_that_never_named_it_and_so_does_word_that_it_is_back() {
-    always(|valley| {
+    nearly_always(|valley| {
         let chat = |valley: &mut Valley, minutes| {
             for _ in 0..minutes * 3 {
                 valley.send(4, address(0), Payment, b"votes");
@@ -85,7 +85,7 @@ fn texts_wait_out_a_cut_without_draining_the_relays_at_its_edge() {
 
 #[test]
 fn a_text_gets_through_heavy_rain() {
-    always(|valley| {
+    nearly_always(|valley| {
         valley.medium.fade(14.0);
         valley.send(ANN, address(EVE), Text, b"wet");
         valley.run(3600);
@@ -95,7 +95,7 @@ fn a_text_gets_through_heavy_rain() {
 
 #[test]
 fn a_text_waits_for_a_handset_that_is_off() {
-    always(|valley| {
+    nearly_always(|valley| {
         valley.switch_off(EVE);
         valley.send(ANN, address(EVE), Text, b"when you wake");
         valley.run(1500);
@@ -107,7 +107,7 @@ fn a_text_waits_for_a_handset_that_is_off() {
 
 #[test]
 fn a_village_that_has_lost_its_relay_listens_for_the_next() {
-    always(|valley| {
+    nearly_always(|valley| {
         valley.switch_off(7);
         valley.run(3000);
         valley.send(ANN, address(EVE), Text, b"still there?");
@@ -296,7 +296,7 @@ fn a_text_that_the_only_relay_in_earshot_will_not_take_is_handed_back() {
 
 #[test]
 fn a_handset_is_reached_by_a_relay_that_is_wrong_about_how_it_listens() {
-    always(|valley| {
+    nearly_always(|valley| {
         let speaker = Speaker::Handset { id: HandsetId::at(EVE - RELAYS), spot: EAST, hint: Hint::NONE };
         let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf8 };
         let (bytes, _) =

@@ -8,34 +8,42 @@ use harrow_mesh::wire::{self, Advertisement, Body, End, Header, Hint, Hop, Piece
 
 use crate::valley::*;
 
-/// That a relay has lost all its links to other relays, with a guess at the codes for three hearers.
-fn false_advertisement(relay: u16) -> Vec<u8> {
+/// That a relay has lost all its links to other relays, with a guess at the code for each of its hearers.
+fn false_advertisement(relay: u16, guess: u16) -> Vec<u8> {
     let links = (0..8).filter(|&it| it != relay).map(|it| (SiteId(it), -127));
-    [Advertisement(links.collect()).emit(), vec![0; 6]].concat()
+    let hearers = (0..8).filter(|&it| (1..=2).contains(&relay.abs_diff(it))).count();
+    [Advertisement(links.collect()).emit(), guess.to_le_bytes().repeat(hearers)].concat()
 }
 
 /// They are in the names of the two relays that the west is reached by.
+fn forge_advertisements(valley: &mut Valley, guess: u16) {
+    for name in [0, 1] {
+        let bytes = false_advertisement(name, guess);
+        let piece = Piece::new(Port::Post, Errand, End::Relay(RelayId(name)), End::Nearby, bytes);
+        let body = Body { pieces: vec![(Hop::All, piece)], ..Body::default() };
+        let speaker = Speaker::Relay { id: RelayId(name), scarcity: Default::default() };
+        let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+        (0..4).for_each(|relay| valley.hear(relay, &frame, Sf7, 6.0));
+    }
+}
+
 #[test]
 fn two_false_advertisements_change_no_route() {
-    always(|valley| {
-        for name in [0, 1] {
-            let piece = Piece::new(
-                Port::Post,
-                Errand,
-                End::Relay(RelayId(name)),
-                End::Nearby,
-                false_advertisement(name),
-            );
-            let body = Body { pieces: vec![(Hop::All, piece)], ..Body::default() };
-            let speaker = Speaker::Relay { id: RelayId(name), scarcity: Default::default() };
-            let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
-            (0..4).for_each(|relay| valley.hear(relay, &frame, Sf7, 6.0));
-        }
+    nearly_always(|valley| {
+        forge_advertisements(valley, 0);
         valley.run(3600);
         valley.send(EVE, address(ANN), Text, b"westward");
         valley.run(600);
         valley.assert_arrived(EVE, ANN, Text, b"westward");
     });
+}
+
+#[test]
+fn nor_does_a_member_who_tries_every_code() {
+    let valley = &mut Valley::new(0);
+    (0..=u16::MAX).for_each(|guess| forge_advertisements(valley, guess));
+    valley.run(3600);
+    assert!(valley.delivers(EVE, ANN, Text, 1200, 4));
 }
 
 /// A relay says aloud whatever piece it is handed for those nearby, and its hearers take that for its own word.
@@ -45,7 +53,7 @@ fn a_member_cannot_have_a_true_relay_advertise_for_them() {
     valley.run(600);
     let relay = RelayId(1);
     let speaker = Speaker::Handset { id: HandsetId(1), spot: WEST, hint: Hint::NONE };
-    let (mut body, bytes) = (Body::default(), false_advertisement(relay.0));
+    let (mut body, bytes) = (Body::default(), false_advertisement(relay.0, 0));
     let piece = Piece::new(Port::Post, Text, body.speakers_end(speaker), End::Nearby, bytes);
     // Alf's own proof, as in `hop/proof.rs`.
     let key = secret(ALF).shared_with(&valley.atlas.charter().relay(relay).key, "harrow 2027 uplink");
@@ -79,7 +87,7 @@ fn after_a_false_homecoming(valley: &mut Valley, hour: impl Fn(&mut Valley)) {
 
 #[test]
 fn a_handset_that_is_away_and_was_said_to_be_home_is_found_an_hour_later() {
-    always(|valley| {
+    nearly_always(|valley| {
         after_a_false_homecoming(valley, |valley| valley.run(3600));
         valley.run(600);
         valley.assert_arrived(0, ANN, Text, b"where are you?");

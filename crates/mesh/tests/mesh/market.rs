@@ -72,7 +72,7 @@ fn a_text_that_has_waited_for_hours_still_pauses_on_a_busy_channel() {
 
 #[test]
 fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others() {
-    always(|valley| {
+    nearly_always(|valley| {
         let spend = |valley: &mut Valley| {
             (2..6).for_each(|relay| _ = valley.with(relay, |mesh, now| mesh.drop_answers(now, *b"seal")))
         };

@@ -10,7 +10,7 @@ use crate::valley::*;
 
 #[test]
 fn a_text_crosses_the_valley_once_and_says_who_sent_it() {
-    always(|valley| {
+    nearly_always(|valley| {
         valley.send(ANN, address(EVE), Text, b"hello");
         valley.run(600);
         valley.assert_arrived(ANN, EVE, Text, b"hello");
@@ -82,7 +82,7 @@ fn a_handset_is_found_at_the_market_and_again_at_home() {
 
 #[test]
 fn a_clerk_who_has_only_just_arrived_reaches_its_ward_and_is_answered() {
-    always(|valley| {
+    nearly_always(|valley| {
         valley.carry(ANN, MARKET);
         valley.send(ANN, Address::Ward(WardId(0)), Payment, b"batch");
         valley.run(30);
@@ -95,7 +95,7 @@ fn a_clerk_who_has_only_just_arrived_reaches_its_ward_and_is_answered() {
 
 #[test]
 fn a_guest_is_answered_at_the_address_that_it_wrote_from() {
-    always(|valley| {
+    nearly_always(|valley| {
         let guest = valley.add_guest(ANN, EAST);
         valley.send(guest, address(4), Payment, b"order");
         valley.run(110);
@@ -109,7 +109,7 @@ fn a_guest_is_answered_at_the_address_that_it_wrote_from() {
 
 #[test]
 fn a_house_in_a_hollow_is_reached_at_a_higher_spreading_factor() {
-    always(|valley| {
+    nearly_always(|valley| {
         valley.send(HAL, address(ANN), Text, b"up");
         valley.send(ANN, address(HAL), Text, b"down");
         valley.run(3600);
@@ -121,7 +121,7 @@ fn a_house_in_a_hollow_is_reached_at_a_higher_spreading_factor() {
 
 #[test]
 fn the_longest_parcel_is_cut_and_put_together_and_one_frame_holds_what_is_promised() {
-    always(|valley| {
+    nearly_always(|valley| {
         let long: Vec<u8> = (0..Parcel::BYTES_MAX).map(|byte| (byte % 251) as u8).collect();
         let one_frame = &long[..valley.with(ANN, |mesh, _| mesh.one_frame_bytes()).unwrap()];
         valley.send(ANN, address(EVE), Text, &long);

@@ -4,6 +4,7 @@
 //! village at each end and a market in the middle.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 
@@ -240,7 +241,7 @@ impl Valley {
     }
 
     /// A parcel has been sent, and has had as long as it nearly always takes. The mesh promises only that it arrives if it is
-    /// sent again, so that is done if need be. A story may be so [late](always_in) on few of its seeds.
+    /// sent again, so that is done if need be. A story may be so [late](nearly_always) on few of its seeds.
     pub fn assert_arrived(&mut self, from: usize, to: usize, urgency: Urgency, bytes: &[u8]) {
         self.is_late |= !self.has(to, bytes);
         assert!(self.sends_until_it_arrives(
@@ -370,16 +371,36 @@ pub fn always(story: impl Fn(&mut Valley)) {
 
 /// The same in another valley, which may not be as its nodes were told.
 pub fn always_in(atlas: &Arc<Atlas>, true_links: &Survey, story: impl Fn(&mut Valley)) {
-    let wanted = std::env::var("HARROW_SEEDS").unwrap_or("0..39".into());
+    assert_eq!(late_seeds(atlas, true_links, seeds("0..39"), story), [], "the story is late on these seeds");
+}
+
+/// For a story that a run of lost frames can make [late](Valley::assert_arrived), as it does the worst on one seed in a hundred.
+/// It must be on time on over 39 seeds in 40, and is played on 400 so that this is a measure and not luck.
+pub fn nearly_always(story: impl Fn(&mut Valley)) {
+    let seeds = seeds("0..399");
+    let late = late_seeds(&ATLAS, &ATLAS.charter().survey, seeds.clone(), story);
+    assert!(40 * late.len() < seeds.count(), "the story is late on seeds {late:?}");
+}
+
+fn seeds(usual: &str) -> RangeInclusive<u64> {
+    let wanted = std::env::var("HARROW_SEEDS").unwrap_or(usual.into());
     let [first, last] =
         [wanted.split("..").next(), wanted.rsplit("..").next()].map(|it| it.unwrap().parse().unwrap());
+    first..=last
+}
+
+fn late_seeds(
+    atlas: &Arc<Atlas>,
+    true_links: &Survey,
+    seeds: RangeInclusive<u64>,
+    story: impl Fn(&mut Valley),
+) -> Vec<u64> {
     let (mut failed, mut late) = (Vec::new(), Vec::new());
-    for seed in first..=last {
+    for seed in seeds {
         let valley = &mut Valley::with_links(atlas.clone(), true_links, seed);
         failed.extend(catch_unwind(AssertUnwindSafe(|| story(valley))).is_err().then_some(seed));
         late.extend(valley.is_late.then_some(seed));
     }
     assert_eq!(failed, [], "the story fails on these seeds");
-    // The worst story is late on one seed in a hundred. Any change to the mesh draws them all afresh.
-    assert!(late.len() as u64 <= 2 + (last - first) / 50, "the story is late on seeds {late:?}");
+    late
 }
