@@ -34,14 +34,15 @@ These are for 40, 41, 42, 48 and 49 together, and other fixes landed in between.
 | relays' clocks an hour apart, and seven lost | with 40 | 61, 100 | 27, 9,100 | none |
 | `--rough` | c985e28 | 64, 109 | 67, 15,127 | none |
 | | with 40 to 49 | 69, 125 | 79, 16,849 | none |
-| one channel | c985e28 | 240, 1,587 | 1,327, 44,332 | 0 and 102 |
-| | 50fd33e, just before these | 509, 6,301 | 2,041, 51,116 | 1 and 2,089 |
-| | with 40 to 49 | 622, 18,032 | 2,326, 55,783 | **159 and 4,126** |
-| | and with 54's shorter hold | 610, 20,862 | 2,857, 56,502 | **200 and 3,479** |
-| | with all | 711, 31,604 | 3,192, 54,632 | **396 and 3,336** |
 
-**On one channel the day is worse,** both before these fixes and again with them. The cause was not traced.
+On one channel the day was worse: see [69](69-one-channel.md).
 
 ## What is left
 Where one link joins two groups, the relay at either end cannot tell an honest group from one liar. If the survey shows that link to be the only one, the smaller group believes the larger.
 If it is deaths that have left it so, they keep their dates and talk across the gap (`relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ`). `relays_that_a_death_has_left_with_one_link_come_to_one_date` is expected to fail. A steward should mend the dead relay, or set the clocks.
+
+## Review
+A second reader scattered the clocks by an hour, lost a quarter of them, and killed each inner relay in turn, the first among them. They came to one date on every seed (`dates::relays_come_to_one_date_whichever_of_them_is_dead`).
+Late frames and recordings did move the date: see [68](68-late-frames-drag-the-date-back.md) and [48](48-replays.md).
+"One liar" means one relay's name. Answers are proved only by the network key, so a member who speaks in several relays' names misleads the relays until an hour after they stop, as `docs/threats.md` now says.
+A code under the two relays' key was considered and not built: empty frames could still walk the date, and a relay with an old charter could not get the time from a neighbour that had been replaced.

@@ -24,3 +24,7 @@ A piece for a handset that is off may be tried by four relays or more, and not o
 ## What is left
 A piece that fills its frame can name three relays in all, be they dead, dead ends or ones that stood aside. A way that needs more is found only by shorter pieces, so a long text waits until a relay is mended or the survey put right.
 The cure is to cut such a parcel smaller when it is sent again, and pieces of two cuts would have to fit together. `finding::every_relay_tries_a_piece_that_fills_its_frame` is expected to fail.
+
+## Review
+A second reader read the change for a piece that circles, and for a forged list that no frame can hold, and found neither: such a piece is put off until it is stale. No new attack was run.
+A relay that is spending over half of its budget, or that hears a market, passes on no payment and passes a text only towards the keeper. So a handset that only another relay reaches waits until the rush is over.

@@ -16,3 +16,6 @@ Their sum never puts a link out of use at SF10. A handset that has lost its rela
 
 ## Cost
 A link that carries nothing for a day or two is taken to be as surveyed again, and must be measured afresh. See 40 for the market days.
+
+## Review
+A second reader read the change and ran its stories, and found no estimate that is kept for ever. No new attack was run.

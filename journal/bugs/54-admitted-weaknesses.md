@@ -1,23 +1,31 @@
-# 54. A housemate could set another's first PIN, a retired steward's key misled a node, and the phone's link is plain HTTP
-**State:** partly fixed. The PINs are fixed. A retired key is erased, but a copy still misleads. Plain HTTP stays.
+# 54. A housemate could set another's first PIN, a retired steward's key misled a node, a forged line held a payment, and the phone's link is plain HTTP
+**State:** partly fixed. The PINs are fixed. A retired key is erased, but a copy still misleads. A forged line holds a payment for under an hour, unless the relays at the payer's home are truly pressed. Plain HTTP stays.
 
 ## How it showed
-The documents admitted each of these. The forged frame that held a payment, which was listed with them, has [its own record](54-forged-line.md).
+The documents admitted each of these. In the third, a member tells the square of a long line of batches, and a payer who goes home with a payment pending holds it there for up to two days.
 
 ## Cause
 A member with no PIN had nothing to prove. The wait after wrong PINs, and a session's end, went by the system clock. `steward.key` kept every
 key that it had ever held.
+A line is hearsay, and on its word alone a payment waited an hour and a half, or five hours and more on a narrow band. For two days the handset then tried a silent payee only hourly.
 
 ## Fix
 On a shared handset a first PIN takes the member's recovery words. Waits and sessions go by the time since the start, and a restart begins a wait
 again. The handset erases a steward's key within seconds of its handover going out (`daemon/src/retired_keys.rs`).
 
+Hearsay of a line holds a payment for 40 minutes, which with the longest line that can be told of is within an hour (`wallet/admission.rs`). A longer hold needs the relays' present word that they are pressed, and a forgery of that dies in 15 minutes, or 48 for word of a jam.
+Ending every hold at 40 minutes was tried. On `market-day-one-channel --seed 901` it left 1,915 payments unpaid at 36 hours, against 159 before and 200 with the fix (one run each).
+
 ## Tests
 `cli/tests/real_processes/daily_use.rs`, in `the_demos_suggestion_works…`, for the first PIN and the key, and `tests/browser/household.test.js`.
 `a_guesser_gets_sixteen_tries…` in `daemon/tests/secrets.rs` was rewritten, since it let a wait run out across restarts by the system clock.
 
+`overload::a_forged_line_holds_a_payment_that_is_taken_home_for_an_hour_at_most` replaces one that allowed an hour and a half. `narrow_band::one_who_goes_home_from_a_line_pays_within_the_hour_if_the_relays_there_are_at_ease` replaces one that demanded a hold of over an hour and allowed six.
+The hourly tries have no test of their own.
+
 ## Cost
 A restart lengthens a wait, by a day at most. The recovery words still end it at once. `POST /v1/pin` needs `words` in one more case.
+For the shorter hold, see [69](69-one-channel.md). `market-day-double`, where a wide band has real lines, was not measured.
 
 ## What is left
 **A copy of a retired key** can sign a rival to the handover, and a node that has not heard of the handover takes it and must be wiped. That node holds
@@ -28,3 +36,9 @@ do it, but then no amendment could go by hand to a ward that is down, which is h
 **The phone's link is plain HTTP,** sealed only by the Wi-Fi's password. A browser trusts HTTPS only with a certificate that a public authority keeps renewing,
 which a valley with no internet cannot get. A self-signed one brings a warning that members would learn to accept from an impostor too, and encryption in
 the page's own script is served over the same link. Keep the Wi-Fi's password within the household, and type recovery words only at home. See `docs/threats.md`.
+
+**A forged line,** while the relays at home are truly pressed, holds a payment until they ease, as a true line does, for two days at most. The member can release it, or restart the handset.
+`overload::a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are_pressed` is expected to fail.
+
+## Review
+A second reader checked the forged line's two replaced tests. Each demands payment sooner than before. Each also demands a shorter hold than before, 30 minutes, which is the fix itself.
