@@ -36,9 +36,16 @@ do it, but then no amendment could go by hand to a ward that is down, which is h
 **The phone's link is plain HTTP,** sealed only by the Wi-Fi's password. A browser trusts HTTPS only with a certificate that a public authority keeps renewing,
 which a valley with no internet cannot get. A self-signed one brings a warning that members would learn to accept from an impostor too, and encryption in
 the page's own script is served over the same link. Keep the Wi-Fi's password within the household, and type recovery words only at home. See `docs/threats.md`.
+`whoever has the Wi-Fi’s password cannot read…` in `tests/browser/phones.test.js` is expected to fail.
 
 **A forged line,** while the relays at home are truly pressed, holds a payment until they ease, as a true line does, for two days at most. The member can release it, or restart the handset.
 `overload::a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are_pressed` is expected to fail.
 
 ## Review
 A second reader checked the forged line's two replaced tests. Each demands payment sooner than before. Each also demands a shorter hold than before, 30 minutes, which is the fix itself.
+
+`harrow pin` refused every first PIN on a shared handset unless it was told `--forgotten`. It now asks for the words. A handset with one member still needs none.
+The rewritten test of the guesser is as strict: sixteen tries in a day, and no restart shortens a wait.
+
+For the retired key, a second reader worked through letting a handover displace a rival amendment, and did not build it. The copy can sign a rival handover as easily, so that rule would
+let it take over every node, where today it misleads only one that lags.

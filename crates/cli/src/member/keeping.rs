@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use harrow_daemon::api::backups::Loss;
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
@@ -21,6 +21,8 @@ pub enum Command {
     /// Print the link that opens a running handset's pages in a browser
     Open(Handset),
     /// Choose a PIN. It is asked for, unless HARROW_NEW_PIN holds it
+    ///
+    /// A first PIN on a shared handset takes the recovery words too (or HARROW_WORDS).
     Pin {
         /// Give the recovery words (or HARROW_WORDS) in place of the old PIN
         #[arg(long)]
@@ -66,9 +68,17 @@ pub async fn run(command: Command) -> Result<()> {
             handset.print(&json!({ "link": link }), |_| link.clone())
         }
         Command::Pin { forgotten, handset } => {
+            let Door { members, .. } = handset.door().get("/v1/household").await?;
+            let is_first_on_shared = members.len() > 1
+                && members.iter().any(|own| Some(&own.member) == handset.member.as_ref() && !own.has_pin);
             let knock = if forgotten { None } else { handset.knock().await? };
+            let words = if is_first_on_shared {
+                Some(words().context("on a shared handset a first PIN takes the member's recovery words")?)
+            } else {
+                forgotten.then(words).transpose()?
+            };
             let (member, Knock { pin, .. }) = (handset.member.clone(), knock.unwrap_or_default());
-            let form = NewPin { member, pin, words: forgotten.then(words).transpose()?, new_pin: new_pin()? };
+            let form = NewPin { member, pin, words, new_pin: new_pin()? };
             let session = handset.door().post::<Session>("/v1/pin", &form).await;
             let session = session.map_err(|error| handset.explain(error.into()))?;
             handset.print(&session, |session| format!("{} has a new PIN", session.member))

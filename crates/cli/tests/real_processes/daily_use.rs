@@ -92,8 +92,10 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
     let double = ["steward", "admit", "Brun\u{43e}", &slip, "--home", "cottages"];
     assert!(fails(&mut on(sam, &double)).contains("looks like it"));
 
-    let first_pin = fails(on(farm, &["pin", "--member", "Cleo"]).env("HARROW_NEW_PIN", "0000"));
-    assert!(first_pin.contains("takes the member's recovery words"), "{first_pin}");
+    let strangers = harrow_daemon::words::of(&harrow_charter::keys::Words([7; 32]));
+    let secrets = [("HARROW_NEW_PIN", "0000"), ("HARROW_WORDS", &strangers)];
+    let first_pin = fails(on(farm, &["pin", "--member", "Cleo"]).envs(secrets));
+    assert!(first_pin.contains("not the recovery words of Cleo"), "{first_pin}");
 
     // The key that a handover retires does not stay on the handset.
     let offered: serde_json::Value =

@@ -90,7 +90,7 @@ async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -
         None => {
             let member = admit(&home, &Knock { member, pin })?;
             if home.members().len() > 1 && !home.pins().has(member) {
-                let sentence = "words: on a shared handset a first PIN takes the member's recovery words, so that no housemate can choose it: give them, as with `harrow pin --forgotten`";
+                let sentence = "words: on a shared handset a first PIN takes the member's recovery words, so that no housemate can choose it: give them too";
                 return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
             }
             member
