@@ -18,3 +18,5 @@ The desk says *in force* only when all seven hold the amendment. No fewer will d
 An answer to a waking witness has 15 more bytes for each such vote. With a relay down, a freeze is not called in force, though those who hold it obey it.
 ## Review
 A second reader looked for three reported votes by other ways, such as wiped witnesses with an old charter, and found none. The replaced test is as strict as what the desk now calls in force.
+Another found that the desk still called a move to a new key in force at five, although three votes finish an order under the old key just as they do under a freeze. A move now takes all seven too
+(`a_freeze_a_lower_limit_or_a_move_is_in_force_only_once_all_seven…`).

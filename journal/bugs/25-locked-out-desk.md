@@ -22,3 +22,6 @@ next, and that relay can always be replaced again.
 ## Cost
 A serial takes about three more bytes. A member who has recorded questions from more than 64 of the desk's starts can make a relay answer them
 again, which wastes its airtime. `proceed` is a new command and `POST /v1/steward/proceed`. It is not on the pages.
+
+## Review
+A second reader found that `proceed` lasted too long, and could not be given during a handover. Both are mended: see [13](13-forked-charter.md).

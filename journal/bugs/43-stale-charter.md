@@ -18,3 +18,6 @@ not in a jam. A member's request is sent at once, unless one is under way (`stew
 
 ## Cost
 A handset that no relay has answered since its start sends about six short frames each half hour. Not measured.
+
+## Review
+A second reader read the reader's retries for a way to stop asking too soon, and found none. One relay's word ends the asking, so a relay that is itself behind ends it too, until the next doubt. No new case was played.

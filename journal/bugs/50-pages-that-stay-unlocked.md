@@ -16,3 +16,6 @@ spared only if it was in sight before the page went idle. Locking clears the pag
 
 ## Cost
 The steward enters the PIN again after five idle minutes, even while an audit runs.
+
+## Review
+A second reader read the idle check for reloads, a clock that is set back and a till's address, and found no way past it. No new case was played.

@@ -16,3 +16,6 @@ account. The amendment is unchanged, so every earlier charter reads as before.
 
 ## Cost
 The slip is 49 bytes longer. One that an earlier version made is refused, and must be made again.
+
+## Review
+A second reader read who can sign a slip, and found no way to name a member without their key. No new case was played.

@@ -18,3 +18,6 @@ admitted earlier stay, since a name cannot be changed.
 
 ## Cost
 One new library, `unicode-security`. Some honest pairs are refused, such as "Tom" and "Torn".
+
+## Review
+A second reader read every way in which the desk admits a name, and found that each goes through the comparison. No new case was played.

@@ -15,3 +15,6 @@ A new or changed answer brings the gap back to about four minutes (`steward/src/
 
 ## Cost
 More questions while a ward's answers change. Not measured.
+
+## Review
+A second reader read the change for polling without end, and found none: a lying witness that keeps changing its answer can hold the gap at four minutes, but six others that agree end the poll. No new case was played.

@@ -11,3 +11,5 @@ No stored payment is at risk, since a successor's word counts for nothing until 
 `a_ward_with_four_relays_dead_pays_again_once_two_of_them_are_replaced` in `crates/sim/tests/steward.rs`.
 ## Cost
 Each successor that is seated in this way counts as a faulty witness at the numbers that were open when its predecessor died.
+## Review
+A second reader found that the `proceed` which this needs also left later amendments unreserved until the desk next started. It now ends once the ward has four seats again: see [13](13-forked-charter.md).

@@ -116,6 +116,9 @@ test("the command line does the same, and a steward can change only the key", as
   await expect(sam("hand-over", "Ada", offered)).rejects.toThrow("from the handset of");
   await sam("hand-over", "Sam", offered);
   for (const order of ["kill", "start"]) await valley.mischief({ do: order, node: (await valley.handset("Sam")).name });
+  // For an hour after a start the duty cycle allows a question each half minute, so each of these steps takes the valley
+  // five to fifteen minutes on any machine, and has a wait of its own.
+  await expect.poll(async () => (await valley.api("Sam", "/v1/steward")).body.ready).toBe(true);
   await expect.poll(() => sam("members")).toContain("Ines, Fell End: has left");
   await expect.poll(() => sam("log")).toContain("hand-over Sam: in force");
 });

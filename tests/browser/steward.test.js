@@ -1,7 +1,7 @@
 import { execFileSync, spawnSync } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { HOSTILE, MALLORY, expect, follow, harrow, inspect, press, problem, saved, tab, test } from "./valley.js";
+import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, press, problem, saved, tab, test } from "./valley.js";
 
 async function openDesk(valley, context) {
   const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
@@ -115,4 +115,21 @@ test("a dead relay is replaced, and its successor's vote completes a payment", a
   for (const relay of ["barn", "chapel"]) await switchRelay(relay, false);
   expect(await pays(valley, "Ada", "Bruno", "2")).toContain("completed");
   expect((await valley.api("Bruno", "/v1/takings")).body.at(-1).signers).toContain("mill");
+});
+
+test("no file or code carries an amendment off before its number is reserved, unless the steward proceeds", async ({ valley }) => {
+  const { nodes } = (await call(valley.link, "/v1/valley")).body;
+  const relays = nodes.filter((node) => readFileSync(join(node.folder, "settings.toml"), "utf8").includes("[relay]"));
+  for (const { name } of relays.slice(3)) await valley.mischief({ do: "kill", node: name });
+  const { slip } = JSON.parse(await harrow(["keys", "apply", "--json"]));
+  await valley.cli("Sam", ["steward", "admit", "Jo", slip, "--home", "cottages"]);
+  const welcome = () => valley.api("Sam", "/v1/steward/welcome", { application: slip });
+  for (const { status, body } of await Promise.all([valley.api("Sam", "/v1/charter"), welcome()])) {
+    expect([status, body.error]).toEqual([409, expect.stringContaining("until four relays of a ward have noted it")]);
+  }
+
+  const saving = valley.cli("Sam", ["steward", "charter", test.info().outputPath("charter.bin")]);
+  await valley.cli("Sam", ["steward", "proceed"]);
+  expect(await saving).toContain("saved");
+  expect((await welcome()).body.codes).toHaveLength(1);
 });

@@ -13,6 +13,10 @@ use harrow_post::rows as post;
 
 use crate::mark_as_restored;
 
+/// The tables of `steward/src/gossip.rs`.
+const AMENDMENTS: u8 = 0x70;
+const WITHHELD: u8 = 0x77;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Unit {
     /// The wallet, and the till's sales.
@@ -28,7 +32,7 @@ impl Unit {
     fn of(table: u8) -> Self {
         match table {
             0x30..=0x3f => Self::Texts,
-            0x70 | 0x71 | 0x77 => Self::Signed,
+            AMENDMENTS | 0x71 | WITHHELD => Self::Signed,
             0x72.. => Self::Desk,
             _ => Self::Money,
         }
@@ -79,6 +83,10 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
     if takes_money {
         add_takings(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
+    }
+    // A disk that has every amendment of the backup knows better which of them are still withheld.
+    if backup.keys().all(|key| key.first() != Some(&AMENDMENTS) || disk.contains_key(key)) {
+        backup.retain(|key, _| key.first() != Some(&WITHHELD));
     }
     for (key, value) in backup {
         if Unit::Signed.holds(&key)

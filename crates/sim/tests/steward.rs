@@ -1,8 +1,12 @@
 //! A steward at work in a small valley, over the simulated radio.
 
+#[path = "steward/two_desks.rs"]
+mod two_desks;
+
 use harrow_base::Time;
+use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret};
-use harrow_charter::stewardship::Change;
+use harrow_charter::stewardship::{Change, Move, Successor};
 use harrow_charter::{Charter, HandsetId, MemberId, RelayId};
 use harrow_node::{Handset, Relay};
 use harrow_scenario::draft::{Line, Verb};
@@ -174,6 +178,8 @@ fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_i
     let steward = handset(&scenario, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
     assert!(audit.is_in_order() && audit.witnesses.iter().all(|it| it.2 == Verdict::Agrees));
+    let claim = (founded.member(STEWARD).ward, asleep, Verdict::Disagrees { claims: 2, proven: 1 });
+    assert!(!Audit { witnesses: vec![claim], ..audit }.is_in_order());
 }
 
 fn audit_at(scenario: &Scenario, at_s: u64) -> Audit {
@@ -187,20 +193,46 @@ fn pay(id: u64, payer: MemberId, payee: MemberId, amount: u64) -> Verb {
     Verb::Pay { id: format!("p{id}"), payer, payee, amount, handset: None }
 }
 
+/// A member who shares no witness with the steward.
+fn stranger(charter: &Charter) -> MemberId {
+    let shares_none =
+        |it: &MemberId| charter.witnesses(*it).iter().all(|it| !charter.witnesses(STEWARD).contains(it));
+    charter.directory().map(|it| it.0).find(shares_none).unwrap()
+}
+
 #[test]
 fn an_audit_that_has_not_heard_a_ward_is_incomplete_and_accuses_nobody_of_passing_their_limit() {
     let mut valley = Recipe { relays: 40, members: 24, ..QUIET }.draw(1);
     valley.members.iter_mut().for_each(|member| member.credit_limit = 1000);
     let charter = Scenario::found(&valley).unwrap().charter;
-    let shares_none =
-        |it: &MemberId| charter.witnesses(*it).iter().all(|it| !charter.witnesses(STEWARD).contains(it));
-    let stranger = charter.directory().map(|it| it.0).find(shares_none).unwrap();
+    let stranger = stranger(&charter);
     let trade = [(100, pay(0, stranger, STEWARD, 500)), (HOUR, pay(1, STEWARD, stranger, 1500))];
     assert!(audit_at(&scenario_in(valley.clone(), trade.clone()), 3 * HOUR).is_in_order());
 
     let silence = deaths(2 * HOUR, charter.witnesses(stranger), &charter);
     let audit = audit_at(&scenario_in(valley, trade.into_iter().chain(silence)), 3 * HOUR);
     assert_eq!((audit.is_complete, audit.is_in_order(), audit.findings), (false, false, vec![]));
+}
+
+/// The far ward is read last, so the first pass finds its member spending takings that the near ward had yet to certify.
+#[test]
+fn an_audit_during_trade_goes_round_again_and_accuses_nobody_who_spent_fresh_takings() {
+    let mut valley = Recipe { relays: 40, members: 24, ..QUIET }.draw(1);
+    let charter = Scenario::found(&valley).unwrap().charter;
+    let stranger = stranger(&charter);
+    valley.members.iter_mut().for_each(|member| member.credit_limit = 100_000);
+    valley.members[stranger.index()].credit_limit = 0;
+    let neighbour =
+        charter.directory().find(|&(id, it)| id != stranger && it.ward == charter.member(stranger).ward);
+    let trade = (0..12).flat_map(|round| {
+        let (at, neighbour) = (100 + 600 * round, neighbour.unwrap().0);
+        [
+            (at, pay(2 * round, STEWARD, stranger, 100)),
+            (at + 300, pay(2 * round + 1, stranger, neighbour, 100)),
+        ]
+    });
+    let audit = audit_at(&scenario_in(valley, trade), 1200);
+    assert_eq!((audit.is_in_order(), audit.findings), (true, vec![]));
 }
 
 /// To a desk whose clock is behind, every batch looks as one does that its clerk has dated ahead.
@@ -236,7 +268,7 @@ struct LostBeyondACut {
 impl LostBeyondACut {
     const LOST_AT: u64 = 2 * HOUR;
 
-    fn new(relays_beyond: usize) -> Self {
+    fn new(relays_beyond: usize, leaves_at: u64) -> Self {
         let valley = Recipe { relays: 30, members: 30, handsets: 30, ..QUIET }.draw(1);
         let charter = Scenario::found(&valley).unwrap().charter;
         let home = |member| charter.handset(charter.member(member).handset).home;
@@ -256,8 +288,8 @@ impl LostBeyondACut {
         let sites = sites.map(|it| it.site.clone()).filter(|it| !near_side.contains(it));
         let goes_to = |member| Verb::Move { handset: "h0".into(), spot: name(home(member)) };
         let events = [
-            (10, goes_to(far)),
-            (20, Verb::Cut { sites: sites.collect() }),
+            (leaves_at, goes_to(far)),
+            (leaves_at + 10, Verb::Cut { sites: sites.collect() }),
             (Self::LOST_AT + 50, goes_to(STEWARD)),
             (DAY, Verb::Heal),
         ];
@@ -295,7 +327,7 @@ fn in_force(scenario: &Scenario, simulation: &Simulation<()>) -> Vec<bool> {
 #[test]
 fn a_blank_desk_signs_over_no_amendment_that_got_out_beyond_a_cut_whether_in_force_or_not() {
     let play = |relays_beyond| {
-        let story = LostBeyondACut::new(relays_beyond);
+        let story = LostBeyondACut::new(relays_beyond, 10);
         story.play(story.mischief())
     };
     let ends: Vec<_> = [0, 1, 2, 3, 4, 7].into_par_iter().map(play).collect();
@@ -303,25 +335,77 @@ fn a_blank_desk_signs_over_no_amendment_that_got_out_beyond_a_cut_whether_in_for
     assert_eq!(ends, [[never_left_the_desk; 4].as_slice(), &[(false, true), (true, true)]].concat());
 }
 
-/// A new relay or member needs today's charter at once, so a file holds even what the desk withholds from the radio.
 #[test]
-#[should_panic(expected = "the charter has forked")]
-fn a_blank_desk_signs_over_no_amendment_that_left_only_by_hand() {
-    let story = LostBeyondACut::new(0);
-    let (mut mischief, node) = (story.mischief(), story.scenario.handset_of(story.far));
-    mischief.pranks.splice(1..1, [Prank::Refit, Prank::Reboot].map(|it| (Time::from_secs(1900), node, it)));
+fn an_old_backup_that_is_added_to_a_disk_does_not_withhold_again_what_has_gone_out() {
+    let (amendment, mark) = ((vec![0x70, 1], vec![]), (vec![0x77], vec![1]));
+    let backup = Disk::from([amendment.clone(), mark.clone()]);
+    for (mut disk, is_withheld) in [(Disk::new(), true), (Disk::from([amendment]), false)] {
+        harrow_node::rows::add_backup(&mut disk, backup.clone(), false).unwrap();
+        assert_eq!(disk.contains_key(&mark.0), is_withheld);
+    }
+}
+
+/// The steward's word was for a ward that has since been mended, and must not leave the desk unguarded for good.
+#[test]
+fn a_desk_that_was_told_to_proceed_reserves_its_numbers_again_once_the_relays_have_taken_an_amendment() {
+    let story = LostBeyondACut::new(1, 1200);
+    let (mut mischief, desk) = (story.mischief(), story.scenario.handset_of(STEWARD));
+    mischief.tasks.extend([Task::Proceed, limit(5)]);
+    mischief.pranks.splice(..0, [3, 4].map(|task| (Time::from_secs(1), desk, Prank::Task(task))));
     story.play(mischief);
 }
 
 #[test]
-fn a_freeze_or_a_lower_limit_is_in_force_only_once_all_seven_witnesses_hold_it() {
+fn a_steward_can_proceed_with_a_handover_that_too_few_relays_are_left_to_reserve() {
+    let charter = scenario([]).charter;
+    let seats = *charter.witnesses(STEWARD);
+    let others = Vec::from_iter(charter.relays_in_service().filter(|it| !seats[..3].contains(it)));
+    let scenario = scenario(deaths(1, &others, &charter));
+    let heir = Successor::sign(charter.member(BEN).handset, &Secret::from_seed(&[9; 32]), &charter);
+    let tasks = [(10, Task::Amend(Change::HandOver(heir))), (HOUR, Task::Proceed)];
+    let mut simulation = play(&scenario, &tasks, HOUR - 600);
+    assert!(handset(&scenario, &simulation, STEWARD).withholds(1));
+    play_on(&mut simulation, 2 * HOUR);
+    assert!(!handset(&scenario, &simulation, STEWARD).withholds(1));
+    assert_eq!(simulation.take_stock().troubles, [""; 0]);
+}
+
+/// The desk signs a limit out of reach, and is backed up. A blank desk uses that number for another, and then the
+/// backup is put in its place. That forks no relay, but the desk cannot take its own amendment back.
+#[test]
+#[should_panic(expected = "the desk cannot sign")]
+fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number_has_been_used() {
+    let charter = scenario([]).charter;
+    let home = charter.survey.site(charter.handset(HandsetId(0)).home).name.clone();
+    let node = || "h0".to_string();
+    let events = [
+        (1, Verb::Cut { sites: vec![home] }),
+        (600, Verb::Backup { node: node() }),
+        (750, Verb::Heal),
+        (5 * HOUR, Verb::Off { node: node() }),
+        (5 * HOUR + 1, Verb::Restore { node: node() }),
+        (5 * HOUR + 60, Verb::On { node: node() }),
+    ];
+    let scenario = scenario(events.into_iter().chain(lose_desk(700)));
+    let tasks = [(10, limit(1)), (3 * HOUR, limit(2)), (10 * HOUR, limit(3))];
+    let mut simulation = play(&scenario, &tasks, 12 * HOUR);
+    for relay in (0..QUIET.relays as u32).map(|relay| simulation.relay(NodeId(relay)).unwrap()) {
+        assert_eq!(Task::Amend(relay.charter().amendments()[0].change.clone()), limit(2));
+    }
+    assert_eq!(simulation.take_stock().troubles, [""; 0], "the desk cannot sign");
+}
+
+#[test]
+fn a_freeze_a_lower_limit_or_a_move_is_in_force_only_once_all_seven_witnesses_hold_it() {
     let charter = scenario([]).charter;
     let node = || charter.relay_name(charter.witnesses(BEN)[6]).to_string();
     let scenario = scenario([(1, Verb::Off { node: node() }), (2 * HOUR, Verb::On { node: node() })]);
-    let mut simulation = play(&scenario, &[(10, freeze(BEN)), (20, limit(1)), (30, limit(2))], HOUR);
-    assert_eq!(in_force(&scenario, &simulation), [false, false, true]);
+    let new_key = Task::Amend(Change::Move(Move::sign(BEN, 1, &scenario.member_words(BEN), &charter)));
+    let tasks = [(10, freeze(BEN)), (20, limit(1)), (30, limit(2)), (40, new_key)];
+    let mut simulation = play(&scenario, &tasks, HOUR);
+    assert_eq!(in_force(&scenario, &simulation), [false, false, true, false]);
     play_on(&mut simulation, 5 * HOUR);
-    assert_eq!(in_force(&scenario, &simulation), [true; 3]);
+    assert_eq!(in_force(&scenario, &simulation), [true; 4]);
 }
 
 #[test]
@@ -482,4 +566,16 @@ fn after_a_real_start_the_steward_curbs_replaces_and_audits() {
     let audit = desk.audit(charter).unwrap();
     assert!(audit.is_finished && audit.findings.is_empty(), "{:?}", audit.findings);
     assert_eq!([1, 2, 3].map(|member| audit.balances[&MemberId(member)]), [-1, -1, 2]);
+}
+
+/// The steward's handset is as short of airtime as any other, with its own payments and texts.
+#[test]
+fn a_freeze_leaves_the_desk_within_the_hour_in_a_jam() {
+    let jam =
+        Recipe { members: 120, handsets: 120, minutes: 60, payments: 1200, texts: 1500, faults: 0, ..QUIET };
+    let mut scenario = Scenario::found(&jam.draw(2)).unwrap();
+    scenario.appoint_steward(HandsetId(0), 0);
+    let simulation = play(&scenario, &[(2400, freeze(BEN))], 2400 + HOUR);
+    let steward = handset(&scenario, &simulation, STEWARD);
+    assert!(steward.charter().is_frozen(BEN) && !steward.withholds(1));
 }

@@ -35,12 +35,14 @@ pub struct Answerer {
     serials: VecDeque<u64>,
     /// The furthest that a desk has said that it has signed. See `desk/reports.rs`.
     reserved: Option<LogHead>,
+    /// The session that said so, which may add to its own reservation before it has heard that it holds.
+    reserved_by: Option<u64>,
 }
 
 impl Answerer {
     pub fn new(secret: Secret, disk: &Disk) -> Result<Self, Damaged> {
         let reserved = RESERVED.load::<Vec<_>>(disk)?.pop().map(|((), head)| head);
-        Ok(Self { secret, serials: VecDeque::new(), reserved })
+        Ok(Self { secret, serials: VecDeque::new(), reserved, reserved_by: None })
     }
 
     /// Whether the question is the steward's and new.
@@ -65,11 +67,13 @@ impl Answerer {
         witnesses: &[Witness],
         load: Load,
     ) {
-        if let Question::Reserve(head) = *question
-            && head.edition > self.head(turn.charter).edition
+        let (known, session) = (self.head(turn.charter), Some(serial >> SERIAL_COUNT_BITS));
+        if let Question::Reserve { after, head } = *question
+            && head.edition > known.edition
+            && (known.edition <= after || (self.reserved, self.reserved_by) == (Some(known), session))
         {
             RESERVED.put(turn.writes(), &(), &head);
-            self.reserved = Some(head);
+            (self.reserved, self.reserved_by) = (Some(head), session);
         }
         let (Some(steward), Some(answer)) =
             (turn.charter.steward(), self.look_up(turn, question, witnesses, load))
@@ -78,7 +82,7 @@ impl Answerer {
         };
         let urgency = match question {
             // A freeze may be waiting for it.
-            Question::Reserve(_) => Urgency::Payment,
+            Question::Reserve { .. } => Urgency::Payment,
             Question::Report => Urgency::Text,
             _ => if_idle(turn),
         };
@@ -94,7 +98,7 @@ impl Answerer {
         let charter = turn.charter;
         let witness_of = |ward| witnesses.iter().find(|witness| witness.ward() == ward);
         Some(match *question {
-            Question::Report | Question::Reserve(_) => {
+            Question::Report | Question::Reserve { .. } => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
                 Answer::Report(report(charter, witnesses, load), self.head(charter), vitals)
             }

@@ -78,8 +78,11 @@ pub enum Question {
         since: u32,
         ward: WardId,
     },
-    /// To remember that the numbers up to this one are taken, and then to report.
-    Reserve(LogHead),
+    /// To remember that the numbers up to `head` are taken, unless another desk has one past `after`. Then to report.
+    Reserve {
+        after: u32,
+        head: LogHead,
+    },
 }
 
 impl Question {

@@ -156,6 +156,11 @@ impl Reader {
         }
     }
 
+    /// Whether the amendment must not leave this handset yet, by radio or by hand. See `desk/reports.rs`.
+    pub fn withholds(&self, number: u32) -> bool {
+        self.gossip.withheld_from().is_some_and(|first| first <= number)
+    }
+
     /// Oldest first.
     pub fn notices(&self) -> impl Iterator<Item = &Notice> {
         self.notices.values()

@@ -10,18 +10,21 @@ pub mod wards;
 mod wording;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use harrow_daemon::api::steward::forms::{
     Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
 };
-use harrow_daemon::{money, write_durably};
+use harrow_daemon::{ClientError, Visit, money, write_durably};
 use serde_json::json;
 
 use crate::member::handset::{Handset, lines};
 
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
+/// The status of a refusal to give out an amendment whose number is not reserved yet, and how long to bear with it.
+const WITHHELD: u16 = 409;
+const CHARTER_WAIT: Duration = Duration::from_secs(600);
 
 /// Work the steward's desk, on their running handset
 #[derive(clap::Args)]
@@ -88,11 +91,13 @@ enum Command {
         #[command(flatten)]
         desk: Handset,
     },
-    /// Sign without the relays' word that this desk has every amendment, until the handset next starts
+    /// Sign and send without the relays' word that an amendment's number is free
     ///
     /// It is for when four relays of one ward are dead for good, or when the last amendment was lost together with the
     /// old handset. First check that `harrow steward log` has every change that you made. If one is missing, and some
     /// relay or handset that is out of reach still has it, the charter forks, and those nodes must be wiped.
+    ///
+    /// It holds until four relays of a ward have taken a new amendment, or the handset starts again.
     ///
     /// It also lets one more relay of a ward be replaced while the last new one cannot catch up, because too many of
     /// the others are dead.
@@ -118,6 +123,8 @@ enum Command {
         desk: Handset,
     },
     /// Save today's charter, for a new handset or relay. It holds the network's key: keep it among members
+    ///
+    /// After an amendment it waits until four relays of a ward have noted that.
     Charter {
         file: PathBuf,
         #[command(flatten)]
@@ -160,14 +167,26 @@ async fn work(command: Command) -> Result<()> {
         }
         Command::Audit { journal, desk } => audit(&desk, journal.as_deref()).await,
         Command::Charter { file, desk } => {
-            write_durably(&file, &desk.visit(async |visit| visit.download("/v1/charter").await).await?)?;
+            write_durably(&file, &desk.visit(charter).await?)?;
             desk.print(&json!({ "file": file }), |_| format!("saved {}", file.display()))
         }
     }
 }
 
+async fn charter(visit: &Visit) -> Result<Vec<u8>, ClientError> {
+    let began = Instant::now();
+    loop {
+        match visit.download("/v1/charter").await {
+            Err(ClientError::Refused { status: WITHHELD, .. }) if began.elapsed() < CHARTER_WAIT => {
+                eprintln!("waiting for four relays to note the last amendment")
+            }
+            answer => return answer.map(Vec::from),
+        }
+    }
+}
+
 async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {
-    let gather = async |visit: &harrow_daemon::Visit| {
+    let gather = async |visit: &Visit| {
         let mut audit: Option<Audit> = visit.post("/v1/steward/audit", &()).await?;
         while audit.as_ref().is_some_and(|audit| !audit.finished) {
             tokio::time::sleep(AUDIT_LOOK_GAP).await;

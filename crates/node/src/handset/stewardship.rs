@@ -25,6 +25,11 @@ impl Handset {
         self.reader.iter().flat_map(Reader::notices).cloned().collect()
     }
 
+    /// Whether the desk has signed this amendment, and no file or code may carry it away yet.
+    pub fn withholds(&self, amendment: u32) -> bool {
+        self.reader.as_ref().is_some_and(|reader| reader.withholds(amendment))
+    }
+
     /// Asks a relay for any amendments that were missed.
     pub fn refresh_charter(&mut self, now: Time) {
         if let Some(reader) = &mut self.reader {

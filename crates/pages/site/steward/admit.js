@@ -1,11 +1,11 @@
 // Admitting a newcomer: scan their code, say where they live, and show them a code in return.
 
-import { download, get, post } from "../shared/api.js";
+import { get, post } from "../shared/api.js";
 import { largeCode, valuesIn } from "../shared/code.js";
-import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
+import { choice, field, form, h, sentence, show, theirs } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
-import { SLIP, desk, state } from "./desk.js";
+import { SLIP, desk, onceReleased, savingCharter, state } from "./desk.js";
 
 const FRAME = { back: link("members"), tab: "members" };
 
@@ -74,17 +74,25 @@ function codesInTurn(codes) {
 
 const asFile = () => [
   h("p", {}, "Their handset’s charter is too old for a code to bring it up to date. Send this file to their phone, for “The steward gave me a file”."),
-  action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain"),
+  savingCharter(),
 ];
 
-export async function welcome(shown) {
-  const found = await welcomeFor(shown);
-  if (!found) throw new Error("nobody has been admitted with that code: scan it again");
+export function welcome(shown) {
   const progress = h("p.spread", { role: "status" });
+  const note = h("p.note.waiting", { role: "status" }, "Their code will show here once four relays have noted the admission.");
+  const step = h("div.stack", {}, note);
   const after = [
     h("small", {}, "It is in force once five of their seven witnesses have confirmed it. That can take some minutes, and neither of you need wait."),
     h("a.button.plain", { href: link("members") }, "Done"),
   ];
-  const refresh = () => show(progress, desk.amendments[found.number - 1], (entry) => [h("strong", {}, theirs(found.name), " is admitted"), entry && state(entry)]);
-  return { title: "Welcome", ...FRAME, refresh, body: [progress, found.codes.length ? codesInTurn(found.codes) : asFile(), after] };
+  let found;
+  const refresh = () => found && show(progress, desk.amendments[found.number - 1], (entry) => [h("strong", {}, theirs(found.name), " is admitted"), entry && state(entry)]);
+  async function fetchCodes() {
+    found = await onceReleased(() => welcomeFor(shown), note);
+    if (!found) throw new Error("nobody has been admitted with that code: scan it again");
+    step.replaceChildren(...(found.codes.length ? [codesInTurn(found.codes)] : asFile()));
+    refresh();
+  }
+  fetchCodes().catch((error) => (note.textContent = `${sentence(error)} Reload this page to try again.`));
+  return { title: "Welcome", ...FRAME, refresh, body: [progress, step, after] };
 }

@@ -1,7 +1,7 @@
 // What every one of the steward's views shares: the desk's overview, and how an amendment is made and shown.
 
-import { get, post } from "../shared/api.js";
-import { announce, badge, h, theirs } from "../shared/dom.js";
+import { download, get, post } from "../shared/api.js";
+import { action, announce, badge, h, sentence, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go } from "../shared/shell.js";
 
@@ -15,6 +15,29 @@ export async function amend(what, form) {
   announce(`Amendment ${number} is signed and on its way.`);
   go("log");
 }
+
+/** The status of a refusal to give out an amendment that four relays have yet to note. The desk waits before it refuses. */
+const WITHHELD = 409;
+
+/** Repeats a request for as long as its amendment is withheld and `note`, which says so, is on the page. */
+export async function onceReleased(request, note) {
+  for (;;) {
+    try {
+      return await request();
+    } catch (error) {
+      if (error.status !== WITHHELD || !note.isConnected) throw error;
+      note.textContent = sentence(error);
+    }
+  }
+}
+
+async function saveCharter(_, element) {
+  const note = element.querySelector(".problem");
+  await onceReleased(() => download("charter.bin", "/v1/charter"), note);
+  note.textContent = "";
+}
+
+export const savingCharter = () => action("Save today's charter", saveCharter, ".plain");
 
 export const SLIP = { rows: 4, class: "slip", spellcheck: "false", autocapitalize: "none" };
 

@@ -1,13 +1,13 @@
 // The steward's desk. It is behind the PIN of its handset's first member, which the member's pages ask for.
 
 import { lockWhenIdle } from "../member/door.js";
-import { LOCKED, download, post } from "../shared/api.js";
-import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { LOCKED, post } from "../shared/api.js";
+import { announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 import { link, run } from "../shared/shell.js";
 import { admit, welcome } from "./admit.js";
 import { audit } from "./audit.js";
-import { amendmentRow, desk, refreshDesk } from "./desk.js";
+import { amendmentRow, desk, refreshDesk, savingCharter } from "./desk.js";
 import { growthViews } from "./growth.js";
 import { member, members, move } from "./members.js";
 import { relay, relays, replace } from "./relays.js";
@@ -46,9 +46,8 @@ function log() {
     show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take half an hour, and it needs four relays of every ward."));
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }
-  const saving = action("Save today's charter", () => download("charter.bin", "/v1/charter"), ".plain");
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");
-  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze or a lower limit once all seven have. Until then it shows how many have."), list, saving, why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze, a lower limit or a new key once all seven have. Until then it shows how many have."), list, savingCharter(), why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
 }
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");

@@ -49,8 +49,8 @@ pub enum Task {
     },
     AskForReports,
     Audit,
-    /// Until the next start, sign and send without the relays' word that a number is free. It is the way on when most
-    /// of a ward is dead, or when an amendment was lost together with the desk.
+    /// Sign and send without the relays' word that a number is free, until four seats of a ward have taken a new
+    /// amendment. It is the way on when most of a ward is dead, or when an amendment was lost together with the desk.
     Proceed,
 }
 
@@ -183,6 +183,11 @@ impl Desk {
         self.in_office.is_some()
     }
 
+    /// Whether it is in office, or has yet to send out the handover by which it left.
+    pub fn is_at_work(&self) -> bool {
+        self.is_in_office() || self.asking_as.is_some()
+    }
+
     /// Whether the key has been handed over, and the desk has no more use for it.
     pub fn has_retired(&self, key: &PublicKey, charter: &Charter) -> bool {
         let is_stewards = charter.steward().is_some_and(|steward| steward.key == *key);
@@ -234,6 +239,12 @@ impl Desk {
         task: Task,
     ) -> Result<Option<Charter>, TaskError> {
         match task {
+            Task::Proceed if self.is_at_work() => {
+                self.overruled_at = Some(turn.charter.edition());
+                self.reports.assume_level();
+                self.release(turn, reader, turn.charter.edition());
+            }
+            Task::Proceed => return Err(TaskError::NotTheSteward),
             _ if !self.is_in_office() => return Err(TaskError::NotTheSteward),
             Task::Amend(change) => return self.amend(turn, reader, change).map(Some),
             Task::Announce { village, body } => {
@@ -242,11 +253,6 @@ impl Desk {
             }
             Task::AskForReports => self.reports.ask_all(turn),
             Task::Audit => self.auditor.begin(turn),
-            Task::Proceed => {
-                self.overruled_at = Some(turn.charter.edition());
-                self.reports.assume_level();
-                self.release(turn, reader, turn.charter.edition());
-            }
         }
         Ok(None)
     }
@@ -269,12 +275,13 @@ impl Desk {
         if let Change::Replace { relay, .. } = amendment.change {
             self.reports.forget(turn, relay);
         }
-        if self.overruled_at.is_some() {
+        // The steward's word stands in for the relays' only until four of them are seen to take an amendment again.
+        if self.overruled_at.is_some_and(|edition| self.reports.reserved(&charter) <= edition) {
             self.spread(turn, reader, &amendment, &charter);
         } else {
-            reader.gossip.withhold_from(turn, reader.gossip.withheld_from().or(Some(amendment.number)));
             // Its own ward is nearest. If that is out of reach, those concerned may not be.
-            self.reports.ask_own_ward(turn);
+            self.reports.ask_own_ward(turn, reader.gossip.withheld_from().is_some());
+            reader.gossip.withhold_from(turn, reader.gossip.withheld_from().or(Some(amendment.number)));
             self.reports.follow(turn, &amendment, &charter);
         }
         Ok(charter)
@@ -378,10 +385,10 @@ impl Desk {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, reader: &Reader) {
         self.notices.handle_timeout(turn);
-        let is_withholding = reader.gossip.withheld_from().is_some();
+        let withheld_from = reader.gossip.withheld_from();
         let is_ready = self.is_ready(turn.charter);
-        self.departures.handle_timeout(turn, &mut self.asker, is_ready && !is_withholding);
-        self.reports.handle_timeout(turn, &mut self.asker, is_withholding);
+        self.departures.handle_timeout(turn, &mut self.asker, is_ready && withheld_from.is_none());
+        self.reports.handle_timeout(turn, &mut self.asker, withheld_from);
         self.auditor.handle_timeout(turn, &mut self.asker);
     }
 
@@ -465,11 +472,12 @@ fn handset_concerned(change: &Change, charter: &Charter) -> Option<HandsetId> {
     }
 }
 
-/// A payment that three witnesses report having voted for may be finished in spite of a freeze or a lower limit. Two
-/// liars and one witness that has not heard are three, so these are in force only once all seven hold them.
+/// A payment that three witnesses report having voted for may be finished in spite of a freeze, a lower limit or a
+/// move. Two liars and one witness that has not heard are three, so these are in force only once all seven hold them.
 fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
     let is_curb = match amendment.change {
         Change::Freeze { is_frozen, .. } => is_frozen,
+        Change::Move(_) => true,
         Change::Limit { member, limit } => {
             let before = charter.limits(member).iter().rfind(|(number, _)| *number < amendment.number);
             before.is_some_and(|&(_, before)| limit < before)

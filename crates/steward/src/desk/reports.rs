@@ -31,6 +31,8 @@ const SPREADING: Duration = Duration::from_secs(25);
 const AGAIN: Backoff = Backoff::secs(40, 3600);
 /// A relay that still lags at this many askings has been passed over by the gossip.
 const OVERDUE_TRIES: u32 = 4;
+/// The radio gives up an urgent message that it has had no airtime for in this long.
+const QUEUE_LIFE: Duration = Duration::from_secs(600);
 /// An answer to a question before the last so many is dropped.
 const OPEN_MAX: usize = 8;
 /// A ward with fewer relays left can never vote again, even with new ones.
@@ -51,6 +53,8 @@ struct Round {
     /// The serial and date of each question that is later than the last answer.
     open: VecDeque<(u64, Time)>,
     is_awaited: bool,
+    /// Until when an unanswered question to reserve may still be waiting for the radio.
+    queued_until: Time,
     /// From its last answer since the desk started.
     head: Option<LogHead>,
 }
@@ -77,15 +81,17 @@ impl Reports {
         (self.rounds, self.may_lag) = (Vec::new(), start == Start::Restart);
         self.enrol_relays(turn);
         if self.may_lag {
-            self.ask_own_ward(turn);
+            self.ask_own_ward(turn, false);
             let seats = turn.charter.wards.iter().flat_map(|ward| ward.seats);
             seats.zip(0..).for_each(|(seat, place)| self.ask_by(seat, turn.now + ASKED_PACE * place));
         }
     }
 
-    pub fn ask_own_ward(&mut self, turn: &Turn) {
+    /// While they are being asked already it waits a little, so that a run of amendments shares its questions.
+    pub fn ask_own_ward(&mut self, turn: &Turn, is_asking: bool) {
+        let at = if is_asking { turn.now + SPREADING } else { turn.now };
         let seats = own_ward(turn.charter).into_iter().flat_map(|ward| turn.charter.ward(ward).seats);
-        seats.for_each(|seat| self.ask_by(seat, turn.now));
+        seats.for_each(|seat| self.ask_by(seat, at));
     }
 
     /// Gives a round to each relay in service that has none.
@@ -136,7 +142,7 @@ impl Reports {
         let round = self.rounds.get_mut(relay.index())?;
         let place = round.open.iter().position(|&(open, _)| open == serial)?;
         let (_, asked_at) = round.open.drain(..=place).next_back()?;
-        (round.is_awaited, round.head) = (false, Some(head));
+        (round.is_awaited, round.queued_until, round.head) = (false, Time::ZERO, Some(head));
         if report.is_awake && report.edition == turn.charter.edition() {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
         } else {
@@ -156,19 +162,37 @@ impl Reports {
         Some(asked_at)
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, is_withholding: bool) {
-        if turn.now < self.rests_until {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, withheld_from: Option<u32>) {
+        if self.due().is_none_or(|due| turn.now < due) {
             return;
         }
-        let (now, is_reserving) = (turn.now, is_withholding && self.is_level(turn.charter));
-        let mut due =
-            Vec::from_iter((0..).map(RelayId).zip(&mut self.rounds).filter(|(_, it)| it.due <= now));
+        let (now, to_reserve) = (turn.now, withheld_from.filter(|_| self.is_level(turn.charter)));
+        if let Some(first) = to_reserve {
+            self.spare_those_that_have_reserved(turn, first - 1);
+        }
+        let own_seats = own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats);
+        // A freeze may be waiting, and a handset that is busy with payments never has airtime in hand. So each seat of
+        // its own ward is asked to reserve in any case, but with only one such question queued.
+        let (pressing, mut due): (Vec<_>, Vec<_>) =
+            (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, it)| it.due <= now).partition(
+                |(relay, it)| {
+                    to_reserve.is_some()
+                        && it.queued_until <= now
+                        && own_seats.is_some_and(|seats| seats.contains(relay))
+                },
+            );
         due.sort_by_key(|(_, round)| (round.tries, round.due));
         let (count, urgency) = affordable(turn);
+        let count = count.saturating_sub(pressing.len());
         self.rests_until = if due.len() > count { now + EARNING } else { now };
-        for (relay, round) in due.into_iter().take(count) {
-            let serial = if is_reserving {
-                asker.ask(turn, relay, Question::Reserve(LogHead::of(turn.charter)), Urgency::Payment)
+        for (relay, round) in pressing.into_iter().chain(due.into_iter().take(count)) {
+            let serial = if let Some(first) = to_reserve {
+                // Whatever else the seat knows of is another desk's, and a longer log must not cover it up.
+                let known = round.head.filter(|head| head.agrees_with(turn.charter));
+                let after = known.map_or(0, |head| head.edition).max(first - 1);
+                let question = Question::Reserve { after, head: LogHead::of(turn.charter) };
+                round.queued_until = now + QUEUE_LIFE;
+                asker.ask(turn, relay, question, Urgency::Payment)
             } else {
                 asker.ask(turn, relay, Question::Report, urgency)
             };
@@ -176,6 +200,17 @@ impl Reports {
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
             round.is_awaited = true;
             (round.due, round.tries) = (after_patience(turn, AGAIN.after(round.tries)), round.tries + 1);
+        }
+    }
+
+    /// A seat that has reserved all that is withheld, and holds the rest, has no news until more is released.
+    fn spare_those_that_have_reserved(&mut self, turn: &mut Turn, released: u32) {
+        let head = Some(LogHead::of(turn.charter));
+        for (relay, heard) in &self.heard {
+            let Some(round) = self.rounds.get_mut(relay.index()) else { continue };
+            if round.due <= turn.now && round.head == head && heard.report.edition >= released {
+                round.due = after_patience(turn, AGAIN.after(OVERDUE_TRIES));
+            }
         }
     }
 

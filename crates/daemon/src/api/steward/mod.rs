@@ -6,6 +6,7 @@ mod welcoming;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::JsonRejection;
@@ -28,10 +29,14 @@ use crate::names::Names;
 
 type Form<T> = Result<Json<T>, JsonRejection>;
 
+/// A request for what the desk withholds is refused after this long, before its client would give up on it.
+const RELEASE_WAIT: Duration = Duration::from_secs(20);
+const RELEASE_LOOK_GAP: Duration = Duration::from_millis(250);
+
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
         .route("/v1/notices", get(notices))
-        .route("/v1/charter", get(async |caller: Caller| caller.charter().to_file()))
+        .route("/v1/charter", get(charter))
         .route("/v1/directory/refresh", post(refresh))
         .route("/v1/steward", get(overview))
         .route("/v1/steward/members", get(members))
@@ -53,6 +58,27 @@ pub fn routes() -> Router<Arc<Household>> {
 async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
     let notices = caller.handle.ask(|turn| turn.node.notices()).await?;
     Ok(Json(notices.iter().map(|notice| forms::Notice::new(&caller.charter(), notice)).collect()))
+}
+
+async fn charter(caller: Caller) -> Result<Vec<u8>, Problem> {
+    let charter = caller.charter();
+    await_release(&caller, charter.edition()).await?;
+    Ok(charter.to_file())
+}
+
+/// An amendment that left by hand before its number was reserved could be signed over, if the desk were then lost.
+async fn await_release(caller: &Caller, amendment: u32) -> Result<(), Problem> {
+    let began = Instant::now();
+    while caller.handle.ask(move |turn| turn.node.withholds(amendment)).await? {
+        if began.elapsed() > RELEASE_WAIT {
+            let sentence = format!(
+                "amendment {amendment} cannot leave the desk until four relays of a ward have noted it: try again in a few minutes. If so many can never be reached, see `harrow steward proceed --help`"
+            );
+            return Err(Problem(StatusCode::CONFLICT, sentence));
+        }
+        tokio::time::sleep(RELEASE_LOOK_GAP).await;
+    }
+    Ok(())
 }
 
 async fn refresh(caller: Caller) -> Reply<()> {
@@ -86,7 +112,11 @@ impl Steward {
         look: impl FnOnce(&Desk, &Charter, Time) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let ask = move |turn: Turn<Handset>| {
-            turn.node.desk().filter(|desk| desk.is_in_office()).ok_or(TaskError::NotTheSteward)?;
+            // The desk judges a task for itself: one that has handed over may still have to proceed.
+            turn.node
+                .desk()
+                .filter(|desk| task.is_some() || desk.is_in_office())
+                .ok_or(TaskError::NotTheSteward)?;
             task.map(|task| turn.node.handle_task(turn.now, task)).transpose()?;
             Ok(look(turn.node.desk().ok_or(TaskError::NotTheSteward)?, turn.node.charter(), turn.now))
         };
