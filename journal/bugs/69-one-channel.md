@@ -23,7 +23,7 @@ The day has [next to no margin](../one-channel.md). What the square has no room 
 - **Luck is large.** The first row was a lucky one. On other seeds c985e28 leaves up to 1,785 texts, though no payment.
 - **The fixes to the mesh and to jams are not enough to cause it.** The last row has them all.
 - **Sale links that go by relays are the likeliest cause.** Since 32 a missing link waits only an hour and a half for relays that queue all night, and then shares their airtime with the certificates.
-  The day was bad with those links and the long hold, and clean with neither fix. But it was not played with the short hold and without those links, so the hold is not cleared.
+  The day was bad with those links and the long hold, and as good as c985e28's best with neither fix. But it was not played with the short hold and without those links, so the hold is not cleared.
 
 ## Fix
 None. Saying a missing link only three times in the square did not help, and would have left sales unpaid at the till for longer.
@@ -37,6 +37,7 @@ Nothing was changed.
 
 ## What is left
 On one channel, about one payment in a hundred and three or four texts in a hundred can still be waiting at noon on the day after a full market. These runs stopped there, so it was not measured when they arrive.
+While they wait the check also finds balances that differ from the truth: 62 in the last run that left payments, which were not traced.
 A steward who can have a second channel should take it, and should ask members not to key a pending payment in again.
 
 The next thing to try is to have a link on a narrow band wait while any jam is on, for a day at most (`send_link_again` in `ledger/src/wallet/deliveries.rs`). Its sale would show as unpaid meanwhile. It needs several seeds to judge.
