@@ -25,10 +25,10 @@ import forgeries
 import radio_stories  # noqa: F401
 from history import History, read
 from stories import STORIES
-from storms import STORMS
+from storms import CROWD, STORMS
 from valley import NotStaged, Valley
 
-PLAYS = STORMS | STORIES
+PLAYS = STORMS | STORIES | CROWD
 
 
 def play(options, name):
@@ -69,7 +69,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("harrow", type=lambda path: Path(path).resolve())
     parser.add_argument("--out", type=lambda path: Path(path).resolve(), default="runs/outside")
-    parser.add_argument("--only", nargs="+", choices=PLAYS, default=list(PLAYS), metavar="NAME", help=", ".join(PLAYS))
+    parser.add_argument("--only", nargs="+", choices=PLAYS, default=[*STORMS, *STORIES], metavar="NAME", help=", ".join(PLAYS))
     for name, default in dict(seed=1, speed=50, jobs=12, port=15000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()

@@ -404,7 +404,7 @@ def may_have_lapsed(history, sale, look):
 def losses_of_facts(history):
     """For each list that was read: whether its disk came from a backup, and what it lacks of all that was confirmed."""
     listed_in = {"/v1/sales": "/v1/till?since_s=0", "/v1/refunds": "/v1/payments"}
-    known, copies, is_restored = defaultdict(dict), {}, {}
+    known, copies, is_restored, deleted = defaultdict(dict), {}, {}, set()
     for row in history.rows:
         node, path = row.get("node"), listed_in.get(row.get("path"), row.get("path"))
         key = row.get("member"), path
@@ -414,12 +414,14 @@ def losses_of_facts(history):
             known[node] = dict(copies.get(row["copy"], {}))
             is_restored[node] = set(known[node])
         elif path == "/v1/texts/move":
+            deleted |= set(row["sent"].get("sent", []) if row["sent"]["to"] == "deleted" else [])
             for name, moved in ("/v1/inbox", row["sent"].get("received", [])), ("/v1/texts", row["sent"].get("sent", [])):
                 known[node][key[0], name] = {it for it in known[node].get((key[0], name), ()) if it[0] not in moved}
         elif row.get("status") == 200 and path in ("/v1/payments", "/v1/texts", "/v1/inbox", "/v1/takings", "/v1/till?since_s=0"):
             before = known[node].get(key, set())
             if "sent" in row:
-                known[node][key] = before | facts(path, row["answer"])
+                # The request of a deleted text is still answered, and does not bring it back.
+                known[node][key] = before | (set() if row["sent"].get("id") in deleted else facts(path, row["answer"]))
             elif row["is_new"] or before:
                 items = row["answer"]["waiting"] + row["answer"]["paid"] if "till" in path else row["answer"]
                 known[node][key] = set().union(*(facts(path, item) for item in items))
@@ -483,6 +485,14 @@ def no_node_dies_or_hangs(history):
             yield is_excused or row.get("fault") != "died" and row["status"] not in (0, 500), str(row)[:300]
 
 
+def changes_nothing(history, row):
+    """The steward asks for the very terms that they last set."""
+    asked = row.get("sent") or {}
+    term = {"/v1/steward/limit": "limit", "/v1/steward/freeze": "frozen"}.get(row["path"])
+    earlier = [it[term] for it in history.terms[asked["member"]] if term in it and it["asked"] < row["began"]] if term else []
+    return bool(earlier) and earlier[-1] == asked[term]
+
+
 @promise("A6")
 def no_sound_request_is_turned_down(history):
     """A repeat is up to A2. A 409 or a 507 says to ask again."""
@@ -492,7 +502,7 @@ def no_sound_request_is_turned_down(history):
             if row["path"] == "/v1/refunds":
                 is_forgotten = may_repeat_a_refund(history, row["node"], row["member"], (row["sent"]["payer"], row["sent"]["seq"]), row["t"])
             is_repeat = row["path"] == "/v1/texts" and history.texts[row["sent"]["id"]].began < row["began"]
-            yield (is_forgotten or is_repeat) and list(row["answer"]) == ["error"], str(row)[:300]
+            yield (is_forgotten or is_repeat or changes_nothing(history, row)) and list(row["answer"]) == ["error"], str(row)[:300]
         elif row.get("status") and "sent" in row:
             yield True, ""
 
@@ -530,6 +540,13 @@ def a_session_sees_one_member(history):
 @promise("D1")
 def every_radio_keeps_to_its_duty_cycle(history):
     return ((row["air"]["frames"] and not row["air"]["refused"] and row["air"]["busiest_hour_s"] <= 36.005, str(row["air"])) for row in history.rows if "air" in row)
+
+
+@promise("D5")
+def a_thousand_processes_run(history):
+    """What they answered is up to the other checks."""
+    if len(history.starts) >= 1000:
+        yield history.ending and not history.troubles, f"{len(history.starts)} nodes were started, and the storm was not played out"
 
 
 @promise("D2")

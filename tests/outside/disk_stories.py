@@ -90,6 +90,21 @@ def lost_handset_comes_back_with_a_pending_payment(valley, ann, bob, spare):
 
 
 @story
+def texts_from_a_blank_handset_and_then_an_old_disk(valley, ann, bob):
+    """The disk is put back by hand, and bob never heard from it. This is what is left of bug 38."""
+    valley.sleep(HOUR)
+    bob.pause()
+    ann.text("bob", "first: meet me at noon")
+    copy = ann.copy_disk()
+    ann.recover()
+    valley.sleep(HOUR)
+    together(lambda relay: relay.restart(), valley.relays.values())
+    bob.resume()
+    writes(valley, ann, "bob", "second: not at noon after all")
+    puts_back(ann, copy)
+
+
+@story
 def payment_is_repeated_on_an_older_disk(valley, ann):
     """The client names the start that it saw, as the pages and `harrow pay` do."""
     copy, start = ann.copy_disk(), ann.insist("GET", "/v1/status").get("start")

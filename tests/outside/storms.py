@@ -211,3 +211,5 @@ STORMS = {
     "storm_in_a_ward_that_shares_fences": storm(villages=2, members=120, payments=200, texts=120, faults=100, hours=3, calm_s=3 * HOUR),
     "old_copies_in_a_ward_that_shares_fences": old_copies_in_a_ward_that_shares_fences,
 }
+# It is played only when it is named.
+CROWD = {"thousand_processes": storm(villages=23, members=1030, payments=400, texts=300, faults=60, hours=2, calm_s=HOUR)}

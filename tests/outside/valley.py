@@ -25,6 +25,8 @@ HOUR, DAY = 3600, 86_400
 # What a true clock reads at the start: late enough for a clock to be days behind.
 FIRST_READING_S = 10 * DAY + 8 * HOUR
 LOOK_EVERY_REAL_S, HUNG_AFTER_REAL_S = 0.4, 30
+# One Python process can make about so many looks a second.
+LOOKS_A_SECOND_MAX = 300
 PIN = "2468"
 LISTS = ("payments", "takings", "texts", "inbox", "inbox?archived=true", "texts?archived=true", "till?since_s=0")
 
@@ -420,7 +422,7 @@ class Handset(Node):
         self.modem_port = modem_port
 
     def watch(self):
-        while not self.valley.is_over.wait(LOOK_EVERY_REAL_S):
+        while not self.valley.is_over.wait(max(LOOK_EVERY_REAL_S, len(self.valley.handsets) / LOOKS_A_SECOND_MAX)):
             self.look()
 
     def look(self, fully=False):
