@@ -497,6 +497,9 @@ def changes_nothing(history, row):
 def no_sound_request_is_turned_down(history):
     """A repeat is up to A2. A 409 or a 507 says to ask again."""
     for row in history.rows:
+        if row.get("status") == 423 and any(start < row["t"] and row["began"] < end for start, end in history.outages[row["node"]]):
+            # The node was paused, so the request to unlock it got no answer.
+            continue
         if row.get("status") and row["status"] not in (200, 409, 507):
             is_forgotten = row["path"].endswith("/release") and history.lost_disk(row["node"], 1, row["t"])
             if row["path"] == "/v1/refunds":
