@@ -23,6 +23,7 @@ relays beyond the cut. The last is the first case. `tests/browser/steward.test.j
 `no file or code carries an amendment off…`, which takes the place of a simulated test that was expected to fail.
 
 ## Cost
+In a storm of 1,000 real processes and six wards, on a machine that lagged and before bug 68 was fixed, the desk was not ready until 8.7 hours after its start. That was not traced.
 An amendment leaves one round trip to the nearest ward later, and takes up to 14 more questions and answers. It does not leave while the desk
 can reach only three relays. A desk that starts while most of any ward is cut off signs nothing until the cut heals, or the steward runs
 `harrow steward proceed`. In the simulator a desk that restarts is ready after 9 to 11 minutes with one ward, and after 29 or 30 with 70 relays (three seeds each), since it has little

@@ -479,6 +479,22 @@ fn an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_
     assert_it_is_held_back(&mut valley);
 }
 
+/// Both disks are just as they would be if the blank handset had come last, and then the text must be held back.
+#[test]
+#[should_panic(expected = "the latest text is delivered")]
+fn the_latest_text_in_a_backup_is_not_overtaken_by_one_that_its_sender_had_forgotten() {
+    let mut valley = Valley::new(0);
+    valley.write(ANN, BOB, "Written first");
+    valley.run(HOUR);
+    valley.go_blank(ANN);
+    valley.write(ANN, BOB, "Written last");
+    valley.take_air();
+    valley.back_up(ANN);
+    valley.restore_knowingly(ANN);
+    valley.run(HOUR);
+    assert_eq!(valley.inbox(BOB), ["Written first", "Written last"], "the latest text is delivered");
+}
+
 #[test]
 fn a_very_old_backup_does_not_put_its_text_behind_newer_ones_on_a_blank_handset() {
     let mut valley = Valley::new(0);

@@ -7,10 +7,10 @@ use harrow_charter::{HandsetId, MemberId};
 use harrow_node::{Handset, Node, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
-use harrow_scenario::{Draft, Scenario};
-use harrow_sim::Simulation;
+use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Business, Trial, replay_command};
+use harrow_sim::{Happening, Simulation, Watcher};
 use harrow_steward::desk::{Departure, Task};
 use rayon::prelude::*;
 
@@ -266,4 +266,33 @@ fn a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending() {
     let mut simulation = Simulation::new(&scenario, mischief, ());
     play_until(&mut simulation, 60_000);
     assert!(handset(&scenario, &simulation, CAT).is_settled(), "Cat still waits for Ben");
+}
+
+/// What is open of bug 71.
+#[test]
+#[should_panic(expected = "a taking is listed with no payer's name")]
+fn a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it() {
+    let newcomer = MemberId(3);
+    let comes = [(0, Verb::Destroy { node: "h3".into() }), (2000, Verb::Recover { handset: "h3".into() })];
+    let scenario = found(&draft([&deaf("h1", 1, 1900)[..], &comes, &[(2001, pay("m3", "m1"))]].concat()), 0);
+    let mut founding = (*scenario.charter).clone();
+    let vacancy = &mut founding.members[newcomer.index()];
+    (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
+
+    let (limit, application) = (1000.try_into().unwrap(), scenario.member_words(newcomer).apply());
+    let admit = Change::Admit { member: newcomer, name: "m3".into(), limit, application };
+    let mut mischief = amendments(&scenario, [(20, admit)]);
+    mischief.pranks.push((Time::from_secs(30), scenario.handset_of(newcomer), Prank::Refit));
+    Simulation::new(&scenario, Mischief { founding: Some(founding.into()), ..mischief }, Names).finish();
+}
+
+struct Names;
+
+impl Watcher for Names {
+    fn watch(&mut self, _: Time, _: Option<NodeId>, _: Happening) {}
+
+    fn inspect(&mut self, _: Time, _: NodeId, handset: &Handset, _: Time) {
+        let is_nameless = handset.takings().iter().any(|it| handset.charter().member(it.payer).is_vacant());
+        assert!(!is_nameless, "a taking is listed with no payer's name");
+    }
 }
