@@ -95,8 +95,13 @@ impl Rehearsal {
 
     /// The state of each process of this rehearsal, as `ps` gives it.
     fn processes(&self) -> Vec<char> {
+        self.processes_in("")
+    }
+
+    /// The same, for those of one run.
+    fn processes_in(&self, out: &str) -> Vec<char> {
         let all = succeeds(Command::new("ps").args(["-A", "-ww", "-o", "stat=,args="]));
-        let ours = all.lines().filter(|line| line.contains(self.0.path().to_str().unwrap()));
+        let ours = all.lines().filter(|line| line.contains(self.0.path().join(out).to_str().unwrap()));
         ours.filter_map(|line| line.trim().chars().next()).collect()
     }
 }

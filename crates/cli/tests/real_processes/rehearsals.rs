@@ -120,9 +120,9 @@ fn a_machine_that_dies_carries_on_from_its_disk_and_the_diaries_make_one_record(
     eventually("both are keyed in", || {
         asks("h1", "payments").contains("2.50") && asks("h2", "payments").contains("2.50")
     });
-    let before = rehearsal.processes().len();
+    eventually("the third machine's nodes are up", || rehearsal.processes_in("127.0.0.3").len() >= 11);
     running.pop();
-    eventually("its nodes are dead", || rehearsal.processes().len() <= before - 11);
+    eventually("its nodes are dead", || rehearsal.processes_in("127.0.0.3").is_empty());
     running.push(Running::start(&mut machine(3, "2000000")));
     eventually("both are completed", || {
         ["h1", "h2"].iter().all(|payer| asks(payer, "payments").contains("completed"))
