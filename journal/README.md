@@ -3,6 +3,8 @@
 Each file records one decision: the problem, the options with their figures, what failed, and what was chosen. A file is true as of
 the commits that it names. [The documents](../docs/architecture.md) say what is true today, and [the README](../README.md#figures) has today's figures.
 
+[bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix, its test and what the fix cost.
+
 **Figures from before [restarts.md](restarts.md) are too good.** Until then the simulator started every node with a full budget of airtime and
 nothing to check, which no real node has. Such figures still compare one option with another.
 

@@ -29,8 +29,8 @@ The day has [next to no margin](../one-channel.md). What the square has no room 
 None. Saying a missing link only three times in the square did not help, and would have left sales unpaid at the till for longer.
 
 ## Tests
-A whole market day is too long for CI. `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` is expected to fail, and shows a backlog that outlasts its scenario in a small valley.
-No test shows this on one channel. `scripts/bench` plays the day.
+A whole market day is too long for CI. `an_overload_drains_in_those_six_hours_on_one_channel` in `crates/sim/tests/runs.rs` is expected to fail. It shows a backlog that outlasts its scenario
+in a small valley with one channel, and not that the fixes lengthened it. `scripts/bench` plays the day.
 
 ## Cost
 Nothing was changed.

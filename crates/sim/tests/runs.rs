@@ -229,10 +229,18 @@ fn what_relays_forward_is_put_down_to_its_sources_purpose() {
 }
 
 /// Half an hour of more trade and texts than the relays can carry in half a day, and the promises that are broken by its end.
-fn overload(end_s: Option<f64>) -> Vec<promises::Breach> {
+fn overload(channels: u8, end_s: Option<f64>) -> Vec<promises::Breach> {
     let (relays, handsets, members) = (14, 48, 60);
-    let recipe =
-        Recipe { relays, handsets, members, minutes: 30, payments: 1500, texts: 2500, ..Recipe::HAMLET };
+    let recipe = Recipe {
+        relays,
+        handsets,
+        members,
+        minutes: 30,
+        channels,
+        payments: 1500,
+        texts: 2500,
+        ..Recipe::HAMLET
+    };
     let mut draft = recipe.draw(1);
     draft.settings.end_s = end_s.unwrap_or(draft.settings.end_s);
     let (scenario, run) = play(&draft);
@@ -241,11 +249,17 @@ fn overload(end_s: Option<f64>) -> Vec<promises::Breach> {
 
 #[test]
 fn an_overload_drains_within_two_days() {
-    assert_eq!(overload(Some(48.0 * 3600.0)), []);
+    assert_eq!(overload(8, Some(48.0 * 3600.0)), []);
 }
 
 #[test]
 #[should_panic(expected = "the backlog has not cleared")]
 fn an_overload_drains_in_the_six_hours_that_a_scenario_allows() {
-    assert!(overload(None).is_empty(), "the backlog has not cleared");
+    assert!(overload(8, None).is_empty(), "the backlog has not cleared");
+}
+
+#[test]
+#[should_panic(expected = "the backlog has not cleared")]
+fn an_overload_drains_in_those_six_hours_on_one_channel() {
+    assert!(overload(1, None).is_empty(), "the backlog has not cleared");
 }

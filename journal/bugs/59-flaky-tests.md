@@ -1,0 +1,22 @@
+# 59. Tests failed now and then on a busy machine
+
+**State:** partly fixed. Three races are mended. One failure, seen once in 49 runs, has not been traced.
+
+## How it showed
+`phones.test.js` failed in 2 runs of 7, `founding.test.js` in 1 of 7, and `lost.test.js` in 1 of 49. Later, `a_machine_that_dies…` failed once on a machine at twice its capacity.
+
+## Cause
+The first sent a request from a page that was about to reload. The second asked the network for new members before the admission had reached the relays, and a second question was then ignored ([43](43-stale-charter.md)).
+The last counted all of a rehearsal's processes, and then waited for eleven fewer. By reading, that count can be taken while other nodes are still starting.
+
+## Fix
+The first waits for the reload, and the second asks again, which the handset now heeds. The last waits until the dying machine's own processes are up, and then until none of them is left.
+
+## Tests
+Those tests themselves. No limit or seed was changed.
+
+## Cost
+None.
+
+## What is left
+The first story of `lost.test.js` has not failed again, so there is no failing case to keep as a test.

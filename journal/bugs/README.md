@@ -1,0 +1,77 @@
+# Bugs
+
+A review of `c985e28` found bugs 1 to 63. The later ones were found while those were mended, and some were caused by a fix. Each file says how the bug showed, its cause,
+its fix, its tests, what the fix cost and what is left. [The README](../../README.md#known-issues) lists what is open, worst first, and has the cost of all the fixes together.
+
+| bug | what happened | state |
+|---|---|---|
+| [1](01-forgetful-wards.md) | Three wiped or restored relays woke on each other's word, and a completed payment was spent again | partly fixed; the rest is argued to be impossible |
+| [2](02-two-faulty-witnesses.md) | With two faulty witnesses, one number could be certified twice | fixed |
+| [3](03-request-paid-twice.md) | A request that came back with an old backup was paid twice | fixed |
+| [4](04-backup-of-another-exchange.md) | A backup of another exchange was accepted, and paid and wrote to the wrong members | partly fixed |
+| [5](05-old-disk-pays-again.md) | A lost handset came back, and made a payment that its replacement had released | partly fixed |
+| [6](06-refunded-twice.md) | A taking was refunded twice | fixed |
+| [7](07-stolen-keys.md) | A stolen key spent the whole limit after the account had been moved | fixed |
+| [8](08-dodged-curbs.md) | A freeze that the desk called in force was beaten by restarts, or by one liar | fixed |
+| [9](09-pay-fails-and-pays.md) | `harrow pay --wait` failed with no id, and the payment was made | fixed |
+| [10](10-an-id-after-a-restore.md) | A client that repeated a payment's id after a restore paid twice | partly fixed; the rest is argued to be impossible |
+| [11](11-a-sound-disk-is-thrown-away.md) | A sound database was called damaged, and the handset started empty or crashed at every start | fixed |
+| [12](12-a-flipped-bit-empties-a-handset.md) | One flipped bit emptied a handset in silence, or undid its last commit | fixed |
+| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | partly fixed |
+| [14](14-guest-finishes-and-does-not-deliver.md) | A guest finished a lost handset's payment, and the payee never got it | fixed |
+| [15](15-backups-that-no-longer-open.md) | No backup opened once a housemate had left, or after a move to a new key | fixed |
+| [16](16-an-old-backup-replaces-a-newer-disk.md) | An old backup replaced a newer, sound database with no warning | fixed |
+| [17](17-retries-use-up-an-account.md) | An honest handset's retries used up its witnesses' votes, and stopped its account for good | fixed |
+| [18](18-recovery-needs-a-housemate.md) | A member who shared a handset could not recover without every housemate's words | fixed |
+| [19](19-closed-evidence.md) | After a closing, a recovered handset could not finish a half-done payment | fixed |
+| [20](20-abandoned-payments.md) | A payer's abandoned payment left its payee unchecked for ever, and blocked the payee's own payments | partly fixed |
+| [21](21-unspendable-takings.md) | Certificates in hand could not be spent while the ward that paid them was down | fixed |
+| [22](22-an-old-copy-splits-five-witnesses.md) | With two relays dead, an old copy of a handset split the other five, and could neither pay nor release | fixed |
+| [23](23-lapsed-with-no-outcome.md) | A pending payment lapsed with no outcome, even while its payee held the certificate | partly fixed |
+| [24](24-recovery-with-a-retired-key.md) | A moved account that was recovered under an older charter was silent, with no word of why | fixed |
+| [25](25-locked-out-desk.md) | The desk could never sign again, and so could not replace a dead relay | fixed |
+| [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed, but for one case |
+| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed; the rest is argued to be impossible |
+| [28](28-wrong-clocks-at-witnesses.md) | A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other | fixed |
+| [29](29-payee-who-leaves.md) | A payment or a text to a member who then left stayed pending for ever | partly fixed |
+| [30](30-till-with-a-wrong-clock.md) | A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale | partly fixed |
+| [31](31-paid-sale-turns-cancelled.md) | A paid sale turned to "Cancelled, not paid" after 40 days | fixed |
+| [32](32-late-links.md) | A paid sale showed as unpaid for days, while its link waited for the relays to rest | fixed |
+| [33](33-stale-balances.md) | A stale balance was shown as checked | partly fixed |
+| [34](34-covered-payment-refused.md) | A payment that the checked balance covered was refused | fixed |
+| [35](35-hidden-certificate.md) | A till gave a receipt for a payment that it never counted | fixed |
+| [36](36-partial-audits.md) | An audit that had not heard everything accused an honest member, or said that all was in order | fixed |
+| [37](37-texts-in-the-clocks-order.md) | After a clock went back, the page showed texts out of order, or hid a new one | fixed |
+| [38](38-texts-from-old-backups.md) | A text came twice after a very old backup, or out of order after a blank handset and then a backup | partly fixed; the rest is argued to be impossible |
+| [39](39-wrong-words.md) | Some answers used the wrong word, or did what they had refused | fixed |
+| [40](40-dates-apart.md) | Relays whose dates parted by 64 s never talked again | fixed, but for one case |
+| [41](41-never-reached.md) | A handset that could send was never reached | partly fixed |
+| [42](42-no-route-after-a-fade.md) | After a deep fade, or with a hopeful survey, a relay or a handset had no route for days | fixed |
+| [43](43-stale-charter.md) | A replaced handset that started out of reach kept its old charter, and a conversation stopped both ways | fixed |
+| [44](44-held-in-a-quiet-square.md) | On one channel, a payer who never left the square was held for five hours as if gone home | fixed |
+| [45](45-failing-swarm-seeds.md) | Other seeds of the swarm failed | partly fixed |
+| [46](46-duty-after-a-step.md) | Setting a running node's clock forward broke the duty cycle | fixed |
+| [47](47-a-full-disk-outlasts-its-cure.md) | The till went on failing after a full disk had room again, and a start on a full disk exited | fixed |
+| [48](48-replays.md) | An outsider cut the valley for days with half a minute of faint replays | fixed |
+| [49](49-false-links.md) | Two forged frames from any member cut a village off for a day | fixed, but for one case |
+| [50](50-pages-that-stay-unlocked.md) | The steward's pages never locked, and a member's came back unlocked | fixed |
+| [51](51-handover-in-anothers-name.md) | Anyone could make a handover slip in another member's name | fixed |
+| [52](52-names-that-look-alike.md) | Names that look the same were admitted, so a swapped pay code could show the right payee | fixed |
+| [53](53-silent-connections.md) | Silent connections stopped the pages and the command line | fixed |
+| [54](54-admitted-weaknesses.md) | A housemate could set another's first PIN, a retired steward's key misled a node, a forged line held a payment, and the phone's link is plain HTTP | partly fixed |
+| [55](55-slow-summaries.md) | An answer between wards that came late never counted, and was asked for again without end | fixed |
+| [56](56-backlogs.md) | The ledger's parcels starved the texts, and a text that had only waited its turn was dropped | fixed |
+| [57](57-unused-reserve.md) | A jammed relay left a fifth of its hour unused | fixed |
+| [58](58-jams.md) | A bad market day took two days to clear, and had not cleared after five when ordinary days followed | partly fixed |
+| [59](59-flaky-tests.md) | Tests failed now and then on a busy machine | partly fixed |
+| [60](60-stories-that-needed-luck.md) | Nine of the mesh's stories passed only on their own 40 seeds | fixed |
+| [61](61-ci-and-a-full-disk.md) | CI could fail for reasons that had nothing to do with the change | fixed |
+| [62](62-blind-spots.md) | The checks missed things, and some fault tests had been eased | partly fixed |
+| [63](63-false-statements.md) | The documents said things that were false | partly fixed |
+| [64](64-slow-check-on-a-leaver.md) | The check on a member who was leaving waited half an hour after the ward had come to rest | fixed |
+| [65](65-refused-comes-back-released.md) | A refused payment in a backup older than the closed books came back as released | fixed |
+| [66](66-four-dead-relays.md) | A ward with four relays dead could never be mended | fixed |
+| [67](67-takings-during-a-full-disk.md) | After a full disk had room again, the payments made meanwhile were left out of the day's total | fixed |
+| [68](68-late-frames-drag-the-date-back.md) | Relays that handled frames late dragged the valley's date back by minutes | fixed |
+| [69](69-one-channel.md) | A market day on one channel leaves payments and thousands of texts waiting at its scenario's end | open |
+| [70](70-a-batch-too-long.md) | A padded batch left a certificate too long for a parcel, and no witness that lacked it could wake | fixed |
