@@ -110,7 +110,9 @@ fn recent(Recent { paid, texted, customers }: &Recent) -> String {
 
 fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .. }: &Outgoing) -> String {
     let state = match (delivered, on_its_way) {
-        _ if *overtaken => "not sent, since a later text has arrived: write it again if it still matters",
+        _ if *overtaken => {
+            "not sent, since a later text may have arrived: write it again if it still matters"
+        }
         _ if *recipient_left => "not confirmed, and its recipient has left the exchange",
         (true, _) => "delivered",
         (false, true) => "on its way",

@@ -23,7 +23,7 @@ export function showUnread() {
 }
 
 function progress({ delivered, overtaken, recipient_left, on_its_way }) {
-  if (overtaken) return "Not sent: a later text got there first. Write it again if it still matters.";
+  if (overtaken) return "Not sent: a later text may have got there first. Write it again if it still matters.";
   if (recipient_left) return "Not confirmed: they have left the exchange.";
   if (delivered) return "Delivered";
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
