@@ -9,6 +9,11 @@ Later they wrote two more, made a backup while those were waiting, and restored 
 The recipient has stored texts of one life, and is offered a text that came back with a backup, from a life that it never heard and that knows nothing of the first.
 That is just what it sees in bug 38, where the backup's text is the earlier and must be held back. Only the clocks' readings tell the two histories apart.
 
+## Fix
+None was kept. One was tried: a restore marked a conversation's texts as old only if the disk had had a text acknowledged since its last restore. That delivered the text here, but
+seed 16 of `…however_the_disks_are_merged_and_salvaged` then stored a text behind a later one. A text that is held back, with its sender told, is the lesser harm, so that attempt was undone.
+The page and the command now say that a later text *may* have arrived.
+
 ## Tests
 `the_latest_text_in_a_backup_is_not_overtaken_by_one_that_its_sender_had_forgotten` in `crates/post/tests/stories.rs` is expected to fail.
 

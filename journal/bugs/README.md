@@ -75,3 +75,5 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [68](68-late-frames-drag-the-date-back.md) | Relays that handled frames late dragged the valley's date back by minutes | fixed |
 | [69](69-one-channel.md) | A market day on one channel leaves payments and thousands of texts waiting at its scenario's end | open |
 | [70](70-a-batch-too-long.md) | A padded batch left a certificate too long for a parcel, and no witness that lacked it could wake | fixed |
+| [71](71-nameless-payer.md) | A newcomer's payment was listed with no payer's name, until the payee's handset heard of the admission | open |
+| [72](72-overtaken-by-an-earlier-text.md) | A text was called overtaken, and never sent, though the texts that overtook it were written earlier | open |
