@@ -18,3 +18,7 @@ It repeats them at once for a payment that waits. A handset that started after t
 
 ## Cost
 After a long partition, a balance can be checked up to 3 hours later than before, unless a payment waits for it. No format changed.
+
+## Review
+A second reader looked, by reading alone, for a stale answer that passes for fresh, and found none. An answer is dated by the first asking of its question, not by a repeat
+or by its arrival, and serves only a handset that has neither started nor been paid since then. Its nonce counts once, and a witness that restarts forgets it.

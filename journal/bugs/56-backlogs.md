@@ -19,3 +19,6 @@ chosen, since a witness's question would then wait behind hours of texts. A text
 
 ## Cost
 Certificates and receipts that travel as texts drain at half the speed while texts wait too.
+
+## Review
+A second reader read this account, but did not attack the fix or run its tests.

@@ -17,3 +17,6 @@ and now uses over 88%. [58](58-jams.md) has the storm played again.
 
 ## Cost
 A burst of payments at a backlogged relay finds less in hand. That was not measured alone.
+
+## Review
+A second reader read this account, but did not attack the fix or run its test.

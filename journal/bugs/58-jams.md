@@ -54,3 +54,14 @@ The doubled day, other valleys, and `market-hour` as 1,000 processes were not pl
 
 In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest. So `tests/ordeal --seed 2` can still miss its six hours. Its
 likeness in `harrow sim` (`harrow draw S --seed 2 --relays 20 --members 40 --minutes 90 --payments 400 --texts 300 --faults 60`) misses them too, as it did before.
+
+**Word of a jam that never ends keeps a stale balance stale.** A replacement handset learns of takings that went to the lost one by asking for summaries ([33](33-stale-balances.md)). It does not ask during a jam, and that wait has
+no limit (`purse/lookout.rs`). So while a jam lasts, true or claimed, it shows too low a balance and calls it checked. The money is safe, and in the test the balance is right a day after the jam. The wait needs a bound, as the others have.
+A steward should have a lost handset switched off if it turns up. `a_replacement_learns_of_such_a_taking_though_word_of_a_jam_never_ends` in `crates/ledger/tests/stories/lost_handsets.rs` is expected to fail.
+
+## Review
+A second reader found the stale balance above. The rest is from reading, and was not run.
+- Word of a jam cannot keep itself alive by going round. Each telling adds a step to its age, and the 32nd step ends it, so it is gone about 48 minutes after the last claim.
+- One frame in a relay's name every 45 minutes or so renews it, and a poser's share does not limit that. `docs/threats.md` did not say so, and now does.
+- Shared fences wait without limit, which costs only airtime: orders stay marked until one of them is settled.
+- The pinned frame is still compared byte for byte. It holds no word of a jam, so that field's encoding is not pinned.

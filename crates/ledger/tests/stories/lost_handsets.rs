@@ -362,6 +362,19 @@ fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
 }
 
 #[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_replacement_learns_of_such_a_taking_though_word_of_a_jam_never_ends() {
+    let mut exchange = after_the_lost_handset_was_paid();
+    exchange.is_jammed = true;
+    exchange.wait_s(7 * 86_400);
+    let is_stale = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != -950;
+    exchange.is_jammed = false;
+    exchange.wait_s(86_400);
+    assert_eq!(exchange.balance(ANN), -950, "it is not put right after the jam");
+    assert!(!is_stale, "a stale balance is called checked");
+}
+
+#[test]
 fn a_blank_handsets_payment_goes_ahead_though_a_guest_finishes_the_lost_ones_long_after() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, DAN, 1);
