@@ -46,6 +46,9 @@ A relay's frame has one more bit, and up to 13 during a jam, so the frame format
 a receipt every 12. A member who poses as a relay can claim a jam, and so impose those waits on the whole valley.
 
 ## What is left
+At `ab0efe1`, `tests/ordeal` passes with seed 1, and leaves 81 and 92 payments with seeds 2 and 3. That is worse than `c985e28`, which left none. Seed 3 passed at `89fd9d6`, before the two phases of bug 2,
+so look there first. `hamlet-rush` is clean for 19 of seeds 1 to 20: seed 5 leaves one acknowledgement. The README has the full-size days.
+
 When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, `market-day-outage` in a little over
 36 hours, and `market-hour` in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
 `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` is expected to fail.
