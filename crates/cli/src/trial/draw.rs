@@ -108,7 +108,7 @@ impl Hardships {
         }
         ensure!(
             !self.restarts || draft.restart_handsets(),
-            "--restarts needs a --day that starts at midnight"
+            "--restarts needs a whole day that starts at midnight, as `harrow draw --day` makes"
         );
         Ok(())
     }
