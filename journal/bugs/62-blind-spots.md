@@ -1,5 +1,5 @@
 # 62. The checks missed things, and some fault tests had been eased
-**State:** partly fixed. The swarm still has no till, refund or PIN, and its wards are small.
+**State:** partly fixed. The swarm still has no PIN, and its wards are small.
 
 ## How it showed
 `harrow sim` exited with 0 while nodes were unsettled. `harrow cluster` called an unchecked balance a wrong one, so its test had to let any wrong balance pass.
@@ -15,6 +15,7 @@ A record did not say whether a balance was checked, and each check looked only a
 | An unchecked balance counts as a wrong one | Both runners record the figure and whether it is `checked`. An unchecked one gives status 3, and is a breach of its own kind if it has not caught up |
 | The swarm looks at a balance only at the end | It holds each checked balance against the certificates as of the moment when it was shown (`swarm/balances.rs`), and all must be checked in the end |
 | Wrong clocks are soon put right | `harrow swarm --wrong-clocks` |
+| The swarm has no till or refund | `harrow swarm --tills` (`swarm/tills.rs`), which found [bug 77](77-paid-sales-left-unpaid.md). Its customers are honest: the cheats at a till are in the ledger's stories |
 | No long fault, and one forgetful relay at most | `harrow swarm --calamities` ([bug 1](01-forgetful-wards.md)) |
 | The test of a machine that dies lets a wrong balance pass | It lets no breach pass |
 | The ordeal lets a till that has lost a disk turn down or release any refund | Only that of a taking from before its balance was checked. The same goes for `tests/outside` |
@@ -35,7 +36,7 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 ## What is left
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
-- The swarm has no till, refund or PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
+- The swarm has no PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
 - `--steward` and `--growth` still start warm, and `--deaths` still leaves out restored handsets and cheats that split.
 - `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
 - `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.

@@ -85,6 +85,18 @@ test("of two sales at one price, the one that was scanned has its order in hand 
   expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "waiting", order_from: null });
 });
 
+test("a sale that a payment by name may have paid is not called unpaid", async ({ valley }) => {
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/account")).body.checked).toBe(true);
+  await valley.api("Bruno", "/v1/sales", { id: 1, amount: 450 });
+  await valley.cli("Ada", ["pay", "Bruno", "4.50", "--wait"]);
+  expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "waiting", may_be_paid: true });
+  expect(await valley.cli("Bruno", ["till"])).toContain("may have been paid");
+  const bruno = await valley.open("Bruno", "till");
+  await follow(bruno, "May be paid");
+  await expect(heading(bruno, "Cannot tell if it is paid")).toBeVisible();
+  await inspect(bruno, "sale-in-doubt");
+});
+
 test("a refunded payment that a blank till recovers pays no new sale, and is not refunded again", async ({ valley }) => {
   const till = async () => JSON.parse(await valley.cli("Bruno", ["till", "--json"], { HARROW_PIN: "1111" }));
   const backup = test.info().outputPath("ada.harrow");

@@ -27,7 +27,6 @@ mod server;
 pub mod settings;
 pub mod statement;
 mod store;
-pub mod till;
 pub mod timekeeper;
 pub mod trouble_log;
 pub mod welcome;

@@ -11,7 +11,7 @@ use harrow_charter::{Charter, MemberId};
 use harrow_node::{Atlas, Handset, Owner, rows};
 
 use crate::backup::{BackupError, Opened};
-use crate::{Folder, Store, StoreError, run, till};
+use crate::{Folder, Store, StoreError, run};
 
 const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts. \
     Restore it again once everyone who shared the handset has entered their recovery words.";
@@ -49,7 +49,7 @@ pub fn restore(
             return Err(BackupError::Foreign);
         }
     }
-    let has_sales = disk.keys().any(|key| key.starts_with(&[till::TABLE]));
+    let has_sales = disk.keys().any(|key| key.starts_with(&[harrow_node::pairing::TABLE]));
     let has_own_past = has_sales || rows::has_own_past(disk).unwrap_or(true);
 
     let (mut rows, Opened { rows: backed_up, is_whole, .. }) = (disk.clone(), backup);

@@ -6,8 +6,8 @@ use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::format::{STEPS, upgrade};
-use harrow_daemon::till::{SALES, Sale, Till, free_number, refund_of};
 use harrow_ledger::papers::{Deed, Mark, Order};
+use harrow_node::pairing::{SALES, Sale, Till, free_number, refund_of};
 use harrow_node::{
     LinkedOrder, Memo, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleNumber, SaleOpening,
     Taking, Tick,

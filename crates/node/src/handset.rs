@@ -12,13 +12,14 @@ use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Wire};
+use harrow_ledger::wallet::pairing::{Sale, Till};
 use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Tick, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, Load, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
 use rand::SeedableRng;
 
-use crate::chassis::{Chassis, MeshAt, is_due};
+use crate::chassis::{Chassis, is_due};
 use crate::{Boot, Node, Output, Request, RequestError, TextFolder};
 
 /// Whose handset it is.
@@ -143,10 +144,6 @@ impl Handset {
         self.wallet.linked_orders(payee)
     }
 
-    pub fn recovered_from(&self, taking: &Taking) -> Option<Time> {
-        self.wallet.recovered_from(taking)
-    }
-
     pub fn may_have_refunded(&self, taking: &Taking) -> bool {
         self.wallet.may_have_refunded(taking)
     }
@@ -160,8 +157,17 @@ impl Handset {
         self.wallet.arrival(taking)
     }
 
-    pub fn open_sale(&self, seller: MemberId, now: Time) -> Option<SaleOpening> {
-        self.wallet.open_sale(seller, now, &MeshAt(&self.chassis.mesh, now))
+    pub fn open_sale(&mut self, seller: MemberId, now: Time) -> Option<SaleOpening> {
+        self.chassis.with_turn(now, |turn| self.wallet.open_sale(turn, seller))
+    }
+
+    pub fn next_tick(&self, seller: MemberId) -> Option<Tick> {
+        self.wallet.next_tick(seller)
+    }
+
+    /// `sales` are those on the handset's disk.
+    pub fn till(&self, seller: MemberId, sales: Vec<Sale>) -> Till {
+        Till::of(&self.wallet, seller, sales, self.charter())
     }
 
     pub fn inbox(&self) -> Vec<InboxEntry> {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use harrow_base::{Duration, Time};
-use harrow_charter::Charter;
+use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::{Amount, Charter, MemberId};
 use harrow_node::Output;
 use harrow_scenario::NodeId;
 use harrow_steward::desk::Task;
@@ -49,6 +49,17 @@ pub enum Prank {
     Refresh,
     /// From its next start the node has the steward's present charter, and the keys that it lists.
     Refit,
+    /// The till opens a sale. The scenario's payment with the same id, if there is one, then names it.
+    Sell(Offer),
+    /// The seller refunds whatever the till shows from this customer, as far as it lets them.
+    Refund { seller: MemberId, customer: MemberId },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub id: RequestId,
+    pub seller: MemberId,
+    pub amount: Amount,
 }
 
 /// Where a node stops. Each number counts those that it gets past first.

@@ -6,7 +6,7 @@ use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario};
 use harrow_sim::Simulation;
 use harrow_sim::mischief::Mischief;
-use harrow_sim::swarm::{Business, Trial, replay_command};
+use harrow_sim::swarm::{Business, Coverage, Trial, replay_command};
 use rayon::prelude::*;
 
 #[test]
@@ -145,4 +145,20 @@ fn the_promises_hold_among_clocks_that_are_never_put_right() {
     };
     let failures: Vec<_> = (1..=40u64).into_par_iter().filter_map(failed).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn tills_tell_the_truth_of_their_sales_and_refund_a_taking_once() {
+    let verdicts = |seed| {
+        let trials = [("", Trial::draw(seed)), (" --wrong-clocks", Trial::draw_with_wrong_clocks(seed))];
+        trials.map(|(flag, trial)| {
+            (format!("{}{flag} --tills", replay_command(seed)), trial.with_tills().play(()))
+        })
+    };
+    let mut coverage = Coverage::default();
+    for (replay, verdict) in (1..=24u64).into_par_iter().flat_map_iter(verdicts).collect::<Vec<_>>() {
+        assert!(verdict.failures.is_empty(), "{:?}\n  replay: {replay}", verdict.failures);
+        coverage += verdict.coverage;
+    }
+    assert!(coverage.sales_paid > 0 && coverage.refunds > 0, "{coverage:?}");
 }

@@ -43,6 +43,9 @@ pub struct Args {
     /// Have two witnesses of one ward lie, and an old copy of a handset sign a rival order after each storm
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities", "wrong_clocks"])]
     liars: bool,
+    /// Have each payment pay a sale at its payee's till, and have some refunded
+    #[arg(long, conflicts_with_all = ["steward", "growth"])]
+    tills: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -52,7 +55,7 @@ pub struct Args {
 
 impl Args {
     fn draw(&self, seed: u64) -> Trial {
-        if self.deaths {
+        let trial = if self.deaths {
             Trial::draw_with_deaths(seed)
         } else if self.calamities {
             Trial::draw_with_calamity(seed)
@@ -62,7 +65,8 @@ impl Args {
             Trial::draw_with_liars(seed)
         } else {
             Trial::draw_for(seed, self.business().0, self.days)
-        }
+        };
+        if self.tills { trial.with_tills() } else { trial }
     }
 
     /// With the flag that asks for it.
@@ -106,12 +110,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     failed.sort();
     println!("{} of {count} seeds passed, in {:.0?}", count - failed.len() as u64, began.elapsed());
-    let Coverage { numbers, split, unlocked, closings } = coverage.into_inner()?;
+    let Coverage { numbers, split, unlocked, closings, sales_paid, sales_in_doubt, refunds } =
+        coverage.into_inner()?;
     println!(
         "witnesses voted on {numbers} numbers, split over {split}, and went to a later round on {unlocked}"
     );
     if args.days.is_some() {
         println!("wards closed their books {closings} times");
+    }
+    if args.tills {
+        println!(
+            "tills showed {sales_paid} sales as paid, could not tell of {sales_in_doubt}, and tried {refunds} refunds"
+        );
     }
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     for (seed, failure) in &failed {
@@ -130,7 +140,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 _ => args.business().1,
             };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();
-            bail!("replay the first failure with `{}{flag}{days}`", replay_command(seed))
+            let tills = if args.tills { " --tills" } else { "" };
+            bail!("replay the first failure with `{}{flag}{days}{tills}`", replay_command(seed))
         }
         None => Ok(()),
     }

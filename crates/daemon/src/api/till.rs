@@ -11,6 +11,7 @@ use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_base::{Duration, RequestId};
 use harrow_charter::{Amount, MemberId};
+use harrow_node::pairing::{SALES, Sale, TABLE, Till, free_number, refund_of};
 use harrow_node::{Handset, NOTE_BYTES_MAX, PaidFor, Purchase, SALES_KEPT, Taking, Text, Tick};
 use serde::Deserialize;
 
@@ -20,7 +21,6 @@ use super::handset::{amount, key_in_payment, taken};
 use super::texts::key_in_text;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::till::{SALES, Sale, TABLE, Till, free_number, refund_of};
 use crate::{Client, money};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -59,10 +59,7 @@ fn load_sales(turn: &Turn<Handset>) -> Result<BTreeMap<RequestId, Sale>, Problem
 }
 
 pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, Problem> {
-    let sales = load_sales(turn)?.into_values().filter(|sale| sale.seller == seller);
-    let takings = turn.node.takings().into_iter().filter(|taking| taking.payee == seller);
-    let links = turn.node.linked_orders(seller);
-    Ok(Till::pair(sales.collect(), takings.collect(), links, |taking| turn.node.recovered_from(taking)))
+    Ok(turn.node.till(seller, load_sales(turn)?.into_values().collect()))
 }
 
 async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<forms::Till> {
@@ -77,7 +74,7 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
             (None, Some(since_s)) => taking.received_at.as_secs_f64() >= since_s,
             (None, None) => turn.node.arrival(taking).1 >= turn.node.date(turn.now) - into_day,
         };
-        let next_tick = turn.node.open_sale(own, turn.now).map_or(0, |opening| opening.tick.0);
+        let next_tick = turn.node.next_tick(own).map_or(0, |tick| tick.0);
         let till = load_till(&turn, own)?;
         let are_todays: Vec<_> = till.paid.iter().map(|paid| is_today(&paid.taking)).collect();
         Ok::<_, Problem>((till, are_todays, since_s, next_tick, payments_of(turn.node, own), turn.now))

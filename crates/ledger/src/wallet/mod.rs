@@ -17,6 +17,7 @@ mod links;
 mod narrow;
 mod open_votes;
 mod pace;
+pub mod pairing;
 mod payments;
 mod proposer;
 mod purse;
@@ -50,7 +51,7 @@ pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
 use self::today::{STAMP_LEAD_MAX, Today};
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
-use crate::turn::{Carrier, Turn};
+use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
 const CLERKS_RESERVE: Duration = Duration::from_secs(2);
@@ -350,11 +351,13 @@ impl Wallet {
     }
 
     /// What a sale that is opened now must keep, to know its payment by. `None` for another handset's member.
-    pub fn open_sale(&self, seller: MemberId, now: Time, carrier: &dyn Carrier) -> Option<SaleOpening> {
-        self.purses
-            .iter()
-            .find(|purse| purse.member == seller)
-            .map(|purse| purse.till.open_sale(now, carrier))
+    pub fn open_sale(&mut self, turn: &mut Turn, seller: MemberId) -> Option<SaleOpening> {
+        self.purses.iter_mut().find(|purse| purse.member == seller).map(|purse| purse.till.open_sale(turn))
+    }
+
+    /// Whatever the till hears from now on has this tick or a later one.
+    pub fn next_tick(&self, seller: MemberId) -> Option<Tick> {
+        self.purses.iter().find(|purse| purse.member == seller).map(|purse| purse.till.next_tick())
     }
 
     /// Whether nothing is pending, and the balances are known to be true.

@@ -4,8 +4,9 @@
 //! had never held. The till numbers what it hears, which tells that for all that is on its disk. Where the disk may
 //! have forgotten a taking, the sale's number is a *challenge*, and the order must bear it in its mark.
 //!
-//! There is one exception. So many stalls are switched on just before a market that their marks would jam it. So a disk
-//! that is only unchecked, with no sign of being old, goes by the certificate's stamp until the witnesses have borne it out.
+//! There is one exception. So many stalls are switched on just before a market that their marks would jam it. So while
+//! the air is busy, a disk that is only unchecked, with no sign of being old, goes by the certificate's stamp. Of one whose
+//! stamp does not fit, it says that it cannot tell.
 
 use alloc::collections::BTreeMap;
 
@@ -31,13 +32,15 @@ pub struct Tick(pub u64);
 
 pub struct Ticker {
     member: MemberId,
+    /// The first since the start.
+    pub first: Tick,
     pub next: Tick,
 }
 
 impl Ticker {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let next = TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
-        Ok(Self { member, next })
+        Ok(Self { member, first: next, next })
     }
 
     /// It always counts up. It also keeps up with the clock, only so that housemates' takings can share a list.
@@ -81,6 +84,15 @@ impl SaleOpening {
             Memory::InDoubt => linked.memo.sale.is_some_and(|number| number.is_borne_by(&linked.order)),
             Memory::Unchecked(started_on) => recovered_from.is_none_or(|date| started_on <= date),
         };
-        is_unseen && linked.certified.is_some_and(|certified| self.tick <= certified)
+        is_unseen && self.precedes(linked)
+    }
+
+    /// For such an order, if it does not pay the sale: whether only its stamp speaks against it, which its clerk chose.
+    pub fn may_be_paid_by(self, linked: &LinkedOrder) -> bool {
+        matches!(self.memory, Memory::Unchecked(_)) && self.precedes(linked)
+    }
+
+    fn precedes(self, linked: &LinkedOrder) -> bool {
+        linked.certified.is_some_and(|certified| self.tick <= certified)
     }
 }

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
+use harrow_charter::{Address, Amount, MemberId, SEATS, Urgency, WardId};
 use rand::Rng;
 
 use super::Heard;
@@ -19,14 +19,15 @@ use super::client::{Notice, Taking};
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
 use super::open_votes::OpenVotes;
+use super::purse::is_idle;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
-use super::sales::{Memory, SaleOpening, Ticker};
+use super::sales::{Memory, SaleOpening, Tick, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce};
 use crate::papers::{Certificate, Order, SaleLink, Scope, Statement, Wire};
 use crate::rules::Seq;
-use crate::turn::{Backoff, Carrier, Turn, earliest};
+use crate::turn::{Backoff, Turn, earliest};
 
 const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
 
@@ -108,16 +109,33 @@ impl Till {
         self.drawers.iter().find_map(|drawer| drawer.held.get(&(payer, seq)))
     }
 
-    pub fn open_sale(&self, now: Time, carrier: &dyn Carrier) -> SaleOpening {
+    pub fn next_tick(&self) -> Tick {
+        self.ticker.next
+    }
+
+    pub fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {
         let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
+        let can_afford_marks = is_idle(turn) && !turn.is_any_jam_on();
         let memory = if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
             Memory::Whole
-        } else if self.is_known_stale || self.drawers.iter().any(lacks_takings) {
+        } else if self.is_known_stale || self.drawers.iter().any(lacks_takings) || can_afford_marks {
             Memory::InDoubt
         } else {
-            self.today.started_on(now, carrier).map_or(Memory::InDoubt, Memory::Unchecked)
+            self.today.started_on(turn.now, turn.carrier).map_or(Memory::InDoubt, Memory::Unchecked)
         };
-        SaleOpening { tick: self.ticker.next, memory }
+        let tick = self.ticker.next;
+        // So that a later start knows the sale for an earlier one.
+        self.ticker.tick(turn);
+        SaleOpening { tick, memory }
+    }
+
+    /// Whether a life that the disk has forgotten may have been paid for this sale. Its payer will not say so again.
+    pub fn may_have_forgotten(&self, opening: SaleOpening, price: Amount) -> bool {
+        let may_lack_it = |drawer: &Drawer| match drawer.unseen() {
+            Some(unseen) => unseen >= price.into(),
+            None => self.is_known_stale || drawer.forgotten(drawer.statement.as_ref()) >= price.into(),
+        };
+        opening.tick < self.ticker.first && self.drawers.iter().any(may_lack_it)
     }
 
     pub fn at_least(&self) -> i128 {

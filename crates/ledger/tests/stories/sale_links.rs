@@ -2,11 +2,11 @@
 
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::Address;
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::Completed;
-use harrow_ledger::wallet::{Memory, PaidFor, Purchase};
+use harrow_ledger::wallet::{Memory, PaidFor, Purchase, SaleOpening, mark_as_restored};
 
 use crate::exchange::*;
 use crate::market::{announce, market};
@@ -205,8 +205,16 @@ fn a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills_new_sale() {
     }
 }
 
+/// A busy till is in a crowd.
+fn open_sale_among(exchange: &mut Exchange, seller: MemberId, is_busy: bool) -> (SaleOpening, SaleNumber) {
+    exchange.market = is_busy.then_some(0.0);
+    let sale = exchange.open_sale(seller);
+    exchange.market = None;
+    sale
+}
+
 /// The till's disk is put back to before Ann's payment, and nobody tells it. She then ties that payment to a new sale.
-fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64) -> bool {
+fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64, is_busy: bool) -> bool {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     exchange.pay(BEN, VENDOR, 1);
@@ -220,8 +228,12 @@ fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64) -> bool {
     exchange.restart_from(handset(VENDOR), copy);
     exchange.wait_s(600);
 
-    let sale = exchange.open_sale(VENDOR);
-    assert!(!sale.1.is_challenge(), "every stall that was switched on this morning would ask for marks");
+    let sale = open_sale_among(&mut exchange, VENDOR, is_busy);
+    assert_eq!(
+        sale.1.is_challenge(),
+        !is_busy,
+        "every stall that was switched on this morning would ask for marks"
+    );
     tell(&mut exchange, anns_order(0), sale.1.0);
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(60);
@@ -231,18 +243,24 @@ fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64) -> bool {
 
 #[test]
 fn an_unchecked_till_takes_no_payment_from_before_its_start_nor_from_the_future_for_a_new_sale() {
-    assert_eq!([0, 20 * 3600].map(does_an_unchecked_old_disk_take_an_old_payment), [false; 2]);
+    assert_eq!([0, 20 * 3600].map(|it| does_an_unchecked_old_disk_take_an_old_payment(it, true)), [false; 2]);
+}
+
+#[test]
+fn while_the_air_is_quiet_an_unchecked_till_takes_no_old_payment_whatever_its_stamp() {
+    let is_taken = [0, 300, 20 * 3600].map(|it| does_an_unchecked_old_disk_take_an_old_payment(it, false));
+    assert_eq!(is_taken, [false; 3]);
 }
 
 #[test]
 #[should_panic(expected = "an old payment paid a new sale")]
-fn nor_does_an_unchecked_till_take_one_whose_stamp_was_set_ahead_to_just_after_its_start() {
-    assert!(!does_an_unchecked_old_disk_take_an_old_payment(300), "an old payment paid a new sale");
+fn nor_does_a_busy_unchecked_till_take_one_whose_stamp_was_set_ahead_to_just_after_its_start() {
+    assert!(!does_an_unchecked_old_disk_take_an_old_payment(300, true), "an old payment paid a new sale");
 }
 
 /// Ben's till has been on for ten minutes, and is not checked. Ann pays its sale, and the certificate is held up while
 /// the date by radio moves. The dates are in hours behind: at the opening, at the stamping, at the arrival, and later.
-fn is_a_sale_paid_and_counted_while_the_date_moves(hours_behind: [u64; 4]) -> bool {
+fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option<bool> {
     let [opening, stamping, arrival, later] = hours_behind.map(|hours| Duration::from_secs(hours * 3600));
     let mut exchange = Exchange::with_neighbours(150);
     exchange.pay(BEN, CAT, 1);
@@ -252,10 +270,11 @@ fn is_a_sale_paid_and_counted_while_the_date_moves(hours_behind: [u64; 4]) -> bo
     exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
     exchange.switch_on(handset(BEN));
     exchange.wait_s(600);
-    let sale = exchange.open_sale(BEN);
-    assert!(matches!(sale.0.memory, Memory::Unchecked(_)));
+    let sale = open_sale_among(&mut exchange, BEN, is_busy);
+    assert_eq!(matches!(sale.0.memory, Memory::Unchecked(_)), is_busy);
 
-    let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, ..anns_order(0) };
+    let mark = sale.1.is_challenge().then(|| Mark { random: sale.1.in_mark(0), is_guest: false });
+    let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, mark, ..anns_order(0) };
     let link = SaleLink::make(&order, &memo(sale.1.0, ""), &secret(ANN), &exchange.charter).unwrap();
     exchange.say(handset(ANN), handset(BEN), Message::Link { order, link, wants_receipt: false });
     let show = exchange.certify_as_ann(order, Stamp::at(exchange.now - stamping));
@@ -265,21 +284,68 @@ fn is_a_sale_paid_and_counted_while_the_date_moves(hours_behind: [u64; 4]) -> bo
     exchange.date_set_back = later;
     exchange.heal();
     exchange.wait_s(4 * 3600);
-    let till = exchange.wallet(BEN);
-    !till.is_recovered(&till.takings()[0]) && exchange.is_sale_paid(BEN, sale)
+    let (verdict, till) = (exchange.verdict_on(BEN, sale, 450), exchange.wallet(BEN));
+    assert!(!is_busy || verdict != Some(true) || !till.is_recovered(&till.takings()[0]), "it is not counted");
+    verdict
 }
 
 #[test]
 fn an_unchecked_till_shows_a_paid_sale_as_paid_though_the_date_moves_meanwhile() {
     // The till learns of the move first, or the clerk does.
     let moves = [[0, 0, 1, 1], [1, 1, 0, 0], [0, 1, 0, 1], [1, 0, 1, 0]];
-    assert_eq!(moves.map(is_a_sale_paid_and_counted_while_the_date_moves), [true; 4]);
+    assert_eq!(moves.map(|it| verdict_while_the_date_moves(it, true)), [Some(true); 4]);
 }
 
 #[test]
-#[should_panic(expected = "a paid sale is shown as unpaid")]
-fn and_though_its_clerk_goes_by_a_date_that_the_till_never_hears() {
-    assert!(is_a_sale_paid_and_counted_while_the_date_moves([0, 1, 0, 0]), "a paid sale is shown as unpaid");
+fn a_paid_sale_is_not_called_unpaid_though_its_clerk_goes_by_a_date_that_the_till_never_hears() {
+    assert_eq!(verdict_while_the_date_moves([0, 1, 0, 0], false), Some(true));
+    assert_ne!(verdict_while_the_date_moves([0, 1, 0, 0], true), Some(false));
+}
+
+#[test]
+#[should_panic(expected = "the till cannot tell")]
+fn a_busy_unchecked_till_shows_such_a_sale_as_paid_in_the_end() {
+    assert_eq!(verdict_while_the_date_moves([0, 1, 0, 0], true), Some(true), "the till cannot tell");
+}
+
+#[test]
+fn a_sale_that_was_paid_after_the_backup_does_not_come_back_as_unpaid() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    buy(&mut exchange, handset(ANN), sale.1.0);
+    exchange.settle();
+    mark_as_restored(&mut backup).unwrap();
+    exchange.restart_from(handset(VENDOR), backup);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    let new = exchange.open_sale(VENDOR);
+    exchange.settle();
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    // Too little is missing for a dearer sale, and a new one was open on no other disk.
+    assert_eq!(
+        [(sale, 451), (new, 450)].map(|(it, price)| exchange.verdict_on(VENDOR, it, price)),
+        [Some(false); 2]
+    );
+}
+
+#[test]
+fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
+    for is_challenge in [false, true] {
+        let mut exchange = Exchange::new();
+        if is_challenge {
+            exchange.switch_on(handset(VENDOR));
+        }
+        let sale = exchange.open_sale(VENDOR);
+        let other = (sale.0, SaleNumber(sale.1.0 + 1));
+        exchange.lose(|_, _, message| is_link(message));
+        buy(&mut exchange, handset(ANN), sale.1.0);
+        exchange.wait_s(600);
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.settle();
+        let later = exchange.open_sale(VENDOR);
+        let verdicts = [sale, other, later].map(|it| exchange.verdict_on(VENDOR, it, 450));
+        assert_eq!(verdicts, [None, is_challenge.then_some(false), Some(false)]);
+    }
 }
 
 /// The two take turns on the air, and neither restarts.
@@ -336,7 +402,7 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             let disk = if is_blank { Disk::new() } else { exchange.disks[&handset(BEN)].clone() };
             exchange.restart_from(handset(BEN), disk);
             exchange.wait_s(started_s);
-            let sale = exchange.open_sale(BEN);
+            let sale = open_sale_among(&mut exchange, BEN, true);
             assert_eq!(sale.1.is_challenge(), is_blank || started_s == 10);
             if lag_at_paying != lag_at_opening {
                 exchange.clock_lags.insert(handset(BEN), hour * lag_at_paying);

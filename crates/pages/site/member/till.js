@@ -34,10 +34,10 @@ function keypad() {
 
 const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "Refund pending"], unreceipted: ["quiet", "Refunded"], lapsed: ["quiet", "Refund too old to trace"] };
 
-function waitingSale({ id, amount, customer, order_from, at_s }) {
+function waitingSale({ id, amount, customer, order_from, may_be_paid, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    order_from && h("small.ordered", {}, "Order in hand")));
+    (order_from || may_be_paid) && h("small.ordered", {}, order_from ? "Order in hand" : "May be paid")));
 }
 
 function paidSale({ id, amount, customer, note, at_s, seq, refund, recovered }) {

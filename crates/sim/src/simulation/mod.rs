@@ -4,6 +4,7 @@ mod crowd;
 mod drive;
 mod play;
 mod steward;
+mod tills;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -16,6 +17,7 @@ use harrow_base::{Dice, Duration, Start, Time};
 use harrow_scenario::{NodeId, Part, Record, Scenario, Seen};
 use rand::SeedableRng;
 
+use self::tills::Trade;
 use crate::alarms::Alarms;
 use crate::attribution::Attribution;
 use crate::mischief::Mischief;
@@ -49,6 +51,7 @@ pub struct Simulation<'a, W> {
     attribution: Attribution,
     record: Record,
     troubles: Troubles,
+    trade: Trade,
 }
 
 /// In the order in which those that fall due together are dealt with.
@@ -95,6 +98,7 @@ impl<'a, W: Watcher> Simulation<'a, W> {
             attribution: Attribution::default(),
             record: Record::default(),
             troubles: Troubles::default(),
+            trade: Trade::default(),
         };
         let start = if simulation.mischief.is_warm { Start::Founding } else { Start::Restart };
         for id in scenario.node_ids().filter(|&id| !matches!(scenario.node(id).part, Part::Clone(_))) {

@@ -22,7 +22,8 @@ impl<W: Watcher> Simulation<'_, W> {
         self.watcher.watch(self.now, action.node(), Happening::Played(action));
         match *action {
             Action::Request(id, ref request) => {
-                self.stations[id.index()].waiting.push_back(request.clone());
+                let request = self.name_sale(request);
+                self.stations[id.index()].waiting.push_back(request);
                 self.key_in(id);
             }
             Action::Move(id, site) => self.medium.carry(self.now, RadioId(id.0), site),
@@ -73,6 +74,8 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::Task(task) => self.play_task(id, task),
             Prank::Refresh => self.refresh(id),
             Prank::Refit => self.refit(id),
+            Prank::Sell(offer) => self.sell(id, offer),
+            Prank::Refund { seller, customer } => self.refund(id, seller, customer),
         }
     }
 

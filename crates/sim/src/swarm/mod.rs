@@ -12,6 +12,7 @@ mod liars;
 mod pranks;
 mod scrutineer;
 mod steward;
+mod tills;
 mod wakes;
 
 use std::ops::AddAssign;
@@ -28,6 +29,7 @@ use self::balances::Balances;
 use self::growth::Growth;
 use self::scrutineer::Scrutineer;
 use self::steward::Plot;
+use self::tills::Tills;
 use self::wakes::Wakes;
 use crate::mischief::Mischief;
 use crate::{Run, Simulation, Watcher};
@@ -89,6 +91,11 @@ pub struct Coverage {
     pub unlocked: usize,
     /// Times that a ward closed its books.
     pub closings: usize,
+    /// Sales that a till showed as paid in the end, and those of which it could not tell.
+    pub sales_paid: usize,
+    pub sales_in_doubt: usize,
+    /// Refunds that were keyed in.
+    pub refunds: usize,
 }
 
 impl AddAssign for Coverage {
@@ -97,6 +104,9 @@ impl AddAssign for Coverage {
         self.split += other.split;
         self.unlocked += other.unlocked;
         self.closings += other.closings;
+        self.sales_paid += other.sales_paid;
+        self.sales_in_doubt += other.sales_in_doubt;
+        self.refunds += other.refunds;
     }
 }
 
@@ -187,6 +197,15 @@ impl Trial {
         Self { draft, scenario, mischief, coin_at, plot, growth }
     }
 
+    /// The same trial, with sales and refunds.
+    pub fn with_tills(mut self) -> Self {
+        let mut dice = Dice::seed_from_u64(self.scenario.seed);
+        dice.set_stream(3);
+        self.mischief.pranks.extend(tills::draw(&self.scenario, self.coin_at, &mut dice));
+        self.mischief.pranks.sort_by_key(|&(at, ..)| at);
+        self
+    }
+
     pub fn play(&self, watcher: impl Watcher) -> Verdict {
         panic::catch_unwind(AssertUnwindSafe(|| self.play_out(watcher))).unwrap_or_else(|panic| {
             let message =
@@ -202,14 +221,18 @@ impl Trial {
         let insiders =
             (Scrutineer::new(&self.scenario), (Wakes::new(&self.scenario), Balances::new(&self.scenario)));
         let mut simulation = Simulation::new(&self.scenario, self.mischief.clone(), (insiders, watcher));
+        let mut tills = Tills::default();
         while simulation.now() + MARGIN < self.coin_at {
             simulation.advance();
+            tills.look(&simulation);
         }
         // The coin would stir every account, and so hide whatever does not settle by itself.
-        let mut storm = self.scenario.clone();
-        storm.events.retain(|event| event.at < self.coin_at);
         let mut run = simulation.take_stock();
+        let played = tills::with_refunds(&self.scenario, &simulation.trade().refunds, &run.record);
+        let mut storm = played.clone();
+        storm.events.retain(|event| event.at < self.coin_at);
         let mut failures = judge(&storm, &run, &simulation.watcher().0);
+        failures.extend(tills.findings(&storm, &Fates::of(&storm, &run.record), &simulation));
         let ((scrutineer, _), _) = simulation.watcher();
         failures
             .extend(self.plot.iter().flat_map(|plot| plot.findings(&storm, &simulation, &run, scrutineer)));
@@ -220,15 +243,17 @@ impl Trial {
         if failures.is_empty() {
             while simulation.advance() {}
             run = simulation.take_stock();
-            failures = judge(&self.scenario, &run, &simulation.watcher().0);
-            let fates = Fates::of(&self.scenario, &run.record);
+            failures = judge(&played, &run, &simulation.watcher().0);
+            let fates = Fates::of(&played, &run.record);
             let stuck =
                 fates.payments.iter().find(|coin| coin.asked >= self.coin_at && coin.arrived.is_none());
             let payer = stuck.map(|coin| &self.scenario.charter.member(coin.what.payer).name);
             failures.extend(payer.map(|payer| format!("broken: every account can pay again ({payer})")));
         }
         let ((scrutineer, _), _) = simulation.watcher();
-        Verdict { failures, run: Some(run), coverage: scrutineer.coverage() }
+        let ((sales_paid, sales_in_doubt), refunds) = (tills.count(), simulation.trade().refunds.len());
+        let coverage = Coverage { sales_paid, sales_in_doubt, refunds, ..scrutineer.coverage() };
+        Verdict { failures, run: Some(run), coverage }
     }
 }
 

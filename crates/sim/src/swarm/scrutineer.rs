@@ -69,6 +69,7 @@ impl<'a> Scrutineer<'a> {
                 .filter(|rivals| rivals.len() > 1)
                 .count(),
             unlocked: count(|votes| votes.keys().any(|(round, _)| *round > 0)),
+            ..Coverage::default()
         }
     }
 

@@ -2,10 +2,10 @@
 
 use harrow_base::Time;
 use harrow_charter::Charter;
+use harrow_node::pairing::{Paid, Unpaid};
 use serde::{Deserialize, Serialize};
 
 use super::{Payment, Taking, name};
-use crate::till;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +51,9 @@ pub struct Sale {
     pub state: SaleState,
     /// Whose order for it is in hand, while it is not paid.
     pub order_from: Option<String>,
+    /// It is not shown as paid, but the till cannot tell that it was not.
+    #[serde(default)]
+    pub may_be_paid: bool,
     /// It was made before the handset started and pays no sale, so it may be an old payment that was forgotten.
     pub recovered: bool,
     pub seq: Option<u32>,
@@ -58,7 +61,7 @@ pub struct Sale {
 }
 
 impl Sale {
-    pub fn unpaid(charter: &Charter, till::Unpaid { sale, order_from }: &till::Unpaid, now: Time) -> Self {
+    pub fn unpaid(charter: &Charter, Unpaid { sale, order_from, may_be_paid }: &Unpaid, now: Time) -> Self {
         Self {
             id: Some(sale.id.0),
             number: Some(sale.number.0),
@@ -68,13 +71,14 @@ impl Sale {
             at_s: sale.opened_at.as_secs_f64(),
             state: if sale.is_open(now) { SaleState::Waiting } else { SaleState::Cancelled },
             order_from: order_from.map(|payer| name(charter, payer)),
+            may_be_paid: *may_be_paid,
             recovered: false,
             seq: None,
             refund: None,
         }
     }
 
-    pub fn paid(charter: &Charter, paid: &till::Paid, refund: Option<&harrow_node::Payment>) -> Self {
+    pub fn paid(charter: &Charter, paid: &Paid, refund: Option<&harrow_node::Payment>) -> Self {
         let (taking, sale) = (&paid.taking, paid.sale.as_ref());
         Self {
             id: sale.map(|sale| sale.id.0),
@@ -85,6 +89,7 @@ impl Sale {
             at_s: taking.received_at.as_secs_f64(),
             state: SaleState::Paid,
             order_from: None,
+            may_be_paid: false,
             recovered: paid.is_recovered,
             seq: Some(taking.seq),
             refund: refund.map(|refund| Payment::new(charter, refund.clone())),

@@ -44,7 +44,7 @@ pub(super) struct Check {
     statements_at: Option<Time>,
 }
 
-pub(super) fn is_idle(turn: &Turn) -> bool {
+pub(in crate::wallet) fn is_idle(turn: &Turn) -> bool {
     !turn.carrier.is_in_crowd() && turn.carrier.scarcity() < IDLE_SCARCITY_MAX
 }
 

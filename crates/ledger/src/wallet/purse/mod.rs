@@ -36,6 +36,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::checking::Check;
+pub(super) use self::checking::is_idle;
 use self::shared_fence::Appointment;
 use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};

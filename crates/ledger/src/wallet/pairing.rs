@@ -3,13 +3,18 @@
 //! A sale is paid only by a certificate that its payer has tied to it with a sale link. The pairing is worked out
 //! afresh each time from the sales, the links and the certificates, so no crash can leave it disagreeing with them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
 
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::{Amount, MemberId};
-use harrow_node::{LinkedOrder, Outcome, Payment, SALES_KEPT, SaleNumber, SaleOpening, Taking};
+use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
+
+use super::{LinkedOrder, Outcome, Payment, SALES_KEPT, SaleOpening, Taking, Wallet};
+use crate::papers::{Certificate, SaleNumber, Wire};
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
@@ -39,10 +44,6 @@ impl Sale {
     /// A link can name only a sale that was open to be named, and only its whole price pays it.
     fn is_named_by(&self, linked: &LinkedOrder) -> bool {
         linked.order.payment() == Some((self.seller, self.amount)) && self.opening.tick <= linked.heard
-    }
-
-    fn is_paid_by(&self, linked: &LinkedOrder, recovered_from: Option<Time>) -> bool {
-        self.is_named_by(linked) && self.opening.is_paid_by(linked, recovered_from)
     }
 
     /// Sorts the oldest first. The clock only parts those between which the till heard nothing.
@@ -89,6 +90,8 @@ pub struct Unpaid {
     pub sale: Sale,
     /// Who has signed an order for it, which has no certificate yet and may never have one.
     pub order_from: Option<MemberId>,
+    /// The till cannot tell that it is unpaid, so the customer should not simply be asked again.
+    pub may_be_paid: bool,
 }
 
 /// One member's trade, each list oldest first.
@@ -98,14 +101,46 @@ pub struct Till {
 }
 
 impl Till {
+    /// `sales` are those on the wallet's disk.
+    pub fn of(wallet: &Wallet, seller: MemberId, mut sales: Vec<Sale>, charter: &Charter) -> Self {
+        sales.retain(|sale| sale.seller == seller);
+        let takings = wallet.takings().into_iter().filter(|taking| taking.payee == seller).collect();
+        let links = wallet.linked_orders(seller);
+        let linked: BTreeSet<_> = links.iter().map(|it| (it.order.payer, it.order.seq)).collect();
+        let mut till = Self::pair(sales, takings, links, |taking| wallet.recovered_from(taking));
+
+        // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.
+        let mut unlinked = BTreeMap::<_, Vec<_>>::new();
+        for Paid { taking, .. } in
+            till.paid.iter().filter(|it| !linked.contains(&(it.taking.payer, it.taking.seq)))
+        {
+            unlinked.entry(taking.amount).or_default().push(taking);
+        }
+        let bears = |taking: &Taking, number: SaleNumber| {
+            Certificate::from_bytes(&taking.certificate, charter).is_ok_and(|it| {
+                it.order_of(taking.payer, taking.seq).is_some_and(|(_, order)| number.is_borne_by(order))
+            })
+        };
+        let own = wallet.purses.iter().find(|purse| purse.member == seller);
+        for Unpaid { sale, may_be_paid, .. } in &mut till.unpaid {
+            let newest_first = unlinked.get(&sale.amount).into_iter().flatten().rev();
+            let mut since = newest_first.take_while(|taking| sale.opening.tick <= wallet.arrival(taking).0);
+            *may_be_paid |= since.any(|taking| !sale.number.is_challenge() || bears(taking, sale.number))
+                || own.is_some_and(|purse| purse.till.may_have_forgotten(sale.opening, sale.amount));
+        }
+        till
+    }
+
     pub fn pair(
         sales: Vec<Sale>,
         takings: Vec<Taking>,
         mut links: Vec<LinkedOrder>,
         recovered_from: impl Fn(&Taking) -> Option<Time>,
     ) -> Self {
-        let mut unpaid: BTreeMap<_, _> =
-            sales.into_iter().map(|sale| (sale.number, Unpaid { sale, order_from: None })).collect();
+        let mut unpaid: BTreeMap<_, _> = sales
+            .into_iter()
+            .map(|sale| (sale.number, Unpaid { sale, order_from: None, may_be_paid: false }))
+            .collect();
         let places: BTreeMap<_, _> =
             takings.iter().enumerate().map(|(place, taking)| ((taking.payer, taking.seq), place)).collect();
         let place_of = |linked: &LinkedOrder| {
@@ -126,15 +161,18 @@ impl Till {
         let mut paid: Vec<_> = takings.into_iter().map(unlinked).collect();
         for linked in links {
             let named = linked.memo.sale.and_then(|number| unpaid.get_mut(&number));
+            let named = named.filter(|it| it.sale.is_named_by(&linked));
             if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
-                if let Some(number) = named
-                    .filter(|it| it.sale.is_paid_by(&linked, recovered_from(&paid.taking)))
-                    .and(linked.memo.sale)
-                {
-                    (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
+                match named {
+                    Some(it) if it.sale.opening.is_paid_by(&linked, recovered_from(&paid.taking)) => {
+                        let number = it.sale.number;
+                        (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
+                    }
+                    Some(it) => it.may_be_paid |= it.sale.opening.may_be_paid_by(&linked),
+                    None => {}
                 }
                 paid.payers_note = linked.memo.note;
-            } else if let Some(waiting) = named.filter(|it| it.sale.is_named_by(&linked)) {
+            } else if let Some(waiting) = named {
                 waiting.order_from = Some(linked.order.payer);
             }
         }

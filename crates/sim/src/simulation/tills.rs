@@ -1,0 +1,96 @@
+//! What a stallholder does at the till: opens sales for the scenario's payments, and refunds some of them.
+
+use std::collections::BTreeMap;
+
+use harrow_base::RequestId;
+use harrow_base::disk::Writes;
+use harrow_charter::MemberId;
+use harrow_node::pairing::{SALES, Sale, Till, free_number, refund_of};
+use harrow_node::{PaidFor, Purchase, Request};
+use harrow_scenario::{Action, Event, NodeId};
+use rand::Rng;
+
+use super::Simulation;
+use crate::Watcher;
+use crate::mischief::Offer;
+use crate::station::Machine;
+
+/// The part of a run that its scenario could not say in advance.
+#[derive(Default)]
+pub struct Trade {
+    /// Every sale that was opened, whatever became of its disk.
+    pub sales: BTreeMap<RequestId, Sale>,
+    /// The payments that were keyed in for a sale. Each has its sale's id.
+    pub purchases: Vec<RequestId>,
+    /// The refunds that were keyed in.
+    pub refunds: Vec<Event>,
+    /// A till that has forgotten a refund gives the next the same id, and a record needs a new one. This leads back.
+    tills_ids: BTreeMap<RequestId, RequestId>,
+}
+
+impl<W: Watcher> Simulation<'_, W> {
+    pub fn trade(&self) -> &Trade {
+        &self.trade
+    }
+
+    /// What the member's till shows, unless their handset is off.
+    pub fn till(&self, seller: MemberId) -> Option<Till> {
+        let id = self.scenario.handset_of(seller);
+        Some(self.handset(id)?.till(seller, self.sales_on(id)))
+    }
+
+    fn sales_on(&self, id: NodeId) -> Vec<Sale> {
+        let sales: BTreeMap<_, _> = SALES.load(&self.stations[id.index()].disk).unwrap_or_default();
+        sales.into_values().collect()
+    }
+
+    pub(super) fn sell(&mut self, node: NodeId, Offer { id, seller, amount }: Offer) {
+        let (sales, station) = (self.sales_on(node), &mut self.stations[node.index()]);
+        let opened_at = station.clock(self.now);
+        let Some(Machine::Handset(handset)) = station.running() else { return };
+        let Some(opening) = handset.open_sale(seller, opened_at) else { return };
+        let number = free_number(sales.iter(), || opening.number(self.dice.random()));
+        let (customer, note, cancelled_at) = (None, String::new(), None);
+        let sale = Sale { id, number, seller, amount, customer, note, opening, opened_at, cancelled_at };
+        let mut writes = Writes::default();
+        SALES.put(&mut writes, &id, &sale);
+        writes.apply_to(&mut station.disk);
+        self.drive(node);
+        // A till that stopped dead has shown no code.
+        self.trade.sales.extend(self.handset(node).is_some().then_some((id, sale)));
+    }
+
+    /// The customer reads the sale's number off the till's code, if it has shown one.
+    pub(super) fn name_sale(&mut self, request: &Request) -> Request {
+        let mut request = request.clone();
+        if let Request::Pay(id, purchase) = &mut request
+            && let Some(sale) = self.trade.sales.get(id)
+        {
+            purchase.paid_for = PaidFor::Sale(sale.number);
+            self.trade.purchases.push(*id);
+        }
+        request
+    }
+
+    /// Presses the button beside every taking from this customer.
+    pub(super) fn refund(&mut self, node: NodeId, seller: MemberId, customer: MemberId) {
+        let takings = self.handset(node).map(|handset| handset.takings()).unwrap_or_default();
+        for taking in takings.iter().filter(|it| (it.payee, it.payer) == (seller, customer)) {
+            let Some(Machine::Handset(handset)) = self.stations[node.index()].running() else { return };
+            let ids = &self.trade.tills_ids;
+            let payments = handset.payments().into_iter().filter_map(|it| Some((*ids.get(&it.request)?, it)));
+            let Err(tills_id) = refund_of(taking, &payments.collect()) else { continue };
+            if handset.may_have_refunded(taking) {
+                continue;
+            }
+            let (id, paid_for) = (RequestId(self.trade.refunds.len() as u64), PaidFor::Refund(taking.seq));
+            let (amount, note) = (taking.amount, "Refund".into());
+            let request =
+                Request::Pay(id, Purchase { payer: seller, payee: customer, amount, note, paid_for });
+            self.trade.tills_ids.insert(id, tills_id);
+            self.trade.refunds.push(Event { at: self.now, action: Action::Request(node, request.clone()) });
+            self.stations[node.index()].waiting.push_back(request);
+            self.key_in(node);
+        }
+    }
+}

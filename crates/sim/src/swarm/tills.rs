@@ -1,0 +1,178 @@
+//! Tills in the storm. Each payment is for a sale that its payee opens shortly before, beside others of the same price
+//! that nobody pays. Stallholders refund some customers, and press the button again after each of their restarts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harrow_base::{Dice, Duration, RequestId, Time};
+use harrow_charter::MemberId;
+use harrow_node::pairing::{Sale, Till};
+use harrow_node::{Memory, Outcome, PaidFor, Request, Taking};
+use harrow_scenario::fates::Fates;
+use harrow_scenario::{Action, Event, NodeId, Record, Scenario};
+use rand::Rng;
+
+use crate::mischief::{Offer, Prank};
+use crate::{Simulation, Watcher};
+
+/// Nothing is drawn for the last hours before `peace`, in which the valley must settle.
+const LAST_REFUND_BEFORE: Duration = Duration::from_secs(5 * 3600);
+
+pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Vec<(Time, NodeId, Prank)> {
+    let mut pranks = Vec::new();
+    let storm = || scenario.events.iter().filter(|event| event.at < peace);
+    let soon = |dice: &mut Dice, most_s: f64| Duration::from_secs_f64(most_s * dice.random::<f64>().powi(2));
+    for Event { at, action } in storm() {
+        let Action::Request(_, Request::Pay(id, purchase)) = action else { continue };
+        let (seller, amount, node) = (purchase.payee, purchase.amount, scenario.handset_of(purchase.payee));
+        let decoy = dice.random_bool(0.5).then(|| RequestId(dice.random()));
+        for id in decoy.into_iter().chain([*id]) {
+            pranks.push((*at - soon(dice, 300.0), node, Prank::Sell(Offer { id, seller, amount })));
+        }
+        if dice.random_bool(0.3) {
+            let is_start = |it: &&Event| [Action::On(node), Action::Recover(node)].contains(&it.action);
+            for after in storm().filter(is_start).map(|start| start.at.max(*at)).chain([*at]) {
+                let at = (after + soon(dice, 3600.0)).min(peace - LAST_REFUND_BEFORE);
+                pranks.push((at, node, Prank::Refund { seller, customer: purchase.payer }));
+            }
+        }
+    }
+    pranks
+}
+
+/// The scenario with the refunds that were keyed in. A till that has lost a disk may release one by itself.
+pub fn with_refunds(scenario: &Scenario, refunds: &[Event], record: &Record) -> Scenario {
+    let mut played = scenario.clone();
+    played.events.splice(..0, refunds.iter().cloned());
+    played.events.sort_by_key(|event| event.at);
+    let fates = Fates::of(&played, record);
+    let releases = fates.payments.iter().filter_map(|refund| match (refund.what.paid_for, refund.told) {
+        (PaidFor::Refund(_), Some((at, Outcome::Released))) if has_forgotten(scenario, refund.node, at) => {
+            Some(Event { at, action: Action::Request(refund.node, Request::Release(refund.request)) })
+        }
+        _ => None,
+    });
+    let releases = Vec::from_iter(releases);
+    played.events.extend(releases);
+    played.events.sort_by_key(|event| event.at);
+    played
+}
+
+fn has_forgotten(scenario: &Scenario, node: NodeId, by: Time) -> bool {
+    let is_loss = |it: &Event| [Action::Restore(node), Action::Destroy(node)].contains(&it.action);
+    scenario.events.iter().any(|event| event.at <= by && is_loss(event))
+}
+
+/// Whether the till went by stamps for this sale, and holds a payment for it that bears a date which it never heard.
+fn has_odd_stamp(simulation: &Simulation<impl Watcher>, till: NodeId, sale: &Sale) -> bool {
+    let handset = simulation.handset(till).filter(|_| matches!(sale.opening.memory, Memory::Unchecked(_)));
+    let links = handset.map(|it| it.linked_orders(sale.seller)).unwrap_or_default();
+    let names_it = |taking: &Taking| {
+        links.iter().any(|it| {
+            (it.order.payer, it.order.seq, it.memo.sale) == (taking.payer, taking.seq, Some(sale.number))
+        })
+    };
+    simulation
+        .till(sale.seller)
+        .is_some_and(|till| till.paid.iter().any(|it| it.is_recovered && names_it(&it.taking)))
+}
+
+/// How a till showed a sale.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    PaidBy(MemberId, u32),
+    MayBePaid,
+    Unpaid,
+}
+
+/// Notes what the tills show, and later holds it against the certificates.
+#[derive(Default)]
+pub struct Tills {
+    /// Each change, with the last time that it was still so.
+    sightings: BTreeMap<RequestId, Vec<(Time, Shown)>>,
+    looked_at: Time,
+}
+
+impl Tills {
+    pub fn look(&mut self, simulation: &Simulation<impl Watcher>) {
+        self.looked_at = simulation.now();
+        let sellers = BTreeSet::from_iter(simulation.trade().sales.values().map(|sale| sale.seller));
+        for Till { paid, unpaid } in sellers.into_iter().filter_map(|seller| simulation.till(seller)) {
+            let paid = (paid.iter())
+                .filter_map(|it| Some((it.sale.as_ref()?.id, Shown::PaidBy(it.taking.payer, it.taking.seq))));
+            let unpaid = unpaid
+                .iter()
+                .map(|it| (it.sale.id, if it.may_be_paid { Shown::MayBePaid } else { Shown::Unpaid }));
+            for (id, shown) in paid.chain(unpaid) {
+                let sightings = self.sightings.entry(id).or_default();
+                sightings.pop_if(|(_, last)| *last == shown);
+                sightings.push((self.looked_at, shown));
+            }
+        }
+    }
+
+    /// How many sales are shown as paid, and of how many the till cannot tell.
+    pub fn count(&self) -> (usize, usize) {
+        let last = || self.sightings.keys().filter_map(|id| self.last_shown(*id));
+        (
+            last().filter(|it| matches!(it, Shown::PaidBy(..))).count(),
+            last().filter(|it| *it == Shown::MayBePaid).count(),
+        )
+    }
+
+    /// `None` if the sale has gone with a disk.
+    fn last_shown(&self, id: RequestId) -> Option<Shown> {
+        self.sightings.get(&id)?.last().filter(|(at, _)| *at == self.looked_at).map(|&(_, shown)| shown)
+    }
+
+    /// What is wrong, given that the valley has had time to settle.
+    pub fn findings(
+        &self,
+        scenario: &Scenario,
+        fates: &Fates,
+        simulation: &Simulation<impl Watcher>,
+    ) -> Vec<String> {
+        let (mut findings, trade) = (Vec::new(), simulation.trade());
+        let mut demand = |holds: bool, promise: &str, id: RequestId| {
+            let name = scenario.request_names.get(&id).cloned().unwrap_or_else(|| format!("{id:?}"));
+            findings.extend((!holds).then(|| format!("broken: {promise} ({name})")));
+        };
+        let mut sales_paid = BTreeMap::new();
+        for (&id, sale) in &trade.sales {
+            let (till, sightings) =
+                (scenario.handset_of(sale.seller), self.sightings.get(&id).map_or(&[][..], Vec::as_slice));
+            let payment = fates.payments.iter().find(|it| it.request == id && trade.purchases.contains(&id));
+            let payment = payment.filter(|it| it.arrived.is_some());
+            for (place, &(at, shown)) in sightings.iter().enumerate() {
+                let Shown::PaidBy(payer, seq) = shown else { continue };
+                let is_paid = payment.is_some_and(|it| it.what.payer == payer && it.arrived <= Some(at));
+                demand(is_paid, "a sale that was not paid is never shown as paid", id);
+                demand(*sales_paid.entry((payer, seq)).or_insert(id) == id, "one payment pays one sale", id);
+                let stays = sightings.get(place + 1).is_none_or(|&(by, _)| has_forgotten(scenario, till, by));
+                demand(stays, "a sale that is shown as paid stays so", id);
+            }
+            let Some(payment) = payment else { continue };
+            let last = self.last_shown(id);
+            demand(last != Some(Shown::Unpaid), "a sale that was paid is not left as unpaid", id);
+            // The link is on no other disks than these.
+            let may_be_lost =
+                [till, payment.node].iter().any(|&it| has_forgotten(scenario, it, self.looked_at));
+            let may_not_know = may_be_lost || has_odd_stamp(simulation, till, sale);
+            demand(
+                may_not_know || matches!(last, Some(Shown::PaidBy(..))),
+                "a sale that was paid shows as paid",
+                id,
+            );
+        }
+        let mut refunded = BTreeSet::new();
+        for refund in fates.payments.iter().filter(|it| it.arrived.is_some()) {
+            if let PaidFor::Refund(seq) = refund.what.paid_for {
+                demand(
+                    refunded.insert((refund.what.payee, seq)),
+                    "a taking is refunded once",
+                    refund.request,
+                );
+            }
+        }
+        findings
+    }
+}
