@@ -4,7 +4,7 @@ use harrow_base::Time;
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Change, Membership, Successor};
 use harrow_charter::{HandsetId, MemberId};
-use harrow_node::{Handset, Node, Waiting};
+use harrow_node::{Handset, Node, Outcome, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::{Draft, NodeId, Scenario};
@@ -47,7 +47,7 @@ fn amendments(scenario: &Scenario, changes: impl IntoIterator<Item = (u64, Chang
     mischief
 }
 
-fn play_until(simulation: &mut Simulation<()>, seconds: u64) {
+fn play_until(simulation: &mut Simulation<impl Watcher>, seconds: u64) {
     while simulation.now() < Time::from_secs(seconds) {
         simulation.advance();
     }
@@ -268,13 +268,13 @@ fn a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending() {
     assert!(handset(&scenario, &simulation, CAT).is_settled(), "Cat still waits for Ben");
 }
 
-/// What is open of bug 71.
+/// The newcomer pays Ben and writes to him.
 #[test]
-#[should_panic(expected = "a taking is listed with no payer's name")]
 fn a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it() {
     let newcomer = MemberId(3);
     let comes = [(0, Verb::Destroy { node: "h3".into() }), (2000, Verb::Recover { handset: "h3".into() })];
-    let scenario = found(&draft([&deaf("h1", 1, 1900)[..], &comes, &[(2001, pay("m3", "m1"))]].concat()), 0);
+    let deeds = [(2001, pay("m3", "m1")), (2001, text("m3", "m1"))];
+    let scenario = found(&draft([&deaf("h1", 1, 1900)[..], &comes, &deeds].concat()), 0);
     let mut founding = (*scenario.charter).clone();
     let vacancy = &mut founding.members[newcomer.index()];
     (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
@@ -283,7 +283,12 @@ fn a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it() {
     let admit = Change::Admit { member: newcomer, name: "m3".into(), limit, application };
     let mut mischief = amendments(&scenario, [(20, admit)]);
     mischief.pranks.push((Time::from_secs(30), scenario.handset_of(newcomer), Prank::Refit));
-    Simulation::new(&scenario, Mischief { founding: Some(founding.into()), ..mischief }, Names).finish();
+    let mut simulation =
+        Simulation::new(&scenario, Mischief { founding: Some(founding.into()), ..mischief }, Names);
+    play_until(&mut simulation, 6000);
+    let [ben, payer] = [BEN, newcomer].map(|it| simulation.handset(scenario.handset_of(it)).unwrap());
+    assert_eq!((ben.takings().len(), ben.inbox().len(), ben.is_balance_checked(BEN)), (1, 1, true));
+    assert_eq!(payer.payments()[0].outcome, Some(Outcome::Completed));
 }
 
 struct Names;
@@ -294,5 +299,6 @@ impl Watcher for Names {
     fn inspect(&mut self, _: Time, _: NodeId, handset: &Handset, _: Time) {
         let is_nameless = handset.takings().iter().any(|it| handset.charter().member(it.payer).is_vacant());
         assert!(!is_nameless, "a taking is listed with no payer's name");
+        assert!(handset.inbox().iter().all(|it| handset.charter().is_member(it.text.sender)));
     }
 }

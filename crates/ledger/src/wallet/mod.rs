@@ -25,6 +25,7 @@ mod reading;
 mod receipts;
 mod room;
 mod sales;
+mod strangers;
 mod suspicion;
 mod terms;
 mod till;
@@ -48,6 +49,7 @@ use self::purse::Purse;
 pub use self::purse::open_account;
 pub use self::purse::restoring::{add_takings, has_own_past, mark_as_restored};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
+use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
@@ -63,6 +65,7 @@ pub struct Wallet {
     /// One for each ward that the household has a member in.
     clerks: Vec<Clerk>,
     bustle: Bustle,
+    strangers: Strangers,
     /// In a room a stallholder is deaf to its customers' certificates, and a clerk to its seal.
     must_listen: bool,
     #[cfg(feature = "lying")]
@@ -102,6 +105,7 @@ impl Wallet {
             purses,
             clerks: wards.into_iter().map(Clerk::new).collect(),
             bustle: Bustle::new(turn.charter),
+            strangers: Strangers::default(),
             must_listen: false,
             #[cfg(feature = "lying")]
             never_reads_first: false,
@@ -201,6 +205,9 @@ impl Wallet {
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
         let is_news = self.bustle.hear_return(turn, Ticket::of(&certificate.batch));
         let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
+        for purse in self.purses.iter().filter(|purse| !purse.is_guest) {
+            self.strangers.hear(turn, &heard, purse.member);
+        }
         let hear =
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
         let mattered = self.purses.iter_mut().fold(false, hear);
@@ -258,6 +265,7 @@ impl Wallet {
             purse.deliveries.rekey(turn, &purse.secret);
             purse.review_key(turn);
         }
+        self.hear_strangers_again(turn);
         self.handle_timeout(turn);
     }
 
@@ -293,7 +301,8 @@ impl Wallet {
 
     /// Whether the witnesses have borne the balance out since the handset started.
     pub fn is_balance_checked(&self, member: MemberId) -> bool {
-        self.purses.iter().any(|purse| purse.member == member && purse.is_checked())
+        self.strangers.is_empty()
+            && self.purses.iter().any(|purse| purse.member == member && purse.is_checked())
     }
 
     /// Oldest first for each member.
@@ -362,6 +371,6 @@ impl Wallet {
 
     /// Whether nothing is pending, and the balances are known to be true.
     pub fn is_settled(&self) -> bool {
-        self.purses.iter().all(Purse::is_settled)
+        self.strangers.is_empty() && self.purses.iter().all(Purse::is_settled)
     }
 }

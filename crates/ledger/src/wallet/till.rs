@@ -199,7 +199,8 @@ impl Till {
             else {
                 continue;
             };
-            if !certificate.certifies(place) {
+            // `strangers.rs` keeps a payment from a member who is not in the charter yet.
+            if !certificate.certifies(place) || !turn.charter.is_member(order.payer) {
                 continue;
             }
             let drawer = &mut self.drawers[certificate.batch.ward.index()];

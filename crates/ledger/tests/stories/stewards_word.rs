@@ -346,3 +346,23 @@ fn once_a_silent_payee_has_left_the_payers_orders_say_again_that_nothing_is_owed
     let says_so = |(.., it): &(_, _, Message)| matches!(it, Message::Submit { submission } if submission.batch.orders[0].all_receipted);
     assert!(exchange.said.iter().any(says_so));
 }
+
+/// To the vendor's handset, Ann's number is still a vacancy. Her own is off by the time that it learns better.
+#[test]
+fn a_newcomers_payment_waits_for_the_admission_and_the_balance_is_not_checked_meanwhile() {
+    let mut exchange = exchange();
+    let admitted = exchange.charter.clone();
+    exchange.charter.members[ANN.index()].name.clear();
+    exchange.adopt(admitted.clone(), &[handset(VENDOR)]);
+    let request = exchange.pay(ANN, VENDOR, 300);
+    exchange.wait_s(300);
+    assert_eq!((exchange.audit().payments, exchange.outcome(request)), (1, None));
+    assert!(exchange.takings(VENDOR).is_empty() && !exchange.is_balance_checked(handset(VENDOR), VENDOR));
+
+    exchange.switch_off(handset(ANN));
+    exchange.adopt(admitted, &[]);
+    assert!(exchange.takings(VENDOR).len() == 1 && exchange.is_balance_checked(handset(VENDOR), VENDOR));
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}

@@ -106,7 +106,7 @@ impl Handset {
             self.desk.as_ref().is_some_and(|desk| desk.awaits_handover(self.chassis.atlas.charter()));
         reader.watch(now, is_heir || !self.wallet.is_settled());
         self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
-        if self.chassis.verifier.take_failure() {
+        if self.chassis.verifier.take_failure() | self.wallet.take_want_of_amendment() {
             self.chassis.with_turn(now, |turn| reader.doubt(turn));
         }
     }
