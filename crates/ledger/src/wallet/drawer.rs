@@ -47,6 +47,8 @@ pub struct Drawer {
     /// Statements that have come in a row without ending the doubt.
     pub inexact: u32,
     pub answered_at: Time,
+    /// When a statement or a summary last bore the drawer out.
+    pub compared_at: Time,
     /// How many questions have been sent since the start.
     pub asks: usize,
     pub open_votes: OpenVotes,

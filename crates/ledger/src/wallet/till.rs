@@ -166,6 +166,12 @@ impl Till {
         }
     }
 
+    /// The same, though one has come: certificates may have gone to another device since.
+    pub fn prove_again(&mut self, turn: &mut Turn, ward: WardId) {
+        self.drawers[ward.index()].forget_ceiling();
+        self.prove(turn, ward);
+    }
+
     pub fn prove_all(&mut self, turn: &mut Turn) {
         (0..self.drawers.len()).for_each(|ward| self.prove(turn, WardId::at(ward)));
     }
@@ -381,7 +387,7 @@ impl Till {
             }
         };
         if is_exact {
-            drawer.open_votes = OpenVotes::default();
+            (drawer.open_votes, drawer.compared_at) = (OpenVotes::default(), turn.now);
         }
         drawer.answered_at = turn.now;
         drawer.inexact = if is_exact && figures.least >= held { 0 } else { drawer.inexact + 1 };

@@ -362,7 +362,6 @@ fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
 }
 
 #[test]
-#[should_panic(expected = "a stale balance is called checked")]
 fn a_replacement_learns_of_such_a_taking_though_word_of_a_jam_never_ends() {
     let mut exchange = after_the_lost_handset_was_paid();
     exchange.is_jammed = true;
@@ -372,6 +371,60 @@ fn a_replacement_learns_of_such_a_taking_though_word_of_a_jam_never_ends() {
     exchange.wait_s(86_400);
     assert_eq!(exchange.balance(ANN), -950, "it is not put right after the jam");
     assert!(!is_stale, "a stale balance is called checked");
+}
+
+#[test]
+fn a_replacement_that_cannot_ask_its_witnesses_stops_calling_its_balance_checked() {
+    let hindrances: [fn(&mut Exchange); 3] = [
+        |exchange| exchange.lose(|from, _, _| from == handset(ANN)),
+        |exchange| exchange.market = Some(0.0),
+        |exchange| exchange.scarcity_at_home = 1.0,
+    ];
+    for (case, hinder) in hindrances.into_iter().enumerate() {
+        let mut exchange = after_the_lost_handset_was_paid();
+        hinder(&mut exchange);
+        exchange.wait_s(86_400 / 2);
+        let is_stale = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != -950;
+        assert!(!is_stale, "a stale balance is called checked in case {case}");
+        (exchange.market, exchange.scarcity_at_home) = (None, 0.0);
+        exchange.settle();
+    }
+}
+
+#[test]
+fn a_replacement_that_has_met_the_lost_handsets_order_learns_of_its_takings_within_three_questions() {
+    let mut exchange = Exchange::new();
+    let lost = exchange.pause(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    let replacement = exchange.pause(handset(ANN));
+    exchange.resume(lost);
+    exchange.pay(ANN, BEN, 1000);
+    exchange.wait_s(600);
+    let lost = exchange.pause(handset(ANN));
+    exchange.resume(replacement);
+    exchange.wait_s(3600);
+    assert_eq!((exchange.is_balance_checked(handset(ANN), ANN), exchange.balance(ANN)), (true, -1000));
+
+    let replacement = exchange.pause(handset(ANN));
+    exchange.resume(lost);
+    exchange.pay(CAT, ANN, 50);
+    exchange.wait_s(60);
+    exchange.resume(replacement);
+    exchange.wait_s(3 * 2700);
+    assert_eq!(exchange.balance(ANN), -950);
+}
+
+#[test]
+fn a_replacement_whose_summaries_agree_stays_checked_and_fetches_no_statement() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.switch_off(exchange.witnesses(ANN)[3]);
+    exchange.said.clear();
+    exchange.wait_s(7 * 86_400);
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
 #[test]

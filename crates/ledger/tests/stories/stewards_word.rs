@@ -327,6 +327,16 @@ fn a_handset_whose_key_has_been_moved_no_longer_vouches_for_the_balance() {
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
 }
 
+#[test]
+fn nor_does_it_take_a_payment_from_a_payer_who_missed_the_move() {
+    let mut exchange = exchange();
+    let proof = Move::sign(ANN, 1, &WORDS, &exchange.charter);
+    amend(&mut exchange, Change::Move(proof), &[handset(BEN)]);
+    let request = exchange.pay(BEN, ANN, 50);
+    exchange.wait_s(600);
+    assert_eq!((exchange.audit().payments, exchange.outcome(request)), (1, None));
+}
+
 /// Until then no order of hers could say so, and her witnesses could drop none of her certificates.
 #[test]
 fn once_a_silent_payee_has_left_the_payers_orders_say_again_that_nothing_is_owed_a_receipt() {

@@ -82,6 +82,7 @@ impl Purse {
             // Payers may have given their certificates to that other handset.
             self.till.forget_ceilings();
             self.till.prove_all(turn);
+            self.lookout.note_rival(turn.now);
         }
 
         let is_overtaken = |keyed: &Keyed| {

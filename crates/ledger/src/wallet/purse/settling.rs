@@ -17,7 +17,8 @@ impl Purse {
         heard: &Heard,
         bustle: &Bustle,
     ) -> bool {
-        let is_paid = self.till.hear_certificate(turn, heard, bustle);
+        // A receipt under a key that has been moved could only stop its payer from finding the member's new handset.
+        let is_paid = !self.is_retired && self.till.hear_certificate(turn, heard, bustle);
         let (certificate, mut is_payer) = (heard.certificate, false);
         while let Some((place, order)) =
             certificate.order_of(self.member, self.account.next).filter(|_| !self.is_blank)
