@@ -5,17 +5,19 @@ Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--stewa
 ## Cause
 Of those four: a lying witness inflated each draft that it began, and honest signers could only widen the bounds round its figures. The handset asked the nearest seat first and then drew one by chance,
 with waits that grow to an hour, so it could ask the liar again and again.
+A liar need not begin a draft to spoil it, either. A tour takes the cheapest way round, so it passes the same seats nearly every time, and a liar among them could lower, widen or swallow every draft. That kept a balance unchecked for good.
 ## Fix
 - A witness gives no weight to a lone signer's claim to certificates that it neither holds nor has voted for. A true claim is restored by later signers (`witness/statements.rs`).
 - A handset asks the seats in turn (`wallet/till.rs`).
+- After five questions in vain it also asks for *detours*, tours that leave out two seats which the challenge names (`wallet/detours.rs`). Four leave out every seat, and 21 every pair.
+  Honest witnesses drop a detour's draft that a seat which is left out has signed or sent.
 ## Tests
-`stories/spending_takings.rs`: `a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins` and `a_till_asks_each_seat_in_turn…`.
+`stories/spending_takings.rs`: `a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins` and `a_till_asks_each_seat_in_turn…`, which now leaves detours out of its count.
+`a_balance_is_checked_though_a_liar_widens_every_draft` and `…swallows_every_draft` try each seat, within six hours. `and_in_the_end_though_two_do` tries three pairs, within three days.
 Seed 5830 and the seven `--growth` seeds now pass, but any change moves their dice, so that proves little.
 ## Cost
 None measured. A statement that a lagging witness signs second may be drafted once more.
-## What is left
-A liar that lowers or widens the figures of every draft that passes it still keeps a balance unchecked until a tour goes round it. It cannot make a wrong balance checked.
-`a_balance_is_checked_though_a_liar_widens_every_draft` is expected to fail. The steward should replace such a relay.
+A till that goes on asking in vain sends four detours in every seven hours or so, and only while the relays are idle and there is no jam. They take the last free value of a challenge's top two bits.
 ## Review
 Passing seeds prove little, so a second reader gave the two known classes tests that need no luck.
 - The lying seat: `whichever_seat_inflates_the_statements_that_it_begins…` tries all seven.

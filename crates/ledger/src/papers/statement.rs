@@ -11,7 +11,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, QUORUM, SEATS, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Endorsement, Seat, Stamp, Wire, witness_heading};
+use super::{Endorsement, Seat, Seats, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Witnesses see a ward at different moments, so they agree on bounds.
@@ -45,15 +45,19 @@ pub enum Scope {
     /// `most` counts only certificates. It bounds what the signers can prove, and not what was paid.
     /// Witnesses with open votes for the member also try to finish those payments.
     Certificates,
+    /// As `Votes`, by a tour that leaves out two seats, since one of them may be spoiling every other.
+    Detour,
 }
 
 impl Scope {
     const SHIFT: u32 = u32::BITS - 2;
+    const PAIRS: u32 = (SEATS * (SEATS - 1) / 2) as u32;
 
     pub fn of(challenge: u32) -> Self {
         match challenge >> Self::SHIFT {
             1 => Self::NonVoters,
             2 => Self::Certificates,
+            3 => Self::Detour,
             _ => Self::Votes,
         }
     }
@@ -61,6 +65,18 @@ impl Scope {
     /// The challenge that asks for this scope.
     pub fn put_in(self, challenge: u32) -> u32 {
         challenge % (1 << Self::SHIFT) + ((self as u32) << Self::SHIFT)
+    }
+
+    /// A challenge that asks for the detour with this number.
+    pub fn detour(number: u32, random: u32) -> u32 {
+        Self::Detour.put_in(random % ((1 << Self::SHIFT) / Self::PAIRS) * Self::PAIRS + number % Self::PAIRS)
+    }
+
+    /// The seats that take no part. The first four detours leave out every seat, and the first 21 every pair.
+    pub fn left_out(challenge: u32) -> Seats {
+        let number = (Self::Votes.put_in(challenge) % Self::PAIRS) as usize;
+        let pair = [2 * number, 2 * number + 1 + number / SEATS].map(|seat| seat % SEATS);
+        pair.into_iter().filter(|_| Self::of(challenge) == Self::Detour).collect()
     }
 }
 

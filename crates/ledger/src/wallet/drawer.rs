@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::Archive;
 use super::client::Taking;
+use super::detours::Detours;
 use super::open_votes::OpenVotes;
 use super::sales::Tick;
 use crate::papers::{Scope, Stamp, Statement};
@@ -52,8 +53,10 @@ pub struct Drawer {
     /// How many questions have been sent since the start.
     pub asks: usize,
     pub open_votes: OpenVotes,
+    pub detours: Detours,
 }
 
+#[derive(Default)]
 pub struct Question {
     pub challenge: u32,
     /// What was held when it was first asked.
@@ -100,18 +103,14 @@ impl Drawer {
 
     pub fn forget_ceiling(&mut self) {
         (self.ceiling, self.seems_current, self.question) = (None, false, None);
-        self.open_votes = OpenVotes::default();
+        (self.open_votes, self.detours) = Default::default();
     }
 
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
         self.question.get_or_insert_with(|| Question {
             challenge: Scope::Votes.put_in(turn.dice.random()),
-            held: None,
-            disturbed: None,
             due: turn.after_about(wait),
-            tries: 0,
-            put_offs: 0,
-            is_urgent: false,
+            ..Question::default()
         })
     }
 }

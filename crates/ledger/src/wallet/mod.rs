@@ -7,6 +7,7 @@ mod bustle;
 mod clerk;
 mod client;
 mod deliveries;
+mod detours;
 mod drawer;
 mod evidence;
 mod freshness;

@@ -16,6 +16,7 @@ use super::Heard;
 use super::archive::{ARCHIVES, WantsStatement};
 use super::bustle::Bustle;
 use super::client::{Notice, Taking};
+use super::detours::Detours;
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
 use super::open_votes::OpenVotes;
@@ -317,7 +318,9 @@ impl Till {
         if statement.is_some_and(|it| held.stamp <= it.figures.until) && drawer.forgotten(statement) > 0 {
             drawer.doubt(turn, FIRST_ASK);
         }
-        if let Some(question) = drawer.question.as_mut().filter(|question| question.held.is_some()) {
+        for question in
+            drawer.question.iter_mut().chain(&mut drawer.detours.question).filter(|it| it.held.is_some())
+        {
             question.disturbed = Some(question.disturbed.map_or(held.stamp, |stamp| stamp.min(held.stamp)));
         }
         let Taking { payer, seq, .. } = held.taking;
@@ -355,7 +358,8 @@ impl Till {
                 && statement.signers_wanted() == 0
                 && statement.is_genuine(turn.charter, turn.verifier)
         };
-        let Some(Question { held: Some(held), disturbed, .. }) = drawer.question.take_if(is_answer) else {
+        let asked = if scope == Scope::Detour { &mut drawer.detours.question } else { &mut drawer.question };
+        let Some(Question { held: Some(held), disturbed, .. }) = asked.take_if(is_answer) else {
             return false;
         };
         if statement.has_quorum()
@@ -370,7 +374,7 @@ impl Till {
         let figures = statement.figures;
         let (unseen, forgotten) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
         let is_exact = match scope {
-            Scope::Votes => {
+            Scope::Votes | Scope::Detour => {
                 let ceiling = unseen.min(drawer.ceiling.unwrap_or(i128::MAX));
                 drawer.ceiling = Some(ceiling);
                 drawer.open_votes.note_gap(&figures);
@@ -388,10 +392,13 @@ impl Till {
         };
         if is_exact {
             (drawer.open_votes, drawer.compared_at) = (OpenVotes::default(), turn.now);
+            (drawer.question, drawer.detours.question) = (None, None);
         }
         drawer.answered_at = turn.now;
         drawer.inexact = if is_exact && figures.least >= held { 0 } else { drawer.inexact + 1 };
-        if !is_exact && !self.is_guest {
+        if drawer.inexact == 0 {
+            drawer.detours = Detours::default();
+        } else if !is_exact && !self.is_guest {
             let wait = ASK_AGAIN.after(drawer.inexact - 1);
             drawer.doubt(turn, wait);
         }
@@ -440,12 +447,16 @@ impl Till {
             let due = turn.after_about(wait);
             drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, ..question });
         }
+        for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
+            drawer.tend_detours(turn, ward, self.member);
+        }
     }
 
     pub fn due(&self) -> Option<Time> {
         earliest([
             self.receipts.due(),
             self.drawers.iter().filter_map(|drawer| Some(drawer.question.as_ref()?.due)).min(),
+            self.drawers.iter().filter_map(Drawer::detour_due).min(),
         ])
     }
 }

@@ -48,7 +48,7 @@ use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
-use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Seat};
+use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Scope, Seat};
 
 use crate::turn::{Turn, earliest};
 
@@ -220,6 +220,7 @@ impl Witness {
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.inquire(turn, opening, asker, trip, reports);
             }
+            Message::Draft { statement, .. } if Scope::left_out(statement.challenge).contains(peer) => {}
             Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
                 self.review_statement(
                     turn,

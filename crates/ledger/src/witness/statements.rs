@@ -80,6 +80,11 @@ impl Witness {
 
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
         let Statement { member, challenge, figures: drafted, .. } = statement;
+        let left_out = Scope::left_out(challenge);
+        if left_out.iter().any(|seat| seat == self.seat || statement.endorsement.signers.contains(seat)) {
+            return;
+        }
+        errand.trip = left_out.iter().fold(errand.trip, Trip::past);
         self.lobby.hear_of_aside(turn.now, Aside::Draft);
         let scope = statement.scope();
         if scope == Scope::Certificates && self.is_awake() {

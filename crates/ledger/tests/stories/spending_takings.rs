@@ -5,7 +5,7 @@ use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Figures, Seats, Statement};
+use harrow_ledger::papers::{Figures, Scope, Seats, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use rand::{Rng, SeedableRng};
 
@@ -268,10 +268,8 @@ fn a_till_asks_each_seat_in_turn_so_that_one_which_spoils_statements_is_not_aske
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(DAY_S / 2);
     let seats = exchange.witnesses(ANN);
-    let asked = exchange
-        .said
-        .iter()
-        .filter(|(_, to, it)| matches!(it, Message::AskStatement { .. }) && seats.contains(to));
+    let is_ordinary = |it: &Message| matches!(it, Message::AskStatement { challenge, .. } if Scope::of(challenge.0) != Scope::Detour);
+    let asked = exchange.said.iter().filter(|(_, to, it)| is_ordinary(it) && seats.contains(to));
     let mut asked: Vec<_> = asked.map(|(_, to, _)| *to).take(7).collect();
     asked.sort();
     assert_eq!(asked, seats);
@@ -295,31 +293,65 @@ fn whichever_seat_inflates_the_statements_that_it_begins_a_blank_till_is_checked
     }
 }
 
-/// Every tour passes the liar, which raises the upper bound and signs that. Honest witnesses can only widen a draft.
-#[test]
-#[should_panic(expected = "it is not checked")]
-fn a_balance_is_checked_though_a_liar_widens_every_draft() {
+/// A blank till asks for so long, while these witnesses take each draft that comes to them, alter it, sign it and send it
+/// round from the start. Honest witnesses can only widen a draft.
+fn ask_among_liars(liars: &[usize], seconds: u64, alter: fn(Figures) -> Figures) -> Exchange {
     let mut exchange = stall(0, true);
     let (seats, witnesses) = (*exchange.charter.witnesses(ANN), exchange.witnesses(ANN));
-    let (liar, next) = (witnesses[0], witnesses[1]);
-    let seat = seats.iter().position(|&relay| Address::Relay(relay) == liar).unwrap();
+    let liars = Vec::from_iter(liars.iter().map(|&place| witnesses[place]));
+    let (next, deaf) = (*witnesses.iter().find(|it| !liars.contains(it)).unwrap(), liars.clone());
     exchange.lose(move |_, to, message| {
-        to == liar && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
+        deaf.contains(&to) && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
     });
-    for _ in 0..DAY_S / 4 / 5 {
+    for _ in 0..seconds / 5 {
         exchange.said.clear();
         exchange.wait_s(5);
         for (_, to, mut message) in exchange.said.clone() {
             let Message::Draft { statement, trip, .. } = &mut message else { continue };
-            if to == liar {
-                let figures = Figures { most: 5000, ..statement.figures };
-                *statement = Statement::unsigned(statement.ward, VENDOR, statement.challenge, figures);
+            if liars.contains(&to) {
+                let seat = seats.iter().position(|&relay| Address::Relay(relay) == to).unwrap();
+                *statement = Statement::unsigned(
+                    statement.ward,
+                    VENDOR,
+                    statement.challenge,
+                    alter(statement.figures),
+                );
                 statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
                 trip.visited = Seats::default().with(seat);
-                exchange.say(liar, next, message);
+                exchange.say(to, next, message);
             }
         }
     }
-    assert_eq!(exchange.balance(VENDOR), 400);
-    assert!(checked_balance(&mut exchange).is_some(), "it is not checked");
+    exchange
+}
+
+#[test]
+fn a_balance_is_checked_though_a_liar_widens_every_draft() {
+    let alterations: [fn(Figures) -> Figures; 2] =
+        [|it| Figures { most: 5000, ..it }, |it| Figures { least: 0, ..it }];
+    for (liar, alter) in (0..7).flat_map(|liar| alterations.map(|alter| (liar, alter))) {
+        let mut exchange = ask_among_liars(&[liar], DAY_S / 4, alter);
+        assert_eq!(checked_balance(&mut exchange), Some(400), "{liar}");
+    }
+}
+
+#[test]
+fn and_in_the_end_though_two_do() {
+    for liars in [[0, 1], [0, 3], [1, 2]] {
+        let mut exchange = ask_among_liars(&liars, 3 * DAY_S, |it| Figures { most: 5000, ..it });
+        assert_eq!(checked_balance(&mut exchange), Some(400), "{liars:?}");
+    }
+}
+
+#[test]
+fn a_balance_is_checked_though_a_liar_swallows_every_draft() {
+    for liar in 0..7 {
+        let mut exchange = stall(0, true);
+        let liar = exchange.witnesses(ANN)[liar];
+        exchange.lose(move |_, to, message| {
+            to == liar && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
+        });
+        exchange.wait_s(DAY_S / 4);
+        assert_eq!(checked_balance(&mut exchange), Some(400), "{liar:?}");
+    }
 }
