@@ -39,8 +39,7 @@ pub enum Scope {
     /// `most` counts them.
     #[default]
     Votes,
-    /// Only witnesses that have none for the member sign, and four are enough. Any certificate has two of its
-    /// signers among them, so it takes two liars to leave one out. It is no evidence of takings.
+    /// Only witnesses that have none for the member sign. It still takes five: any four may be two liars and two that lag.
     NonVoters,
     /// `most` counts only certificates. It bounds what the signers can prove, and not what was paid.
     /// Witnesses with open votes for the member also try to finish those payments.
@@ -135,8 +134,7 @@ impl Statement {
 
     /// How many more must sign before it answers its question.
     pub fn signers_wanted(&self) -> usize {
-        let enough = if self.scope() == Scope::NonVoters { SEATS - QUORUM + 2 } else { QUORUM };
-        enough.saturating_sub(self.endorsement.count())
+        QUORUM.saturating_sub(self.endorsement.count())
     }
 }
 

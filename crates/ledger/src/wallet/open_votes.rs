@@ -1,10 +1,10 @@
 //! A payer who abandons a payment leaves its votes open, and every ordinary statement to its payee then has a gap
 //! between its bounds. So the payee asks two narrower questions ([`Scope`]).
 //!
-//! Four witnesses that have not voted show that the payment was never certified, and the balance is then checked. With
+//! Five witnesses that have not voted show that the payment was never certified, and the balance is then checked. With
 //! fewer nobody can tell, so the second question has the voters finish the payment, which its payer did sign. If they
 //! cannot, the balance stays unchecked. But money for which neither the till nor five witnesses have a certificate cannot
-//! be spent. A payment that needs it is refused, or it would hold up those behind it for ever.
+//! be spent. A payment that needs it waits, since the member may have that money, and lets those behind it go first.
 
 use super::drawer::Drawer;
 use crate::papers::{Figures, Scope};
@@ -12,7 +12,7 @@ use crate::papers::{Figures, Scope};
 /// By so many inexact statements in a row, the witnesses that have not voted have had their turn.
 const INEXACT_BEFORE_FINISHING: u32 = 4;
 /// By so many, the voters have had theirs, and a witness that only lagged has had most of an hour to catch up.
-const INEXACT_BEFORE_REFUSING: u32 = 8;
+const INEXACT_BEFORE_GIVING_WAY: u32 = 8;
 
 #[derive(Default)]
 pub struct OpenVotes {
@@ -45,7 +45,7 @@ impl Drawer {
     }
 
     pub fn note_provable(&mut self, unseen: i128) {
-        self.open_votes.provable = (self.inexact >= INEXACT_BEFORE_REFUSING).then_some(unseen);
+        self.open_votes.provable = (self.inexact >= INEXACT_BEFORE_GIVING_WAY).then_some(unseen);
     }
 
     /// The most of this ward's payments that the member could spend.

@@ -15,6 +15,8 @@ use crate::turn::Turn;
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// Of the requests that may yet be traced.
 const MEANS: Table<RequestId, Means> = Table::new(0x2a);
+/// The request of each member's that last went out of turn.
+const OUT_OF_TURN: Table<MemberId, RequestId> = Table::new(0x2d);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -43,7 +45,7 @@ impl Stage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keyed {
-    /// Payments are signed in the order in which they were keyed in.
+    /// Payments are signed in the order in which they were keyed in, but for [`Payments::move_to_front`].
     pub place: usize,
     pub purchase: Purchase,
     pub keyed_at: Time,
@@ -79,6 +81,8 @@ impl Payments {
         let mut payments = Self { loaded: all.len(), all, means: MEANS.load(disk)?, line: VecDeque::new() };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
+        let first = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member);
+        payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
         Ok(payments)
     }
 
@@ -101,6 +105,20 @@ impl Payments {
         self.all.insert(request, keyed);
         self.means.insert(request, means);
         self.line.push_back(request);
+    }
+
+    /// Puts the request at this place in the line, if there is one, before all others. It and those that it passes are
+    /// marked from now on, since a backup knows an unmarked order only by its turn.
+    pub fn move_to_front(&mut self, turn: &mut Turn, place: usize) {
+        let Some(&first) = self.line.get(place) else { return };
+        for request in self.line.range(..=place) {
+            if let Some(keyed) = self.all.get_mut(request).filter(|keyed| !keyed.must_mark) {
+                keyed.must_mark = true;
+                PAYMENTS.put(turn.writes(), request, keyed);
+            }
+        }
+        OUT_OF_TURN.put(turn.writes(), &self.all[&first].purchase.payer, &first);
+        self.line.make_contiguous().sort_by_key(|request| (*request != first, self.all[request].place));
     }
 
     /// Notes the wish, and says whether it comes in time to be tried.

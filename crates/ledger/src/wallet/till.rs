@@ -143,6 +143,10 @@ impl Till {
         self.drawers.iter().map(Drawer::at_least).sum()
     }
 
+    pub fn at_most(&self) -> Option<i128> {
+        self.drawers.iter().map(Drawer::at_most).sum()
+    }
+
     pub fn spendable_at_most(&self) -> Option<i128> {
         self.drawers.iter().map(Drawer::spendable_at_most).sum()
     }
@@ -355,16 +359,14 @@ impl Till {
         let scope = statement.scope();
         let is_answer = |question: &mut Question| {
             scope.put_in(question.challenge) == statement.challenge
-                && statement.signers_wanted() == 0
+                && statement.has_quorum()
                 && statement.is_genuine(turn.charter, turn.verifier)
         };
         let asked = if scope == Scope::Detour { &mut drawer.detours.question } else { &mut drawer.question };
         let Some(Question { held: Some(held), disturbed, .. }) = asked.take_if(is_answer) else {
             return false;
         };
-        if statement.has_quorum()
-            && drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref())
-        {
+        if drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref()) {
             STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
             drawer.statement = Some(statement.clone());
         }
@@ -402,7 +404,7 @@ impl Till {
             let wait = ASK_AGAIN.after(drawer.inexact - 1);
             drawer.doubt(turn, wait);
         }
-        statement.has_quorum()
+        true
     }
 
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {

@@ -1,12 +1,12 @@
 //! What a member can spend of their takings, when payers have gone or witnesses are down.
 
-use harrow_base::Dice;
 use harrow_base::disk::Disk;
+use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
-use harrow_ledger::message::Message;
+use harrow_ledger::message::{Message, Trip};
 use harrow_ledger::papers::{Figures, Scope, Seats, Statement};
-use harrow_ledger::wallet::Outcome::{Completed, Refused};
+use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 use rand::{Rng, SeedableRng};
 
 use crate::exchange::*;
@@ -132,10 +132,20 @@ fn checked_balance(exchange: &mut Exchange) -> Option<i128> {
 
 #[test]
 fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_half_done() {
-    for (voters, is_blank) in [(0, false), (1, false), (3, false), (3, true)] {
+    // Three votes could be five with two liars', so the witnesses finish that one.
+    let cases = [
+        (0, false, 400),
+        (1, false, 400),
+        (2, false, 400),
+        (2, true, 400),
+        (3, false, 1300),
+        (3, true, 1300),
+    ];
+    for (voters, is_blank, balance) in cases {
         let mut exchange = stall(voters, is_blank);
         exchange.wait_s(DAY_S / 2);
-        assert_eq!(checked_balance(&mut exchange), Some(400), "with {voters} votes");
+        assert_eq!(checked_balance(&mut exchange), Some(balance), "with {voters} votes");
+        assert_eq!(exchange.audit().balances[&VENDOR], balance);
     }
 }
 
@@ -202,9 +212,10 @@ fn a_payees_balance_is_checked_though_a_payment_with_four_votes_cannot_be_finish
 
 #[test]
 fn a_payees_own_payments_do_not_wait_for_a_payment_that_its_payer_has_left_half_done() {
-    let never_certified = [(0, 0, false), (3, 0, false), (3, 2, true), (4, 0, true)].map(|it| (it, Refused));
-    let finished = [(3, 2, false), (4, 0, false)].map(|it| (it, Completed));
-    for ((voters, dead, is_locked), outcome) in never_certified.into_iter().chain(finished) {
+    let ruled_out = [(0, 0, false), (2, 0, false)].map(|it| (it, Some(Refused)));
+    let finished = [(3, 0, false), (3, 2, false), (4, 0, false)].map(|it| (it, Some(Completed)));
+    let undecided = [(3, 2, true), (4, 0, true)].map(|it| (it, None));
+    for ((voters, dead, is_locked), outcome) in ruled_out.into_iter().chain(finished).chain(undecided) {
         let mut exchange = stall(voters, false);
         exchange.witnesses(ANN)[7 - dead..].iter().for_each(|&witness| exchange.switch_off(witness));
         if is_locked {
@@ -213,8 +224,53 @@ fn a_payees_own_payments_do_not_wait_for_a_payment_that_its_payer_has_left_half_
         let requests = [exchange.pay(VENDOR, CAT, 401), exchange.pay(VENDOR, DAN, 100)];
         exchange.wait_s(DAY_S / 4);
         let outcomes = requests.map(|it| exchange.outcome(it));
-        assert_eq!(outcomes, [Some(outcome), Some(Completed)], "with {voters} votes");
-        assert_eq!(exchange.audit().balances[&ANN], if outcome == Refused { 0 } else { -900 });
+        assert_eq!(outcomes, [outcome, Some(Completed)], "with {voters} votes");
+        assert_eq!(exchange.audit().balances[&ANN], if outcome == Some(Completed) { -900 } else { 0 });
+    }
+}
+
+/// The vendor's first payment needs Ann's, which can be neither finished nor ruled out.
+fn stuck_payment() -> (Exchange, RequestId) {
+    let mut exchange = stall(4, false);
+    abandon_a_later_round(&mut exchange);
+    let stuck = exchange.pay(VENDOR, CAT, 500);
+    (exchange, stuck)
+}
+
+#[test]
+fn a_payment_that_needs_an_undecided_taking_waits_and_is_made_once_that_is_finished() {
+    let (mut exchange, stuck) = stuck_payment();
+    exchange.wait_s(DAY_S);
+    let behind = [100, 5000, 100].map(|sum| exchange.pay(VENDOR, DAN, sum));
+    exchange.wait_s(600);
+    assert_eq!(behind.map(|it| exchange.outcome(it)), [Completed, Refused, Completed].map(Some));
+    assert_eq!(exchange.outcome(stuck), None);
+
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(stuck), exchange.balance(VENDOR)), (Some(Completed), 600));
+}
+
+#[test]
+fn a_payment_that_goes_out_of_turn_is_made_once_though_the_handset_restarts_or_is_put_back() {
+    for is_put_back in [false, true] {
+        let (mut exchange, stuck) = stuck_payment();
+        let behind = exchange.pay(VENDOR, DAN, 100);
+        let backup = exchange.disks[&handset(VENDOR)].clone();
+        exchange.lose(|_, _, it| matches!(it, Message::Submit { submission } if submission.batch.orders[0].amount() == 100));
+        exchange.wait_s(DAY_S / 2);
+        exchange.heal();
+        exchange.switch_on(handset(VENDOR));
+        exchange.wait_s(600);
+        assert_eq!([stuck, behind].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+        if is_put_back {
+            exchange.restart_from(handset(VENDOR), backup);
+        }
+        exchange.release(VENDOR, stuck);
+        exchange.switch_on(handset(ANN));
+        exchange.settle();
+        assert_eq!([stuck, behind].map(|it| exchange.outcome(it)), [Released, Completed].map(Some));
+        assert_eq!((exchange.balance(CAT), exchange.balance(DAN)), (0, 100));
     }
 }
 
@@ -354,4 +410,47 @@ fn a_balance_is_checked_though_a_liar_swallows_every_draft() {
         exchange.wait_s(DAY_S / 4);
         assert_eq!(checked_balance(&mut exchange), Some(400), "{liar:?}");
     }
+}
+
+/// Two liars cast the last two votes in secret, and the till has forgotten the certificate. The three honest voters never
+/// saw it, and the other two know nothing at all. The liars then deny their votes.
+#[test]
+fn two_liars_and_two_witnesses_that_lag_do_not_pass_a_forgotten_taking_off_as_abandoned() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    let liars = [witnesses[3], witnesses[4]];
+    exchange.lose(move |_, to, message| {
+        let is_certificate = matches!(message, Message::Seal { .. } | Message::Show { .. });
+        witnesses[5..].contains(&to) || is_certificate && witnesses.contains(&to)
+    });
+    let taking = exchange.pay(ANN, VENDOR, 450);
+    exchange.wait_s(5);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+    liars.into_iter().chain([handset(ANN)]).for_each(|node| exchange.switch_off(node));
+    exchange.wait_s(600);
+
+    exchange.lose(|_, _, message| matches!(message, Message::Compare { .. }));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    let seats = *exchange.charter.witnesses(ANN);
+    let seat = |witness| seats.iter().position(|&relay| Address::Relay(relay) == witness).unwrap();
+    for _ in 0..DAY_S / 2 / 60 {
+        exchange.said.clear();
+        exchange.wait_s(60);
+        for (_, _, message) in exchange.said.clone() {
+            let Message::AskStatement { ward, challenge, .. } = message else { continue };
+            if Scope::of(challenge.0) == Scope::NonVoters {
+                let mut statement = Statement::unsigned(ward, VENDOR, challenge.0, Figures::default());
+                for seat in liars.map(seat) {
+                    statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
+                }
+                let trip = Trip { visited: witnesses[..5].iter().map(|&it| seat(it)).collect(), lap: 0 };
+                let draft =
+                    Message::Draft { statement, asker: handset(VENDOR), trip, redrafts: 0, is_urgent: true };
+                exchange.say(liars[0], witnesses[5], draft);
+            }
+        }
+        let shown = checked_balance(&mut exchange);
+        assert!(matches!(shown, None | Some(450)), "{shown:?} is called checked, and the balance is 450");
+    }
+    assert_eq!(checked_balance(&mut exchange), Some(450));
 }

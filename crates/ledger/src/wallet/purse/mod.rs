@@ -222,7 +222,7 @@ impl Purse {
 
     pub(super) fn is_surely_refused(&self, turn: &Turn, payee: MemberId, amount: i128) -> bool {
         turn.charter.bars(self.member, payee)
-            || self.till.spendable_at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
+            || self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
     }
 
     pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {

@@ -16,6 +16,7 @@ const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
 
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn) {
+        self.give_way(turn);
         let (deed, mark) = if let Some((request, keyed)) = self.payments.first_in_line() {
             let (keyed, seq) = (keyed.clone(), self.account.next);
             let Some(deed) = self.decide(turn, &keyed) else { return };
@@ -41,6 +42,22 @@ impl Purse {
         let keyed = self.payments.first_in_line().map(|(_, keyed)| keyed);
         if let Some(link) = keyed.and_then(|keyed| self.link_for(turn, &order, &keyed.purchase)) {
             self.telling.add(turn, order, link);
+        }
+    }
+
+    /// A payment may need takings that the witnesses can neither prove nor rule out (`open_votes.rs`). That can last
+    /// for good, so the next request that can be decided goes before it.
+    fn give_way(&mut self, turn: &mut Turn) {
+        let Some(spendable) = self.till.spendable_at_most() else { return };
+        let is_stuck = |keyed: &Keyed| {
+            let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
+            amount > self.credit_left(turn) + spendable
+                && !keyed.wants_release
+                && !self.is_surely_refused(turn, payee, amount)
+        };
+        let stuck = self.payments.line().take_while(|(_, keyed)| is_stuck(keyed)).count();
+        if stuck > 0 {
+            self.payments.move_to_front(turn, stuck);
         }
     }
 
