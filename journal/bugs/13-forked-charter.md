@@ -1,45 +1,65 @@
 # 13. A recovered desk signed a second amendment under a used number, and the charter forked
-**State:** partly fixed. A lost or recovered desk forks nothing, whether the amendment left by radio or by hand. Two desks that are at work at once on either side of a cut still can.
+**State:** fixed. No lost, recovered or second desk forks the charter. In one corner a desk from a backup waits for good, and must be started blank.
 
 ## How it showed
 The steward froze an account beyond a cut, lost the handset, and changed a limit from a blank one at home. The two sides kept different
-amendments under one number for good, and the freeze left the log.
+amendments under one number for good, and the freeze left the log. A handset that was given up for lost and stayed at work could do the same.
+
+The first fix brought a bug of its own: in a storm of 1,000 real processes, a desk that had just started signed nothing for 8.7 hours.
 
 ## Cause
-After a start the desk asked only its own ward, and an amendment could spread from any one relay.
+After a start the desk asked only its own ward, an amendment could spread from any one relay, and nothing stopped an earlier desk.
+
+The long wait was a wait for a jam to end. The desk asked the wards only with a second of airtime in hand, and a handset whose own payments are
+being retried has none. The answers then queued among the texts. Also, each request for reports began the count of a dead relay's silence again.
 
 ## Fix
-Two majorities that must meet (`steward/src/desk/reports.rs`). The desk withholds a new amendment from the radio until four seats of some
-ward have reserved its number on their disks. After a start it signs nothing until every ward has said that it knows of no number that the
-desk lacks: five seats, or four once the other three have been asked in vain. A saved charter and a welcome code wait for the
-reservation too (`daemon/src/api/steward/mod.rs`).
+The two phases of Flexible Paxos (`steward/src/desk/reports.rs`, `answers.rs`).
+1. After a start the desk takes a new *term*, and signs nothing until every ward has promised to reserve nothing for an earlier one, and knows of no number that the desk lacks.
+   That takes five seats of each, or four once the other three have been asked in vain. A desk that is outbid takes a later term and asks every ward again. One liar cannot make it do so.
+2. It withholds a new amendment until four seats of any one ward have reserved its number on their disks. A saved charter, a welcome code and a lodger's entry wait for that too.
 
-Asking every ward without the reservation misses an amendment that reached only one to three relays. Waiting for every relay lets one dead
-relay close the desk.
+The questions of both phases, and their answers, go as payments do. The desk puts them with no airtime in hand, but keeps only one queued for each seat, and stops pressing a ward that has five answers in.
+
+A withheld amendment does not count in gossip, so the desk fetches whatever the relays hold under its number. If that is another desk's, it drops all that it withholds and restarts from its disk (`gossip.rs`).
+
+Other rules were weighed. Asking every ward without the reservation misses an amendment that reached only one to three relays. Waiting for every relay lets one dead relay close the desk.
+Reserving in one fixed ward would make a start quicker. But the freeze of the first case could then leave only by `proceed`, and would fork as before.
+Promises without terms fail when two desks start on either side of a cut, and each is the last to be heard on one side.
 
 ## Tests
 `sim/tests/steward.rs`: `a_blank_desk_signs_over_no_amendment_that_got_out_beyond_a_cut_whether_in_force_or_not`, with 0, 1, 2, 3, 4 and 7
-relays beyond the cut. The last is the first case. `tests/browser/steward.test.js` has
-`no file or code carries an amendment off…`, which takes the place of a simulated test that was expected to fail.
+relays beyond the cut. The last is the first case. Also `a_desk_that_starts_in_a_jam…`, `a_steward_who_keeps_asking_for_reports…`, `a_desk_from_a_backup_with_a_withheld_amendment…`,
+and `no file or code carries an amendment off…` in `tests/browser/steward.test.js`.
+
+`sim/tests/steward/two_desks.rs` has two desks at once. Its `two_desks_that_are_at_work_on_either_side_of_a_cut…` was expected to fail, and was rewritten.
+It had started both desks as founders, which ask nobody, and only one start of an exchange is that. The successor now starts as a real one does.
 
 ## Cost
-In a storm of 1,000 real processes and six wards, on a machine that lagged and before bug 68 was fixed, the desk was not ready until 8.7 hours after its start. That was not traced.
-An amendment leaves one round trip to the nearest ward later, and takes up to 14 more questions and answers. It does not leave while the desk
-can reach only three relays. A desk that starts while most of any ward is cut off signs nothing until the cut heals, or the steward runs
-`harrow steward proceed`. In the simulator a desk that restarts is ready after 9 to 11 minutes with one ward, and after 29 or 30 with 70 relays (three seeds each), since it has little
-airtime then. It now puts only the questions that it can afford, as their repeats had starved it. A question and a field of the report are new on the air, so upgrade the desk and the
-relays together. There is one new row on a relay and one on the desk. `GET /v1/charter` and the welcome code wait while an amendment is withheld, and can now answer 409.
+Minutes from a desk's start until it signs a freeze, and until five witnesses hold that. Each is one run in the simulator, with every node started cold and a steward who tries each minute.
+
+| valley | when the desk waited for airtime | now |
+|---|---|---|
+| 9 relays, quiet | 8, 9 | 3, 8 |
+| 70 relays, quiet | 47, 49 | 20, 25 |
+| the same, with three seats of one ward dead | 63, 65 | 27, 29 |
+| 69 relays and 1,030 members, all just started, like the storm of real processes | 468, 486 | 80, 115 |
+| `market-hour`, 20 minutes in | 586, 587 | 43, 70 |
+| 18 relays and 120 members who make 1,200 payments in an hour | 452, 470 | 16, 56 |
+| the same with 40 relays | 415, 424 | 95, 155 |
+| the same, on another seed, with three seats of one ward dead | not in 700 | 152, 187 |
+
+An amendment leaves one round trip to the nearest ward later than with no reservation, and takes up to 14 more questions and answers. It does not leave while the desk
+can reach only three relays. A desk that starts while most of any ward is cut off signs nothing until the cut heals, or the steward runs `harrow steward proceed`.
+Two questions and two fields of the report are new on the air, so upgrade the desk and the relays together. There are two new rows on a relay and two on the desk.
+`GET /v1/charter`, the welcome code and a lodger's entry on the steward's own handset wait while an amendment is withheld, and can answer 409.
 
 ## What is left
-**Two desks at once.** If a handset that was given up for lost is never switched off, and it and its successor each reach only a different ward, both can
-reserve one number. Reserving in one fixed ward would cure it, but then no steward could freeze an account from beyond a cut. Switch a lost handset off if it
-turns up: after a start it is safe. `two_desks_that_are_at_work_on_either_side_of_a_cut…` shows it.
+A desk does not take back the admission of someone whom its own handset has paid or written to, since that member's number may go to another. It takes a backup that was made in the
+minutes while the admission was withheld, and another desk that has used the amendment's number. No relay forks, but the desk never becomes ready and shows
+every relay as differing. Do not `proceed`: start it blank again, without that backup. `a_desk_from_a_backup_signs_again_though_it_has_written…` shows it.
 
-**A backup that was taken while an amendment was withheld** brings that amendment back. If its number has been used since, no relay forks, but the desk never becomes ready and shows
-every relay as differing. Do not `proceed`: start it blank again, without that backup. Leaving the amendment out of the backup was not done, since other rows can name a member whom it admits.
-`a_desk_from_a_backup_with_a_withheld_amendment…` shows it.
-
-The rule also assumes that at most one seat of the ward hides a reservation or has lost its disk (none, with three dead), and that `proceed` is used truthfully.
+The rule also assumes that at most one seat of a ward hides a reservation or a promise, or has lost its disk (none, with three dead), and that `proceed` is used truthfully.
 
 ## Review
 A second reader closed the way by hand, and found five more holes. Each has a test in `sim/tests/steward.rs` or `steward/two_desks.rs`.
@@ -47,10 +67,6 @@ A second reader closed the way by hand, and found five more holes. Each has a te
 - One `proceed` switched reservations off until the next start, which may be months away. It now ends once four seats of a ward have taken a new amendment.
 - A desk whose handover was withheld was out of office, and so could not `proceed`.
 - An old backup that was added to a live disk marked amendments as withheld again.
-- A freeze waited out a jam, since the desk asked for reservations only with airtime in hand, and its own payments left it none. It now asks its own ward in any case.
-  With 120 members making 1,200 payments and 1,500 texts in an hour (six seeds), five witnesses had a freeze after 22 to 84 minutes before, and after 7 to 23 now.
+- A freeze waited out a jam, since the desk asked for reservations only with airtime in hand.
+  With 120 members making 1,200 payments and 1,500 texts in an hour (six seeds), five witnesses had a freeze after 22 to 84 minutes before, and after 7 to 23 then.
   With no reservation it takes 1 to 21.
-
-The browser test `the command line does the same…` took up to four minutes. A trace showed that it waits for airtime and not for the processor: for an hour after a start
-the duty cycle allows about one question each half minute, and it needs some 30. A run of amendments now shares its questions, a seat that has reserved everything is not asked again, and the test waits for each
-step by itself.

@@ -118,8 +118,8 @@ impl<N> Handle<N> {
 
 /// Why a state machine with a sound disk was stopped.
 enum Ending {
-    /// A client has asked for it, and waits to be told.
-    Restart(Asker),
+    /// The machine has asked for it, or a client has, who waits to be told.
+    Restart(Option<Asker>),
     Unreachable,
     ClockSet,
 }
@@ -198,7 +198,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                         &Halted("the node is restarting: try again in a moment".into()),
                         Duration::ZERO,
                     );
-                    let _ = asker.send(Ok(()));
+                    let _ = asker.map(|asker| asker.send(Ok(())));
                     continue;
                 }
                 Ok(Ending::Unreachable) => return Ok(()),
@@ -258,7 +258,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                         start,
                     });
                     if is_restart {
-                        return Ok(Ending::Restart(saved));
+                        return Ok(Ending::Restart(Some(saved)));
                     }
                     asker = Some(saved);
                 }
@@ -273,6 +273,12 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             }
             saved?;
             store.check()?;
+            if node.must_restart() {
+                say(
+                    "another desk has used the number of an amendment that had yet to leave this one, so it is taken back: check the log",
+                );
+                return Ok(Ending::Restart(None));
+            }
             let done = self.tick();
             self.lag.note(due, done);
         }

@@ -41,6 +41,8 @@ pub struct Handset {
     /// Where the charter names a steward.
     reader: Option<Reader>,
     desk: Option<Desk>,
+    /// Its disk no longer has all the amendments that it was built on.
+    must_restart: bool,
 }
 
 impl Handset {
@@ -78,7 +80,8 @@ impl Handset {
             )
         };
         let keys = members.iter().map(key).collect();
-        let mut handset = Self { chassis, wallet, keys, post: post.transpose()?, reader, desk: None };
+        let mut handset =
+            Self { chassis, wallet, keys, post: post.transpose()?, reader, desk: None, must_restart: false };
         handset.with_post(boot.now, |_| ());
         Ok(handset)
     }
@@ -290,6 +293,10 @@ impl Node for Handset {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    fn must_restart(&self) -> bool {
+        self.must_restart
     }
 
     fn salvage(mut rows: Disk, broken: &BTreeSet<u8>) -> Disk {

@@ -5,9 +5,9 @@ mod two_desks;
 
 use harrow_base::Time;
 use harrow_base::disk::Disk;
-use harrow_charter::keys::{Card, Secret};
+use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::stewardship::{Change, Move, Successor};
-use harrow_charter::{Charter, HandsetId, MemberId, RelayId};
+use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId};
 use harrow_node::{Handset, Relay};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
@@ -21,6 +21,7 @@ use rayon::prelude::*;
 
 const STEWARD: MemberId = MemberId(0);
 const BEN: MemberId = MemberId(1);
+const NEWCOMER: MemberId = MemberId(11);
 const QUIET: Recipe = Recipe { relays: 18, members: 12, payments: 0, texts: 0, ..Recipe::HAMLET };
 const HOUR: u64 = 3600;
 const DAY: u64 = 24 * HOUR;
@@ -82,6 +83,11 @@ fn deaths(at: u64, relays: &[RelayId], charter: &Charter) -> Vec<(u64, Verb)> {
 
 fn replace(relay: RelayId, key: u8) -> Task {
     Task::Amend(Change::Replace { relay, card: Card::of(&Secret::from_seed(&[key; 32])) })
+}
+
+fn admit(member: MemberId) -> Task {
+    let application = Words([7; 32]).apply();
+    Task::Amend(Change::Admit { member, name: "Ivy".into(), limit: Amount::ZERO, application })
 }
 
 fn freeze(member: MemberId) -> Task {
@@ -370,11 +376,10 @@ fn a_steward_can_proceed_with_a_handover_that_too_few_relays_are_left_to_reserve
     assert_eq!(simulation.take_stock().troubles, [""; 0]);
 }
 
-/// The desk signs a limit out of reach, and is backed up. A blank desk uses that number for another, and then the
-/// backup is put in its place. That forks no relay, but the desk cannot take its own amendment back.
-#[test]
-#[should_panic(expected = "the desk cannot sign")]
-fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number_has_been_used() {
+/// The desk is given these tasks out of reach, and is backed up. A blank desk signs a limit under the first of their
+/// numbers, and then the backup is put in its place and is told to sign another. Returns what it turned down.
+/// The last member is a newcomer, to whom the steward may write before the backup.
+fn restore_over_a_used_number(withheld: &[Task], greets_newcomer: bool) -> Vec<String> {
     let charter = scenario([]).charter;
     let home = charter.survey.site(charter.handset(HandsetId(0)).home).name.clone();
     let node = || "h0".to_string();
@@ -386,13 +391,49 @@ fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number
         (5 * HOUR + 1, Verb::Restore { node: node() }),
         (5 * HOUR + 60, Verb::On { node: node() }),
     ];
-    let scenario = scenario(events.into_iter().chain(lose_desk(700)));
-    let tasks = [(10, limit(1)), (3 * HOUR, limit(2)), (10 * HOUR, limit(3))];
-    let mut simulation = play(&scenario, &tasks, 12 * HOUR);
+    let (sender, recipient) = ("m0".into(), charter.member(NEWCOMER).name.clone());
+    let greeting = (20, Verb::Text { id: "t".into(), sender, recipient, body: "Welcome".into() });
+    let scenario =
+        scenario(events.into_iter().chain(lose_desk(700)).chain(greets_newcomer.then_some(greeting)));
+    let mut founding = Charter::clone(&scenario.charter);
+    let vacancy = &mut founding.members[NEWCOMER.index()];
+    (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
+    let withheld = withheld.iter().map(|task| (10, task.clone()));
+    let tasks = Vec::from_iter(withheld.chain([(3 * HOUR, limit(2)), (10 * HOUR, limit(3))]));
+    let mischief = Mischief { founding: Some(founding.into()), ..mischief(&scenario, &tasks) };
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 12 * HOUR);
+    let refusals = simulation.take_stock().troubles;
     for relay in (0..QUIET.relays as u32).map(|relay| simulation.relay(NodeId(relay)).unwrap()) {
-        assert_eq!(Task::Amend(relay.charter().amendments()[0].change.clone()), limit(2));
+        let log =
+            Vec::from_iter(relay.charter().amendments().iter().map(|it| Task::Amend(it.change.clone())));
+        assert_eq!(log, [limit(2), limit(3)][..2 - refusals.len()]);
     }
-    assert_eq!(simulation.take_stock().troubles, [""; 0], "the desk cannot sign");
+    refusals
+}
+
+#[test]
+fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number_has_been_used() {
+    let charter = scenario([]).charter;
+    let (home, ward) = (charter.handset(HandsetId(0)).home, charter.member(STEWARD).ward);
+    let room = Task::Amend(Change::MakeRoom { home, ward, count: 1 });
+    let heir = Successor::sign(charter.member(BEN).handset, &Secret::from_seed(&[9; 32]), &charter);
+    let handover = Task::Amend(Change::HandOver(heir));
+    for withheld in [
+        vec![limit(1)],
+        vec![room, admit(MemberId::at(QUIET.members)), freeze(BEN)],
+        vec![handover],
+        vec![limit(2)],
+    ] {
+        assert_eq!(restore_over_a_used_number(&withheld, false), [""; 0], "{withheld:?}");
+    }
+}
+
+/// The newcomer's number may go to someone else, who would then get the text.
+#[test]
+#[should_panic(expected = "the desk cannot sign")]
+fn a_desk_from_a_backup_signs_again_though_it_has_written_to_someone_whose_admission_it_withholds() {
+    assert_eq!(restore_over_a_used_number(&[admit(NEWCOMER)], true), [""; 0], "the desk cannot sign");
 }
 
 #[test]
@@ -568,14 +609,38 @@ fn after_a_real_start_the_steward_curbs_replaces_and_audits() {
     assert_eq!([1, 2, 3].map(|member| audit.balances[&MemberId(member)]), [-1, -1, 2]);
 }
 
-/// The steward's handset is as short of airtime as any other, with its own payments and texts.
-#[test]
-fn a_freeze_leaves_the_desk_within_the_hour_in_a_jam() {
+/// For an hour the steward's handset is as short of airtime as any other, with its own payments and texts.
+fn jam(events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
     let jam =
         Recipe { members: 120, handsets: 120, minutes: 60, payments: 1200, texts: 1500, faults: 0, ..QUIET };
-    let mut scenario = Scenario::found(&jam.draw(2)).unwrap();
+    let mut draft = jam.draw(2);
+    draft.events.extend(events.into_iter().map(|(t, verb)| Line { t: t as f64, verb }));
+    draft.sort_events();
+    let mut scenario = Scenario::found(&draft).unwrap();
     scenario.appoint_steward(HandsetId(0), 0);
+    scenario
+}
+
+#[test]
+fn a_freeze_leaves_the_desk_within_the_hour_in_a_jam() {
+    let scenario = jam([]);
     let simulation = play(&scenario, &[(2400, freeze(BEN))], 2400 + HOUR);
     let steward = handset(&scenario, &simulation, STEWARD);
     assert!(steward.charter().is_frozen(BEN) && !steward.withholds(1));
+}
+
+/// Its own payments leave it no airtime in hand until the jam is over, which takes seven hours.
+#[test]
+fn a_desk_that_starts_in_a_jam_signs_without_waiting_for_the_end_of_it() {
+    assert_eq!(refusals(&jam(restart_desk(1800, 0.0)), &[(1800 + 2 * HOUR, freeze(BEN))]), [""; 0]);
+}
+
+/// Each request used to begin the count of unanswered questions again.
+#[test]
+fn a_steward_who_keeps_asking_for_reports_does_not_keep_the_desk_waiting_for_three_dead_relays() {
+    let charter = scenario([]).charter;
+    let dead = deaths(1, &charter.witnesses(STEWARD)[4..], &charter);
+    let scenario = scenario(dead.into_iter().chain(restart_desk(HOUR, 0.0)));
+    let asking = (HOUR + 120..3 * HOUR).step_by(120).map(|at| (at, Task::AskForReports));
+    assert_eq!(refusals(&scenario, &Vec::from_iter(asking.chain([(3 * HOUR, freeze(BEN))]))), [""; 0]);
 }

@@ -5,16 +5,21 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, Urgency};
 use harrow_ledger::message::{LOG_END, Position};
 use harrow_ledger::papers::Wire;
 use harrow_ledger::{Turn, Witness, position};
+use serde::{Deserialize, Serialize};
 
-use crate::message::{Answer, LogHead, Message, Page, Question, Report, SERIAL_COUNT_BITS, Summary, short};
+use crate::message::{
+    Answer, LogHead, Message, Page, Promise, Question, Report, SERIAL_COUNT_BITS, Summary, short,
+};
 use crate::pace::if_idle;
 use crate::vitals::Vitals;
 
 const RESERVED: Table<(), LogHead> = Table::new(0x76);
+const PROMISED: Table<(), Ballot> = Table::new(0x78);
 
 /// A question of an older session could be played again, at the cost of one answer that the desk ignores.
 const SESSIONS_MAX: usize = 64;
@@ -29,6 +34,15 @@ pub struct Load {
     pub battery_percent: Option<u8>,
 }
 
+/// One start of one desk. Every seat puts them in the same order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Ballot {
+    /// So that no term of a former steward's, however high, can keep a later one out.
+    handovers: u32,
+    term: u32,
+    session: u64,
+}
+
 pub struct Answerer {
     secret: Secret,
     /// The last serial of each of the desk's sessions, the latest last.
@@ -37,12 +51,15 @@ pub struct Answerer {
     reserved: Option<LogHead>,
     /// The session that said so, which may add to its own reservation before it has heard that it holds.
     reserved_by: Option<u64>,
+    /// It reserves nothing for an earlier one.
+    promised: Ballot,
 }
 
 impl Answerer {
     pub fn new(secret: Secret, disk: &Disk) -> Result<Self, Damaged> {
         let reserved = RESERVED.load::<Vec<_>>(disk)?.pop().map(|((), head)| head);
-        Ok(Self { secret, serials: VecDeque::new(), reserved, reserved_by: None })
+        let promised = PROMISED.load::<Vec<_>>(disk)?.pop().map(|((), ballot)| ballot).unwrap_or_default();
+        Ok(Self { secret, serials: VecDeque::new(), reserved, reserved_by: None, promised })
     }
 
     /// Whether the question is the steward's and new.
@@ -67,22 +84,29 @@ impl Answerer {
         witnesses: &[Witness],
         load: Load,
     ) {
-        let (known, session) = (self.head(turn.charter), Some(serial >> SERIAL_COUNT_BITS));
-        if let Question::Reserve { after, head } = *question
+        let (known, session) = (self.head(turn.charter), serial >> SERIAL_COUNT_BITS);
+        let promise = match *question {
+            Question::Promise { term } | Question::Reserve { term, .. } => {
+                Some(self.promise(turn, term, session))
+            }
+            _ => None,
+        };
+        if let Question::Reserve { after, head, .. } = *question
+            && promise == Some(Promise::Given)
             && head.edition > known.edition
-            && (known.edition <= after || (self.reserved, self.reserved_by) == (Some(known), session))
+            && (known.edition <= after || (self.reserved, self.reserved_by) == (Some(known), Some(session)))
         {
             RESERVED.put(turn.writes(), &(), &head);
-            (self.reserved, self.reserved_by) = (Some(head), session);
+            (self.reserved, self.reserved_by) = (Some(head), Some(session));
         }
         let (Some(steward), Some(answer)) =
-            (turn.charter.steward(), self.look_up(turn, question, witnesses, load))
+            (turn.charter.steward(), self.look_up(turn, question, promise, witnesses, load))
         else {
             return;
         };
         let urgency = match question {
             // A freeze may be waiting for it.
-            Question::Reserve { .. } => Urgency::Payment,
+            Question::Promise { .. } | Question::Reserve { .. } => Urgency::Payment,
             Question::Report => Urgency::Text,
             _ => if_idle(turn),
         };
@@ -90,17 +114,35 @@ impl Answerer {
         Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), urgency);
     }
 
+    fn promise(&mut self, turn: &mut Turn, term: u32, session: u64) -> Promise {
+        let handovers =
+            turn.charter.amendments().iter().filter(|it| matches!(it.change, Change::HandOver(_)));
+        let ballot = Ballot { handovers: handovers.count() as u32, term, session };
+        if ballot > self.promised {
+            PROMISED.put(turn.writes(), &(), &ballot);
+            self.promised = ballot;
+        }
+        if ballot == self.promised { Promise::Given } else { Promise::Outbid(self.promised.term) }
+    }
+
     fn head(&self, charter: &Charter) -> LogHead {
         self.reserved.filter(|it| it.edition > charter.edition()).unwrap_or_else(|| LogHead::of(charter))
     }
 
-    fn look_up(&self, turn: &Turn, question: &Question, witnesses: &[Witness], load: Load) -> Option<Answer> {
+    fn look_up(
+        &self,
+        turn: &Turn,
+        question: &Question,
+        promise: Option<Promise>,
+        witnesses: &[Witness],
+        load: Load,
+    ) -> Option<Answer> {
         let charter = turn.charter;
         let witness_of = |ward| witnesses.iter().find(|witness| witness.ward() == ward);
         Some(match *question {
-            Question::Report | Question::Reserve { .. } => {
+            Question::Report | Question::Promise { .. } | Question::Reserve { .. } => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
-                Answer::Report(report(charter, witnesses, load), self.head(charter), vitals)
+                Answer::Report(report(charter, witnesses, load), self.head(charter), promise, vitals)
             }
             // One that is waking may have been wiped, and five such would agree that there is nothing.
             Question::Books { ward, from, until, ref held } => Answer::Books(page(

@@ -84,6 +84,8 @@ pub struct Gossip {
     allowances: Allowances,
     /// On a desk: the first amendment that it has signed and may not pass on yet, as its number is not reserved.
     withheld_from: Option<u32>,
+    /// Another desk's amendment that has got out under that number.
+    rival: Option<Amendment>,
 }
 
 impl Gossip {
@@ -110,6 +112,23 @@ impl Gossip {
         }
     }
 
+    pub fn is_overtaken(&self) -> bool {
+        self.rival.is_some()
+    }
+
+    /// Drops all that is withheld from the disk, in favour of the rival. The node must start again from that disk.
+    pub fn give_way(&mut self, turn: &mut Turn) {
+        let Some(rival) = &self.rival else { return };
+        (rival.number + 1..=turn.charter.edition()).for_each(|it| AMENDMENTS.remove(turn.writes(), &it));
+        AMENDMENTS.put(turn.writes(), &rival.number, rival);
+        WITHHELD.remove(turn.writes(), &());
+    }
+
+    /// What is withheld does not count, since others may hold something else under those numbers.
+    pub fn edition(&self, charter: &Charter) -> u32 {
+        self.released(charter).len() as u32
+    }
+
     /// Compares editions with `peer` from `at` on, until they are level. A call under way keeps its pace.
     pub fn call(&mut self, peer: Address, at: Time) {
         if !is_device(peer) || self.calls.keys().filter(|&&peer| is_device(peer)).count() < DEVICES_MAX {
@@ -130,11 +149,11 @@ impl Gossip {
     }
 
     pub fn hear_edition(&mut self, turn: &mut Turn, from: Address, edition: u32, is_question: bool) {
-        let own = self.released(turn.charter).len() as u32;
+        let own = self.edition(turn.charter);
         if edition >= own {
             self.hang_up(from);
         }
-        if edition > turn.charter.edition() {
+        if edition > own && !self.is_overtaken() {
             self.add_source(turn, from, edition);
         } else if is_question && self.may_answer(turn.now, from) {
             let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
@@ -152,7 +171,7 @@ impl Gossip {
             self.sources[turn.dice.random_range(1..SOURCES_MAX)] = (peer, edition);
         }
         if self.wanted_by.is_none() {
-            self.want_after(turn, turn.charter.edition());
+            self.want_after(turn, self.edition(turn.charter));
         }
     }
 
@@ -197,14 +216,27 @@ impl Gossip {
 
     /// From anyone, asked for or not.
     pub fn hear_amendment(&mut self, turn: &mut Turn, amendment: &Amendment) -> Option<Charter> {
-        let charter = accept(turn, amendment).ok()?;
+        let charter = match self.withheld_from {
+            Some(first) => self.compare(turn, first, amendment)?,
+            None => accept(turn, amendment).ok()?,
+        };
         self.misses = 0;
-        if let Change::HandOver(_) = amendment.change {
-            // No relay answers the key that would have reserved what was withheld.
-            self.withhold_from(turn, None);
-        }
-        self.want_after(turn, charter.edition());
+        self.want_after(turn, self.edition(&charter));
         Some(charter)
+    }
+
+    /// An old disk may withhold an amendment that has gone out since, or whose number has gone to another.
+    fn compare(&mut self, turn: &mut Turn, first: u32, amendment: &Amendment) -> Option<Charter> {
+        let charter = turn.charter;
+        if charter.amendments().get(first as usize - 1) == Some(amendment) {
+            self.withhold_from(turn, (first < charter.edition()).then_some(first + 1));
+            return Some(charter.clone());
+        }
+        if amendment.number == first && charter.was_signed(amendment, turn.verifier) {
+            (self.rival, self.wanted_by) = (Some(amendment.clone()), None);
+            self.sources.clear();
+        }
+        None
     }
 
     /// Returns those that were called just now, with how often each has been.
@@ -221,10 +253,10 @@ impl Gossip {
                 }
                 _ => {}
             }
-            self.want_after(turn, turn.charter.edition());
+            self.want_after(turn, self.edition(turn.charter));
         }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
-        let edition = self.released(turn.charter).len() as u32;
+        let edition = self.edition(turn.charter);
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
             let urgency =
                 if call.tries < URGENT_TRIES || !is_device(peer) { Urgency::Payment } else { Urgency::Text };

@@ -78,10 +78,16 @@ pub enum Question {
         since: u32,
         ward: WardId,
     },
-    /// To remember that the numbers up to `head` are taken, unless another desk has one past `after`. Then to report.
+    /// To promise, and to remember that the numbers up to `head` are taken, unless another desk has one past `after`.
+    /// Then to report.
     Reserve {
+        term: u32,
         after: u32,
         head: LogHead,
+    },
+    /// To take no more reservations from a desk of an earlier term. Then to report.
+    Promise {
+        term: u32,
     },
 }
 
@@ -94,7 +100,7 @@ impl Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
-    Report(Report, LogHead, Vitals),
+    Report(Report, LogHead, Option<Promise>, Vitals),
     Books(Page),
     Totals {
         ward: WardId,
@@ -114,6 +120,14 @@ impl Answer {
     pub(crate) fn tag(&self, secret: &Secret, other: &PublicKey, serial: u64) -> u32 {
         tag(secret, other, "answer", serial, self)
     }
+}
+
+/// What a seat says to a question that names the desk's term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Promise {
+    Given,
+    /// It has promised another desk, of this term.
+    Outbid(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -161,6 +161,16 @@ impl Reader {
         self.gossip.withheld_from().is_some_and(|first| first <= number)
     }
 
+    /// Whether another desk has used the number of an amendment that is withheld here.
+    pub fn is_overtaken(&self) -> bool {
+        self.gossip.is_overtaken()
+    }
+
+    /// Takes back all that is withheld, if it is overtaken. The node must then start again from its disk.
+    pub fn give_way(&mut self, turn: &mut Turn) {
+        self.gossip.give_way(turn);
+    }
+
     /// Oldest first.
     pub fn notices(&self) -> impl Iterator<Item = &Notice> {
         self.notices.values()

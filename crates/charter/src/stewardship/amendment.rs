@@ -173,6 +173,15 @@ impl Charter {
         self.steward().is_some_and(|steward| steward.key.signing.has_signed(message, signature, verifier))
     }
 
+    /// Whether the steward of the time signed it, under a number that this charter has used.
+    pub fn was_signed(&self, amendment: &Amendment, verifier: &dyn Verifier) -> bool {
+        let Amendment { number, change, signature } = amendment;
+        let earlier = self.amendments().iter().take_while(|it| it.number < *number);
+        let handovers = earlier.filter(|it| matches!(it.change, Change::HandOver(_))).count();
+        let key = self.turnover.former.get(handovers).or(self.steward().map(|it| &it.key));
+        key.is_some_and(|key| key.signing.has_signed(message(*number, change, self), signature, verifier))
+    }
+
     /// The charter with one more amendment.
     pub fn amended(&self, amendment: &Amendment, verifier: &dyn Verifier) -> Result<Self, AmendmentError> {
         let Amendment { number, change, signature } = amendment;

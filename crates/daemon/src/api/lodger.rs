@@ -16,6 +16,7 @@ use super::blank::{CHARTER_BYTES_MAX, Claim};
 use super::code::code;
 use super::forms::Code;
 use super::locks::{pin_problem, read_words};
+use super::steward::await_release;
 use super::{Household, Problem, Reply};
 use crate::{entropy, hold, words};
 
@@ -78,6 +79,8 @@ async fn enter(
     }
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     if !home.folder.keys()?.seeds().any(|own| own == seed) {
+        // What is in the file cannot be taken back.
+        await_release(&home.handle, charter.edition()).await?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
         home.folder.amend_charter(&charter.to_file())?;
         home.folder.add_key(&name, seed)?;

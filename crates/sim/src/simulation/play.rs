@@ -130,7 +130,7 @@ impl<W: Watcher> Simulation<'_, W> {
         self.key_in(id);
     }
 
-    fn switch_off(&mut self, id: NodeId) {
+    pub(super) fn switch_off(&mut self, id: NodeId) {
         let station = &mut self.stations[id.index()];
         (station.machine, station.is_paused, station.trip) = (None, false, None);
         self.medium.switch_off(RadioId(id.0));

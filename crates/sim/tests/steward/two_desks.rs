@@ -35,11 +35,12 @@ struct Wires<'a> {
     scenario: &'a Scenario,
     dice: Dice,
     relays: Vec<Crier>,
+    now_s: u64,
 }
 
 impl<'a> Wires<'a> {
     fn new(scenario: &'a Scenario) -> Self {
-        let mut wires = Self { scenario, dice: Dice::seed_from_u64(1), relays: Vec::new() };
+        let mut wires = Self { scenario, dice: Dice::seed_from_u64(1), relays: Vec::new(), now_s: 0 };
         for id in scenario.charter.relays_in_service() {
             let secret = Secret::from_seed(&scenario.relay_seed(id));
             let start = |turn: &mut Turn| Crier::new(turn, id, secret, &Disk::new(), Start::Founding);
@@ -49,34 +50,56 @@ impl<'a> Wires<'a> {
         wires
     }
 
-    /// A desk that was sure of the founding charter signs these, and for an hour reaches only those relays.
-    /// Returns whether it has let the first go.
-    fn releases(&mut self, tasks: &[Task], reached: &[RelayId]) -> bool {
-        let Self { scenario, dice, relays } = self;
-        let (own, secret) = (HandsetId(0), Secret::from_seed(&scenario.steward_seed()));
-        let ((mut desk, mut reader), _) = turn(dice, 0, &scenario.charter, |turn| {
-            let reader = Reader::new(turn, STEWARD, &Disk::new(), Start::Founding).unwrap().unwrap();
-            (Desk::new(turn, &reader, own, secret, &Disk::new(), Start::Founding).unwrap(), reader)
-        });
-        let mut charter = Charter::clone(&scenario.charter);
-        for task in tasks.iter().cloned() {
-            charter =
-                turn(dice, 0, &charter, |turn| desk.handle_task(turn, &mut reader, task)).0.unwrap().unwrap();
-        }
+    /// A desk with a blank disk.
+    fn start(&mut self, start: Start) -> AtWork {
+        let (charter, secret) = (&self.scenario.charter, Secret::from_seed(&self.scenario.steward_seed()));
+        let open = |turn: &mut Turn| {
+            let reader = Reader::new(turn, STEWARD, &Disk::new(), start).unwrap().unwrap();
+            (Desk::new(turn, &reader, HandsetId(0), secret, &Disk::new(), start).unwrap(), reader)
+        };
+        let (desk, reader) = turn(&mut self.dice, self.now_s, charter, open).0;
+        AtWork { desk, reader, charter: Charter::clone(charter) }
+    }
+
+    /// For two hours the desk reaches only those relays.
+    fn connect(&mut self, AtWork { desk, reader, charter }: &mut AtWork, reached: &[RelayId]) {
+        let Self { scenario, dice, relays, now_s } = self;
         let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
-        for now in (0..HOUR).step_by(300) {
-            for (to, question) in turn(dice, now, &charter, |turn| desk.handle_timeout(turn, &reader)).1 {
+        for now in (*now_s..*now_s + 2 * HOUR).step_by(300) {
+            for (to, question) in turn(dice, now, charter, |turn| desk.handle_timeout(turn, reader)).1 {
                 let Some(relay) = reached.iter().find(|&&it| to == Address::Relay(it)) else { continue };
-                let ask = |turn: &mut Turn| {
-                    relays[relay.index()].handle_message(turn, Address::Handset(own), question, &[], load)
-                };
+                let from = Address::Handset(HandsetId(0));
+                let ask =
+                    |turn: &mut Turn| relays[relay.index()].handle_message(turn, from, question, &[], load);
                 for (_, answer) in turn(dice, now, &scenario.charter, ask).1 {
-                    turn(dice, now, &charter, |turn| desk.handle_message(turn, &mut reader, to, &answer));
+                    turn(dice, now, charter, |turn| desk.handle_message(turn, reader, to, &answer));
                 }
             }
         }
-        !reader.withholds(1)
+        *now_s += 2 * HOUR;
     }
+
+    /// Whether the desk signs these, and lets the first go while it reaches only those relays.
+    fn releases(&mut self, at_work: &mut AtWork, tasks: &[Task], reached: &[RelayId]) -> bool {
+        let AtWork { desk, reader, charter } = at_work;
+        for task in tasks.iter().cloned() {
+            let sign = |turn: &mut Turn| desk.handle_task(turn, reader, task);
+            let Ok(amended) = turn(&mut self.dice, self.now_s, charter, sign).0 else { return false };
+            *charter = amended.unwrap();
+        }
+        self.connect(at_work, reached);
+        !at_work.reader.withholds(1)
+    }
+
+    fn everyone(&self) -> Vec<RelayId> {
+        self.scenario.charter.relays_in_service().collect()
+    }
+}
+
+struct AtWork {
+    desk: Desk,
+    reader: Reader,
+    charter: Charter,
 }
 
 fn turn<T>(
@@ -94,15 +117,65 @@ fn turn<T>(
 fn a_second_desk_cannot_take_a_reserved_number_by_signing_past_it() {
     let scenario = scenario([]);
     let (mut wires, ward) = (Wires::new(&scenario), scenario.charter.witnesses(STEWARD));
-    assert!(wires.releases(&[freeze(BEN)], ward));
-    assert!(!wires.releases(&[limit(1), limit(2)], ward), "the charter has forked");
+    // Either may have the later ballot.
+    for _ in 0..4 {
+        wires.relays = Wires::new(&scenario).relays;
+        let [first, second] = &mut [(); 2].map(|()| wires.start(Start::Founding));
+        assert!(wires.releases(first, &[freeze(BEN)], ward));
+        assert!(!wires.releases(second, &[limit(1), limit(2)], ward), "the charter has forked");
+    }
+}
+
+fn long_valley() -> (Scenario, MemberId) {
+    let scenario = scenario_in(Recipe { relays: 40, members: 24, ..QUIET }.draw(1), []);
+    let far = stranger(&scenario.charter);
+    (scenario, far)
 }
 
 #[test]
-#[should_panic(expected = "the charter has forked")]
 fn two_desks_that_are_at_work_on_either_side_of_a_cut_do_not_both_use_a_number() {
-    let scenario = scenario_in(Recipe { relays: 40, members: 24, ..QUIET }.draw(1), []);
-    let (mut wires, far) = (Wires::new(&scenario), stranger(&scenario.charter));
-    assert!(wires.releases(&[limit(1)], scenario.charter.witnesses(STEWARD)));
-    assert!(!wires.releases(&[freeze(far)], scenario.charter.witnesses(far)), "the charter has forked");
+    let (scenario, far) = long_valley();
+    let [here, there] = [STEWARD, far].map(|member| scenario.charter.witnesses(member));
+    for lost_start in [Start::Founding, Start::Restart] {
+        let mut wires = Wires::new(&scenario);
+        let [lost, successor] = &mut [lost_start, Start::Restart].map(|start| {
+            let mut desk = wires.start(start);
+            wires.connect(&mut desk, &wires.everyone());
+            assert!(desk.desk.is_ready(&desk.charter));
+            desk
+        });
+        assert!(!wires.releases(lost, &[limit(1)], here), "the charter has forked");
+        assert!(wires.releases(successor, &[freeze(far)], there));
+        assert!(!wires.releases(lost, &[], &wires.everyone()), "the charter has forked");
+    }
+}
+
+/// Each is the last to be heard on one side.
+#[test]
+fn nor_do_two_that_start_on_either_side_of_a_cut_and_then_change_places() {
+    let (scenario, far) = long_valley();
+    let mut wires = Wires::new(&scenario);
+    for _ in 0..4 {
+        wires.relays = Wires::new(&scenario).relays;
+        let is_there = |relay: &RelayId| scenario.charter.witnesses(far).contains(relay);
+        let (there, here): (Vec<_>, Vec<_>) = wires.everyone().into_iter().partition(is_there);
+        let [one, other] = &mut [(); 2].map(|()| wires.start(Start::Restart));
+        for (ones, others) in [(&there, &here), (&here, &there)] {
+            wires.connect(one, ones);
+            wires.connect(other, others);
+        }
+        let released =
+            [wires.releases(one, &[limit(1)], &here), wires.releases(other, &[freeze(far)], &there)];
+        assert_ne!(released, [true; 2], "the charter has forked");
+    }
+}
+
+#[test]
+fn a_desk_carries_on_by_itself_after_a_lost_one_has_been_switched_on_for_a_while() {
+    let (scenario, _) = long_valley();
+    let mut wires = Wires::new(&scenario);
+    let [own, lost] = &mut [(); 2].map(|()| wires.start(Start::Restart));
+    wires.connect(own, &wires.everyone());
+    wires.connect(lost, &wires.everyone());
+    assert!(wires.releases(own, &[freeze(BEN)], &wires.everyone()));
 }

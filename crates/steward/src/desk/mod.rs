@@ -63,7 +63,7 @@ pub enum TaskError {
     )]
     NotTheSteward,
     #[error(
-        "the relays have yet to confirm that this desk knows every amendment, which can take half an hour after a start: try again then, and check that the radio is plugged in and that four relays of every ward are on. If that can never be, see `harrow steward proceed --help`"
+        "the relays have yet to confirm that this desk knows every amendment, which can take half an hour after a start, and longer when they are very busy: try again then, and check that the radio is plugged in and that four relays of every ward are on. If that can never be, see `harrow steward proceed --help`"
     )]
     CatchingUp,
     #[error(
@@ -158,7 +158,7 @@ impl Desk {
     }
 
     /// Another key, to which the stewardship has been handed or may be.
-    pub fn add_key(&mut self, turn: &Turn, reader: &Reader, secret: Secret) {
+    pub fn add_key(&mut self, turn: &mut Turn, reader: &Reader, secret: Secret) {
         let key = secret.enrol().key;
         self.keys.retain(|(known, _)| *known != key);
         self.keys.push((key, secret));
@@ -200,7 +200,7 @@ impl Desk {
     }
 
     /// After the handset has taken up an amended charter, whoever signed it.
-    pub fn handle_amendment(&mut self, turn: &Turn, reader: &Reader) {
+    pub fn handle_amendment(&mut self, turn: &mut Turn, reader: &Reader) {
         self.in_office = self.appointed_key(turn.charter).map(|(key, _)| key.clone());
         let known = self.known_key(turn.charter, reader).cloned();
         let before = core::mem::replace(&mut self.asking_as, known.as_ref().map(|(key, _)| key.clone()));
@@ -259,6 +259,7 @@ impl Desk {
 
     fn amend(&mut self, turn: &mut Turn, reader: &mut Reader, change: Change) -> Result<Charter, TaskError> {
         if !self.is_ready(turn.charter) {
+            self.reports.hasten(turn);
             return Err(TaskError::CatchingUp);
         }
         if let Change::Replace { relay, .. } = change
@@ -275,8 +276,7 @@ impl Desk {
         if let Change::Replace { relay, .. } = amendment.change {
             self.reports.forget(turn, relay);
         }
-        // The steward's word stands in for the relays' only until four of them are seen to take an amendment again.
-        if self.overruled_at.is_some_and(|edition| self.reports.reserved(&charter) <= edition) {
+        if self.is_overruled(&charter) {
             self.spread(turn, reader, &amendment, &charter);
         } else {
             // Its own ward is nearest. If that is out of reach, those concerned may not be.
@@ -285,6 +285,17 @@ impl Desk {
             self.reports.follow(turn, &amendment, &charter);
         }
         Ok(charter)
+    }
+
+    /// The steward's word stands in for the relays' only until four of them are seen to take an amendment again.
+    fn is_overruled(&self, charter: &Charter) -> bool {
+        self.overruled_at.is_some_and(|edition| self.reports.reserved(charter) <= edition)
+    }
+
+    fn heed_rivals(&mut self, turn: &mut Turn) {
+        if !self.is_overruled(turn.charter) {
+            self.reports.outbid_rivals(turn);
+        }
     }
 
     /// Passes on what was withheld, up to this number.
@@ -347,8 +358,8 @@ impl Desk {
         answer: &Answer,
     ) {
         match *answer {
-            Answer::Report(report, head, vitals) => {
-                if let Some(asked_at) = self.reports.hear(turn, relay, serial, report, head) {
+            Answer::Report(report, head, promise, vitals) => {
+                if let Some(asked_at) = self.reports.hear(turn, relay, serial, report, (head, promise)) {
                     let (asked_s, heard_s) = (asked_at.as_secs(), turn.date().as_secs());
                     let sample = Sample { vitals, asked_s: asked_s.min(heard_s), heard_s };
                     VITALS.put(turn.writes(), &relay, &sample);
@@ -356,6 +367,7 @@ impl Desk {
                     self.level_with(turn, reader, relay, report.edition);
                     self.last_heard = Some(relay);
                     self.release(turn, reader, self.reports.reserved(turn.charter));
+                    self.heed_rivals(turn);
                 }
             }
             Answer::Position { member, since, ward, position } => {
@@ -378,7 +390,7 @@ impl Desk {
             .filter(|_| self.reports.is_overdue(relay))
         {
             Message::Amendment(next.clone()).send(turn, to, Urgency::Payment);
-        } else if edition > turn.charter.edition() {
+        } else if edition > reader.gossip.edition(turn.charter) {
             reader.gossip.hear_edition(turn, to, edition, false);
         }
     }
@@ -388,6 +400,7 @@ impl Desk {
         let withheld_from = reader.gossip.withheld_from();
         let is_ready = self.is_ready(turn.charter);
         self.departures.handle_timeout(turn, &mut self.asker, is_ready && withheld_from.is_none());
+        self.heed_rivals(turn);
         self.reports.handle_timeout(turn, &mut self.asker, withheld_from);
         self.auditor.handle_timeout(turn, &mut self.asker);
     }

@@ -4,6 +4,9 @@
 //! The reports also keep a desk from using an amendment's number twice, though its disk may be old or blank. It passes
 //! no amendment on until most seats of some ward have reserved the number on their disks. After a start it signs
 //! nothing until most seats of every ward know of no number that it lacks. Two such majorities share a seat.
+//!
+//! Those seats also promise to reserve nothing more for a desk of an earlier *term*, which may still be at work. These
+//! are the two phases of Flexible Paxos. The first takes every ward, so that any one ward will do for the second.
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -16,10 +19,12 @@ use harrow_ledger::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::{Asker, own_ward, wards_concerned};
-use crate::message::{LogHead, Question, Report};
+use crate::message::{LogHead, Promise, Question, Report};
 use crate::pace::{EARNING, affordable, after_patience};
 
 const HEARD: Table<RelayId, Heard> = Table::new(0x73);
+/// Only a first bid: a desk that has lost it is told of a higher one.
+const TERM: Table<(), u32> = Table::new(0x79);
 
 /// Stretched by up to half, so about a day.
 const ROUTINE_GAP: Duration = Duration::from_secs(19 * 3600);
@@ -37,6 +42,8 @@ const QUEUE_LIFE: Duration = Duration::from_secs(600);
 const OPEN_MAX: usize = 8;
 /// A ward with fewer relays left can never vote again, even with new ones.
 const MAJORITY: usize = SEATS / 2 + 1;
+/// So that no lie can use up the terms. It is years of starts.
+const TERM_STEP_MAX: u32 = 1 << 12;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Heard {
@@ -53,10 +60,22 @@ struct Round {
     /// The serial and date of each question that is later than the last answer.
     open: VecDeque<(u64, Time)>,
     is_awaited: bool,
-    /// Until when an unanswered question to reserve may still be waiting for the radio.
+    /// Until when an unanswered question that could not wait for airtime may still be waiting for the radio.
     queued_until: Time,
     /// From its last answer since the desk started.
     head: Option<LogHead>,
+    /// From its last answer to a question of this term.
+    promise: Option<Promise>,
+}
+
+impl Round {
+    fn vouches(&self, charter: &Charter) -> bool {
+        self.promise == Some(Promise::Given) && self.head.is_some_and(|head| head.agrees_with(charter))
+    }
+
+    fn is_silent(&self) -> bool {
+        self.promise.is_none() && self.open.len() >= OVERDUE_TRIES as usize
+    }
 }
 
 pub struct Reports {
@@ -64,26 +83,61 @@ pub struct Reports {
     rounds: Vec<Round>,
     /// The desk may be an old backup, and must not use an amendment's number twice.
     may_lag: bool,
+    term: u32,
     /// While it is short of airtime.
     rests_until: Time,
 }
 
 impl Reports {
     pub fn load(turn: &mut Turn, disk: &Disk, start: Start) -> Result<Self, Damaged> {
-        let mut reports =
-            Self { heard: HEARD.load(disk)?, rounds: Vec::new(), may_lag: false, rests_until: Time::ZERO };
+        let term = TERM.load::<Vec<_>>(disk)?.pop().map_or(0, |((), term)| term);
+        let mut reports = Self {
+            heard: HEARD.load(disk)?,
+            rounds: Vec::new(),
+            may_lag: false,
+            term,
+            rests_until: Time::ZERO,
+        };
         reports.begin(turn, start);
         Ok(reports)
     }
 
     /// At the desk's start, and when its key comes into office.
-    pub fn begin(&mut self, turn: &Turn, start: Start) {
+    pub fn begin(&mut self, turn: &mut Turn, start: Start) {
         (self.rounds, self.may_lag) = (Vec::new(), start == Start::Restart);
         self.enrol_relays(turn);
         if self.may_lag {
+            self.term = self.term.saturating_add(1);
+            TERM.put(turn.writes(), &(), &self.term);
             self.ask_own_ward(turn, false);
             let seats = turn.charter.wards.iter().flat_map(|ward| ward.seats);
             seats.zip(0..).for_each(|(seat, place)| self.ask_by(seat, turn.now + ASKED_PACE * place));
+        }
+    }
+
+    /// Begins again under a later term, if promises to another desk leave some ward short of five seats. That desk may
+    /// have signed since, so this one must hear from every ward again.
+    pub fn outbid_rivals(&mut self, turn: &mut Turn) {
+        let to_beat = |ward: &Ward| {
+            let bid = |round: &Round| {
+                if let Some(Promise::Outbid(term)) = round.promise { Some(term) } else { None }
+            };
+            let mut terms = Vec::from_iter(self.seats(ward).filter_map(bid));
+            terms.sort();
+            let spare = (SEATS - QUORUM).saturating_sub(self.seats(ward).filter(|it| it.is_silent()).count());
+            terms.into_iter().nth_back(spare)
+        };
+        if let Some(term) = turn.charter.wards.iter().filter_map(to_beat).max() {
+            self.term = term.clamp(self.term, self.term.saturating_add(TERM_STEP_MAX));
+            self.begin(turn, Start::Restart);
+        }
+    }
+
+    /// The steward is waiting to sign, so the seats that hold that up are asked again without the longer waits.
+    pub fn hasten(&mut self, turn: &Turn) {
+        for seat in self.holding_up(turn.charter) {
+            let round = &mut self.rounds[seat.index()];
+            round.due = round.due.min(round.queued_until.max(turn.now + AGAIN.first));
         }
     }
 
@@ -127,7 +181,8 @@ impl Reports {
     pub fn forget(&mut self, turn: &mut Turn, relay: RelayId) {
         HEARD.remove(turn.writes(), &relay);
         self.heard.remove(&relay);
-        self.rounds[relay.index()].head = None;
+        let round = &mut self.rounds[relay.index()];
+        (round.head, round.promise) = (None, None);
     }
 
     /// If the report answers an open question, returns the date at which that was asked.
@@ -137,13 +192,15 @@ impl Reports {
         relay: RelayId,
         serial: u64,
         report: Report,
-        head: LogHead,
+        (head, promise): (LogHead, Option<Promise>),
     ) -> Option<Time> {
         let round = self.rounds.get_mut(relay.index())?;
         let place = round.open.iter().position(|&(open, _)| open == serial)?;
         let (_, asked_at) = round.open.drain(..=place).next_back()?;
         (round.is_awaited, round.queued_until, round.head) = (false, Time::ZERO, Some(head));
-        if report.is_awake && report.edition == turn.charter.edition() {
+        round.promise = promise.or(round.promise);
+        let is_holding_up = self.may_lag && !round.vouches(turn.charter);
+        if report.is_awake && report.edition == turn.charter.edition() && !is_holding_up {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
         } else {
             // The longest waits are for relays that are down, and the steward is waiting on this one.
@@ -170,18 +227,16 @@ impl Reports {
         if let Some(first) = to_reserve {
             self.spare_those_that_have_reserved(turn, first - 1);
         }
-        let own_seats = own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats);
-        // A freeze may be waiting, and a handset that is busy with payments never has airtime in hand. So each seat of
-        // its own ward is asked to reserve in any case, but with only one such question queued.
+        // A freeze may be waiting, and a handset that is busy with payments never has airtime in hand. So the seats that
+        // an amendment waits for are asked in any case, but with only one such question queued for each.
+        let awaited = match (to_reserve, own_ward(turn.charter)) {
+            (Some(_), Some(ward)) => turn.charter.ward(ward).seats.into(),
+            _ => self.holding_up(turn.charter),
+        };
+        let due = (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, it)| it.due <= now);
         let (pressing, mut due): (Vec<_>, Vec<_>) =
-            (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, it)| it.due <= now).partition(
-                |(relay, it)| {
-                    to_reserve.is_some()
-                        && it.queued_until <= now
-                        && own_seats.is_some_and(|seats| seats.contains(relay))
-                },
-            );
-        due.sort_by_key(|(_, round)| (round.tries, round.due));
+            due.partition(|(relay, it)| it.queued_until <= now && awaited.contains(relay));
+        due.sort_by_key(|(relay, round)| (!awaited.contains(relay), round.tries, round.due));
         let (count, urgency) = affordable(turn);
         let count = count.saturating_sub(pressing.len());
         self.rests_until = if due.len() > count { now + EARNING } else { now };
@@ -190,16 +245,22 @@ impl Reports {
                 // Whatever else the seat knows of is another desk's, and a longer log must not cover it up.
                 let known = round.head.filter(|head| head.agrees_with(turn.charter));
                 let after = known.map_or(0, |head| head.edition).max(first - 1);
-                let question = Question::Reserve { after, head: LogHead::of(turn.charter) };
+                let question = Question::Reserve { term: self.term, after, head: LogHead::of(turn.charter) };
                 round.queued_until = now + QUEUE_LIFE;
                 asker.ask(turn, relay, question, Urgency::Payment)
+            } else if awaited.contains(&relay) {
+                round.queued_until = now + QUEUE_LIFE;
+                asker.ask(turn, relay, Question::Promise { term: self.term }, Urgency::Payment)
             } else {
                 asker.ask(turn, relay, Question::Report, urgency)
             };
             round.open.push_back((serial, turn.date()));
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
             round.is_awaited = true;
-            (round.due, round.tries) = (after_patience(turn, AGAIN.after(round.tries)), round.tries + 1);
+            // The longest waits are for relays that no amendment is waiting on.
+            let is_reserving = to_reserve.is_some() && awaited.contains(&relay);
+            let wait = AGAIN.after(if is_reserving { round.tries.min(OVERDUE_TRIES) } else { round.tries });
+            (round.due, round.tries) = (after_patience(turn, wait), round.tries + 1);
         }
     }
 
@@ -218,17 +279,27 @@ impl Reports {
         self.rounds.iter().map(|round| round.due.max(self.rests_until)).min()
     }
 
-    /// Whether every ward, asked since the start, knows of no amendment that the desk lacks. Five seats allow for one
-    /// that lies or has lost its disk. Four do once the rest have been asked in vain, or the dead could not be replaced.
+    /// Whether every ward, asked in this term, knows of no amendment that the desk lacks.
     pub fn is_level(&self, charter: &Charter) -> bool {
-        let vouches = |ward: &Ward| {
-            let vouching = self.editions_known(ward, charter).count();
-            let is_dead =
-                |seat: &&RelayId| self.rounds[seat.index()].head.is_none() && self.is_overdue(**seat);
-            vouching >= QUORUM
-                || vouching >= MAJORITY && vouching + ward.seats.iter().filter(is_dead).count() == SEATS
-        };
-        !self.may_lag || charter.wards.iter().all(vouches)
+        !self.may_lag || charter.wards.iter().all(|ward| self.vouches(ward, charter))
+    }
+
+    /// Five seats allow for one that lies or has lost its disk. Four do once the rest have been asked in vain, or the
+    /// dead could not be replaced.
+    fn vouches(&self, ward: &Ward, charter: &Charter) -> bool {
+        let vouching = self.seats(ward).filter(|it| it.vouches(charter)).count();
+        let silent = self.seats(ward).filter(|it| it.is_silent()).count();
+        vouching >= QUORUM || vouching >= MAJORITY && vouching + silent == SEATS
+    }
+
+    /// The seats whose word the desk still needs before it can sign.
+    fn holding_up(&self, charter: &Charter) -> Vec<RelayId> {
+        let wards = charter.wards.iter().filter(|ward| self.may_lag && !self.vouches(ward, charter));
+        wards.flat_map(|ward| ward.seats).filter(|seat| !self.rounds[seat.index()].vouches(charter)).collect()
+    }
+
+    fn seats(&self, ward: &Ward) -> impl Iterator<Item = &Round> {
+        ward.seats.iter().map(|seat| &self.rounds[seat.index()])
     }
 
     /// The last amendment whose number is reserved.
@@ -243,7 +314,7 @@ impl Reports {
 
     /// How far the log reaches for each seat that has answered, and knows of no other log than this charter's.
     fn editions_known(&self, ward: &Ward, charter: &Charter) -> impl Iterator<Item = u32> {
-        let heads = ward.seats.iter().filter_map(|seat| self.rounds[seat.index()].head);
+        let heads = self.seats(ward).filter_map(|round| round.head);
         heads.filter(|head| head.agrees_with(charter)).map(|head| head.edition)
     }
 

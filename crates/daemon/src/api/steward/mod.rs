@@ -23,7 +23,7 @@ use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
 
 use super::{Caller, Household, Problem, Reply};
-use crate::driver::Turn;
+use crate::driver::{Handle, Turn};
 use crate::journal::journal;
 use crate::names::Names;
 
@@ -62,14 +62,14 @@ async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
 
 async fn charter(caller: Caller) -> Result<Vec<u8>, Problem> {
     let charter = caller.charter();
-    await_release(&caller, charter.edition()).await?;
+    await_release(&caller.handle, charter.edition()).await?;
     Ok(charter.to_file())
 }
 
 /// An amendment that left by hand before its number was reserved could be signed over, if the desk were then lost.
-async fn await_release(caller: &Caller, amendment: u32) -> Result<(), Problem> {
+pub(super) async fn await_release(handle: &Handle<Handset>, amendment: u32) -> Result<(), Problem> {
     let began = Instant::now();
-    while caller.handle.ask(move |turn| turn.node.withholds(amendment)).await? {
+    while handle.ask(move |turn| turn.node.withholds(amendment)).await? {
         if began.elapsed() > RELEASE_WAIT {
             let sentence = format!(
                 "amendment {amendment} cannot leave the desk until four relays of a ward have noted it: try again in a few minutes. If so many can never be reached, see `harrow steward proceed --help`"
