@@ -45,6 +45,7 @@ Minutes from a desk's start until it signs a freeze, and until five witnesses ho
 | the same, with three seats of one ward dead | 63, 65 | 27, 29 |
 | 69 relays and 1,030 members, all just started, like the storm of real processes | 468, 486 | 80, 115 |
 | `market-hour`, 20 minutes in | 586, 587 | 43, 70 |
+| `market-day`, at ten in the morning, on a handset with 200 pieces of its own queued | not measured | 65, 106 |
 | 18 relays and 120 members who make 1,200 payments in an hour | 452, 470 | 16, 56 |
 | the same with 40 relays | 415, 424 | 95, 155 |
 | the same, on another seed, with three seats of one ward dead | not in 700 | 152, 187 |

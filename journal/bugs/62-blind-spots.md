@@ -21,13 +21,15 @@ A record did not say whether a balance was checked, and each check looked only a
 | The ordeal lets a till that has lost a disk turn down or release any refund | Only that of a taking from before its balance was checked. The same goes for `tests/outside` |
 | A payment that was certified under a curb passes if it arrives after the pardon | Its fifth vote must come after the pardon |
 | No test in the simulator has a steward after a real start | One story has |
+| `--steward` and `--growth` start warm, and spare the desk | `--cold` starts every node as a real one starts, and later restarts, restores or loses the desk (`swarm/cold.rs`) |
+| `--deaths` leaves out restored handsets and cheats that split | `--deaths --rivals` has them |
 | No audit meets a damaged disk | The story `small_promises` of `tests/outside` has one |
 | The deleted test of a clerk | It is back ([bug 60](60-stories-that-needed-luck.md)) |
 | The ordeal has no steward, PIN, closing, liar or recovery by words | `tests/outside` has them all, and reads `/v1/account` |
 
 ## Tests
 In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
-In `crates/sim/tests`: `the_promises_hold_among_clocks_that_are_never_put_right` and `after_a_real_start_the_steward…`. The swarm's seeds draw what they drew before.
+In `crates/sim/tests`: `the_promises_hold_among_clocks_that_are_never_put_right`, `after_a_real_start_the_steward…` and `they_hold_too_with_old_copies…`. The swarm's seeds draw what they drew before.
 
 ## Cost
 A `balance` row has one more field. A run that keeps every promise now gives status 3 if it ends while a handset is in the middle of its routine check:
@@ -37,6 +39,5 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
 - The swarm has no PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
-- `--steward` and `--growth` still start warm, and `--deaths` still leaves out restored handsets and cheats that split.
 - `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
 - `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.

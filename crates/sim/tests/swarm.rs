@@ -54,6 +54,24 @@ fn the_promises_hold_though_witnesses_die_for_good_in_the_middle_of_a_payment() 
 }
 
 #[test]
+fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_steward_after_a_real_start() {
+    let failed = |seed| {
+        let trials = [
+            ("--deaths --rivals", Trial::draw_with_deaths_and_rivals(seed)),
+            ("--steward --cold", Trial::draw_cold(seed, Business::Keeping)),
+            ("--growth --cold", Trial::draw_cold(seed, Business::Growing)),
+        ];
+        trials.into_iter().filter_map(move |(flags, trial)| {
+            let failures = trial.play(()).failures;
+            (!failures.is_empty())
+                .then(|| format!("{failures:?}\n  replay: {} {flags}", replay_command(seed)))
+        })
+    };
+    let failures: Vec<_> = (1..=8u64).into_par_iter().flat_map_iter(failed).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
 fn the_promises_hold_though_two_witnesses_lie() {
     let failed = |seed| {
         let failures = Trial::draw_with_liars(seed).play(()).failures;

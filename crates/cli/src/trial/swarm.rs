@@ -23,10 +23,10 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
     /// Have a steward admit, curb, move and replace in the middle of each storm
-    #[arg(long)]
+    #[arg(long, group = "business")]
     steward: bool,
     /// Have a steward add a relay, make room, join a household, let a member leave and hand over
-    #[arg(long, conflicts_with_all = ["steward", "deaths"])]
+    #[arg(long, group = "business", conflicts_with_all = ["steward", "deaths"])]
     growth: bool,
     /// Let each storm last so many days. Wards close their books from the seventh on
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=365))]
@@ -34,6 +34,12 @@ pub struct Args {
     /// Have one or two witnesses die for good in the middle of a payment, before each storm
     #[arg(long, conflicts_with_all = ["steward", "days"])]
     deaths: bool,
+    /// With --deaths: also have old copies of handsets come back, and cheats split the votes
+    #[arg(long, requires = "deaths")]
+    rivals: bool,
+    /// With --steward or --growth: start every node as a real one starts, and later restart, restore or lose the desk
+    #[arg(long, requires = "business", conflicts_with = "days")]
+    cold: bool,
     /// After each storm, have several relays of a ward lose their disks while others are away for days
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths"])]
     calamities: bool,
@@ -55,7 +61,11 @@ pub struct Args {
 
 impl Args {
     fn draw(&self, seed: u64) -> Trial {
-        let trial = if self.deaths {
+        let trial = if self.rivals {
+            Trial::draw_with_deaths_and_rivals(seed)
+        } else if self.cold {
+            Trial::draw_cold(seed, self.business().0)
+        } else if self.deaths {
             Trial::draw_with_deaths(seed)
         } else if self.calamities {
             Trial::draw_with_calamity(seed)
@@ -133,6 +143,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match failed.first() {
         Some(&(seed, _)) => {
             let flag = match args {
+                Args { rivals: true, .. } => " --deaths --rivals",
+                Args { cold: true, steward: true, .. } => " --steward --cold",
+                Args { cold: true, .. } => " --growth --cold",
                 Args { deaths: true, .. } => " --deaths",
                 Args { calamities: true, .. } => " --calamities",
                 Args { wrong_clocks: true, .. } => " --wrong-clocks",

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 const PAID_AT_S: f64 = 600.0;
 
-pub fn add(draft: &mut Draft, dice: &mut Dice) {
+pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) {
     let storm = Scenario::found(draft).expect("the drawer draws sound scenarios");
     let with_credit = (0..draft.members.len()).filter(|&member| draft.members[member].credit_limit > 0);
     let payer = with_credit.choose(dice).expect("the stallholder has credit");
@@ -18,9 +18,8 @@ pub fn add(draft: &mut Draft, dice: &mut Dice) {
     seats.shuffle(dice);
     let dead = choose_dead(&storm, &seats, dice);
 
-    // Old copies of handsets meet dead witnesses in the ledger's stories, in every placement.
     let is_kept = |action: &Action| match *action {
-        Action::Restore(node) if !storm.is_relay(node) => false,
+        Action::Restore(node) if !storm.is_relay(node) => has_old_copies,
         _ => action.node().is_none_or(|node| !dead.contains(&node)),
     };
     let mut actions = storm.events.iter().map(|event| &event.action);

@@ -6,6 +6,7 @@
 mod balances;
 mod calamities;
 mod clocks;
+mod cold;
 mod deaths;
 mod growth;
 mod liars;
@@ -66,6 +67,8 @@ pub enum Business {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Hardship {
     Deaths,
+    DeathsAndRivals,
+    ColdStart,
     Calamity,
     WrongClocks,
     Liars,
@@ -134,6 +137,16 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Deaths))
     }
 
+    /// The same, with the storm's old copies of handsets and its cheats that split the votes.
+    pub fn draw_with_deaths_and_rivals(seed: u64) -> Self {
+        Self::draw_any(seed, Business::None, None, Some(Hardship::DeathsAndRivals))
+    }
+
+    /// The same storm and the same kind of business, half an hour after a real start. Later the desk starts again.
+    pub fn draw_cold(seed: u64, business: Business) -> Self {
+        Self::draw_any(seed, business, None, Some(Hardship::ColdStart))
+    }
+
     /// The same storm, and then several relays of a ward forget at once, among faults that last for days.
     pub fn draw_with_calamity(seed: u64) -> Self {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Calamity))
@@ -174,22 +187,31 @@ impl Trial {
         if days.is_some() {
             restore_oldest_backup(&mut draft, &mut dice);
         }
+        let mut calm_s = 0.0;
         match hardship {
-            Some(Hardship::Deaths) => deaths::add(&mut draft, &mut dice),
+            Some(Hardship::Deaths) => deaths::add(&mut draft, false, &mut dice),
+            Some(Hardship::DeathsAndRivals) => deaths::add(&mut draft, true, &mut dice),
+            Some(Hardship::ColdStart) => calm_s = cold::delay(&mut draft),
             Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
             Some(Hardship::WrongClocks) => clocks::add(&mut draft, &mut dice),
             Some(Hardship::Liars) => liars::add(&mut draft, &mut dice),
             None => {}
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
-        let plot = (business == Business::Keeping).then(|| Plot::draw(&mut draft, recipe.minutes, &mut dice));
-        let growth =
-            (business == Business::Growing).then(|| Growth::draw(&mut draft, recipe.minutes, &mut dice));
+        let storm_s = || calm_s..calm_s + 60.0 * f64::from(recipe.minutes);
+        let plot = (business == Business::Keeping).then(|| Plot::draw(&mut draft, storm_s(), &mut dice));
+        let growth = (business == Business::Growing).then(|| Growth::draw(&mut draft, storm_s(), &mut dice));
+        if hardship == Some(Hardship::ColdStart) {
+            let (desk, copied_s) =
+                (if plot.is_some() { "steward" } else { "heir" }, dice.random_range(storm_s()));
+            cold::restart_desk(&mut draft, desk, copied_s.round(), &mut dice);
+        }
         send_coin_round(&mut draft);
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
-        mischief.cheats_split = matches!(hardship, None | Some(Hardship::WrongClocks | Hardship::Liars));
+        mischief.cheats_split = !matches!(hardship, Some(Hardship::Deaths | Hardship::Calamity));
+        mischief.is_warm = business != Business::None && hardship.is_none();
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);

@@ -1,5 +1,7 @@
 //! Draws when the exchange changes, and what the cast do around those moments.
 
+use std::ops::Range;
+
 use harrow_base::Dice;
 use harrow_scenario::Draft;
 use harrow_scenario::draft::{LinkRow, SiteKind, SiteRow, Verb};
@@ -13,9 +15,9 @@ use crate::swarm::steward::{PARDON_BEFORE_S, PROBE_BEFORE_S};
 const ENTRY_BEFORE_S: f64 = 3.0 * 3600.0;
 
 impl Growth {
-    /// Adds the cast, the new relay and their doings to a storm that lasts `minutes`.
-    pub fn draw(draft: &mut Draft, minutes: u32, dice: &mut Dice) -> Self {
-        let mut author = Author::new(draft, minutes, dice);
+    /// Adds the cast, the new relay and their doings to a storm.
+    pub fn draw(draft: &mut Draft, storm_s: Range<f64>, dice: &mut Dice) -> Self {
+        let mut author = Author::new(draft, storm_s, dice);
         let [founders @ .., settler] = CAST;
         founders.into_iter().for_each(|name| author.add_member(name));
         // The lodger's vacancy is at the host's spot. In the judges' charter its handset is nobody's.

@@ -102,7 +102,6 @@ impl Growth {
             .pranks
             .extend(refits.into_iter().chain(hosts).map(|(at, node)| (time(at), node, Prank::Refit)));
         mischief.pranks.sort_by_key(|&(at, ..)| at);
-        mischief.is_warm = true;
         (mischief.founding, mischief.heir) = (Some(founding), Some((scenario.handset_of(heir), HEIRS_SEED)));
     }
 

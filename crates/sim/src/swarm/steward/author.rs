@@ -1,5 +1,7 @@
 //! Draws when the steward acts, and what the cast do around those moments.
 
+use std::ops::Range;
+
 use harrow_base::Dice;
 use harrow_scenario::Draft;
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
@@ -13,13 +15,13 @@ pub struct Author<'a> {
     pub dice: &'a mut Dice,
     /// The members who were there before the cast.
     locals: usize,
-    span_s: f64,
+    storm_s: Range<f64>,
 }
 
 impl Plot {
-    /// Adds the cast and their doings to a storm that lasts `minutes`.
-    pub fn draw(draft: &mut Draft, minutes: u32, dice: &mut Dice) -> Self {
-        let mut author = Author::new(draft, minutes, dice);
+    /// Adds the cast and their doings to a storm.
+    pub fn draw(draft: &mut Draft, storm_s: Range<f64>, dice: &mut Dice) -> Self {
+        let mut author = Author::new(draft, storm_s, dice);
         CAST.into_iter().for_each(|name| author.add_member(name));
         let (curbed, lower_limit) = author.curb();
         let (frozen, moved) = author.robbery();
@@ -31,8 +33,8 @@ impl Plot {
 }
 
 impl<'a> Author<'a> {
-    pub fn new(draft: &'a mut Draft, minutes: u32, dice: &'a mut Dice) -> Self {
-        Self { locals: draft.members.len(), draft, dice, span_s: 60.0 * f64::from(minutes) }
+    pub fn new(draft: &'a mut Draft, storm_s: Range<f64>, dice: &'a mut Dice) -> Self {
+        Self { locals: draft.members.len(), draft, dice, storm_s }
     }
 
     pub fn add(&mut self, t: f64, verb: Verb) {
@@ -40,7 +42,7 @@ impl<'a> Author<'a> {
     }
 
     pub fn any_moment(&mut self) -> f64 {
-        self.dice.random_range(30.0..30.0 + self.span_s).round()
+        self.dice.random_range(30.0 + self.storm_s.start..30.0 + self.storm_s.end).round()
     }
 
     pub fn any_local(&mut self) -> String {

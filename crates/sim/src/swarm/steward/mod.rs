@@ -50,7 +50,7 @@ impl Plot {
         let mut founding = (*scenario.charter).clone();
         let vacancy = &mut founding.members[newcomer.index()];
         (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
-        (mischief.founding, mischief.is_warm) = (Some(Arc::new(founding)), true);
+        mischief.founding = Some(Arc::new(founding));
 
         let amount = |hundredths| Amount::try_from(hundredths).expect("a small amount");
         let curb = |is_on| match self.lower_limit {
