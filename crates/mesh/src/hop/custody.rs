@@ -60,6 +60,8 @@ pub struct Held {
     pub sendings: u8,
     /// How often the handset that it is for has not answered.
     pub pocket_misses: u8,
+    /// This relay was too busy to let another try the handset, and thinks again before it gives up.
+    pub was_pressed: bool,
     /// The next hop, and when that was chosen.
     pub route: Option<(Route, Time)>,
     /// The frame that it last left in, and who was to take it. A late ack still counts.
@@ -94,6 +96,7 @@ impl Held {
             due: now,
             sendings: 0,
             pocket_misses: 0,
+            was_pressed: false,
             route: None,
             last: None,
             piece,

@@ -1,4 +1,4 @@
-//! Long parcels are cut where they start and put together where they end.
+//! Long parcels are cut where they start and put together where they end. A relay may [halve](Piece::halves) a piece on the way.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -33,23 +33,40 @@ pub struct Halves(BTreeMap<(Option<Address>, Port, u32), Half>);
 #[derive(Default)]
 struct Half {
     touched: Time,
-    parts: BTreeMap<u8, Vec<u8>>,
+    /// In order, and none overlaps another.
+    parts: Vec<(Part, Vec<u8>)>,
+}
+
+impl Half {
+    /// A piece takes the place of its own halves.
+    fn insert(&mut self, part: Part, bytes: Vec<u8>) {
+        let start = self.parts.partition_point(|(other, _)| other.is_before(part));
+        let end = self.parts.partition_point(|(other, _)| !part.is_before(*other));
+        if self.parts[start..end].iter().all(|(other, _)| other.count >= part.count) {
+            self.parts.splice(start..end, [(part, bytes)]);
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        let finest = self.parts.iter().map(|(part, _)| part.count).max().unwrap_or(1);
+        self.parts.iter().map(|(part, _)| finest / part.count).sum::<u8>() == finest
+    }
 }
 
 impl Halves {
     /// The whole parcel, if this piece completes it.
     pub fn add(&mut self, now: Time, piece: Piece) -> Option<Vec<u8>> {
-        let Some(Part { check, index, count }) = piece.part else { return Some(piece.bytes) };
-        let key = (piece.from.address(), piece.port, check);
+        let Some(part) = piece.part else { return Some(piece.bytes) };
+        let key = (piece.from.address(), piece.port, part.check);
         let mut half = self.0.remove(&key).unwrap_or_default();
         half.touched = now;
-        half.parts.insert(index, piece.bytes);
-        if half.parts.values().map(Vec::len).sum::<usize>() > Parcel::BYTES_MAX {
+        half.insert(part, piece.bytes);
+        if half.parts.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > Parcel::BYTES_MAX {
             return None;
         }
-        if half.parts.len() >= count.into() {
-            let whole: Vec<u8> = half.parts.into_values().flatten().collect();
-            return (Part::check_of(&whole) == check).then_some(whole);
+        if half.is_whole() {
+            let whole: Vec<u8> = half.parts.into_iter().flat_map(|(_, bytes)| bytes).collect();
+            return (Part::check_of(&whole) == part.check).then_some(whole);
         }
         if self.0.len() >= HALVES_MAX {
             let oldest = *self.0.iter().min_by_key(|(_, half)| half.touched)?.0;

@@ -130,7 +130,13 @@ impl Relay {
             _ if is_market_day => MARKET_DAY_PAUSES_S.get(misses).copied().map(Duration::from_secs),
             _ => PAUSES_S.get(misses).copied().map(Duration::from_secs),
         };
-        let Some(pause) = pause else { return false };
+        let Some(pause) = pause else {
+            // A long parcel's own tries make a relay busy, at every sending alike.
+            let stands_aside =
+                core::mem::take(&mut held.was_pressed) && self.stands_aside(now, &held.piece, place);
+            held.piece.avoid.extend(stands_aside.then_some(self.id));
+            return stands_aside;
+        };
         // Two relays that have the same answer would go on spoiling each other's tries.
         let pause = pause + self.core.jitter(Duration::from_millis(600));
         held.ready += pause;
@@ -139,6 +145,7 @@ impl Relay {
             held.piece.avoid.push(self.id);
             return true;
         }
+        held.was_pressed |= held.pocket_misses == MISSES_TO_MOVE_ON && self.scarcity.share() > BUSY_SHARE;
         // One that has stood aside, and has missed the handset once more, found no other relay to take the piece.
         let is_last_try =
             held.pocket_misses == MISSES_TO_MOVE_ON + u8::from(held.piece.avoid.contains(&self.id));
@@ -174,7 +181,7 @@ impl Relay {
             || if is_market { self.core.shares.is_market_on(now) } else { self.is_market_day(now) };
         let is_sure = is_keeper_untried && !is_market && (!is_busy || piece.urgency != Urgency::Payment);
         let is_likely = atlas.keeper(place.spot) != Some(self.id) && piece.avoid.len() < AVOID_MAX;
-        piece.avoid.len() < piece.avoid_room(atlas)
+        piece.avoid.len() < piece.avoid_room_if_halved(atlas)
             && !piece.avoid.contains(&self.id)
             && (is_sure && is_likely
                 || !is_busy

@@ -200,6 +200,12 @@ impl Relay {
                 continue;
             }
             self.drop_parked_errand(held.gist);
+            // A piece that was turned back takes the place of the copy that still waits for its ack. The copy would
+            // only be turned back too, and then be dropped as a duplicate.
+            self.core.custody.let_go(|it| {
+                (it.gist, it.piece.serial) == (held.gist, held.piece.serial)
+                    && matches!(it.last, Some((_, Who::Relay(_))))
+            });
             if self.core.custody.holds(held.gist) {
                 continue;
             }

@@ -13,7 +13,7 @@ use crate::airtime::{Allowance, Scarcity};
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
 use crate::route::{Route, cost};
-use crate::wire::{Body, End, Hop, JamAges, Speaker};
+use crate::wire::{Body, End, Hop, JamAges, Piece, Speaker};
 
 /// A next hop that was chosen longer ago is chosen again.
 const ROUTE_LIFE: Duration = Duration::from_secs(15);
@@ -286,6 +286,10 @@ impl Relay {
                 self.sender_of(now, held.piece.urgency).route(&mut held.piece, held.pocket_misses)
             }),
         };
+        if let Some(halves) = self.halves_for_room(now, &held) {
+            self.core.custody.waiting.splice(index..=index, halves);
+            return self.route(now, index);
+        }
         let is_to_square = route.is_some_and(|route| route.hop == Hop::Pocket && route.channel.is_some());
         let ear = held.piece.to.pocket().filter(|_| is_to_square && held.pocket_misses < 2);
         if let Some(until) = ear.and_then(|it| self.ears.deaf_until(it)).filter(|&until| until > now) {
@@ -308,6 +312,19 @@ impl Relay {
         }
         self.core.custody.waiting[index] = held;
         route
+    }
+
+    /// A piece that must name more relays than its frame has room for goes on as two.
+    fn halves_for_room(&self, now: Time, held: &Held) -> Option<[Held; 2]> {
+        let (atlas, named) = (&self.core.atlas, held.piece.avoid.len());
+        (named > held.piece.avoid_room(atlas) && named <= held.piece.avoid_room_if_halved(atlas))
+            .then_some(())?;
+        let to = match held.piece.to {
+            End::Ward(ward) => End::Relay(self.sender(now).nearest_seat(ward)?),
+            to => to,
+        };
+        let halves = Piece { to, ..held.piece.clone() }.halves()?;
+        Some(halves.map(|piece| Held { gist: piece.gist(), piece, route: None, last: None, ..held.clone() }))
     }
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {

@@ -127,6 +127,7 @@ impl Sender<'_> {
 
     /// The way round more dead relays than every piece has room to name. It may be long, so a relay takes it only when they
     /// have been down for some time. If this piece has no room either, it names the relay that they have made a dead end.
+    /// If it has no room even for that, the relay will cut it in halves.
     fn route_far_round(
         &self,
         piece: &mut Piece,
@@ -139,8 +140,9 @@ impl Sender<'_> {
         let avoid = [&piece.avoid[..], dead].concat();
         let route = self.cheapest(piece, &self.slope(piece.to, &avoid, prices), prices, pocket_misses)?;
         let dead_end = [&piece.avoid[..], &[this]].concat();
-        let room = piece.avoid_room(self.atlas);
-        piece.avoid = [avoid, dead_end].into_iter().find(|it| it.len() <= room)?;
+        let within = |room| [&avoid, &dead_end].into_iter().find(|it| it.len() <= room).cloned();
+        piece.avoid = within(piece.avoid_room(self.atlas))
+            .or_else(|| within(piece.avoid_room_if_halved(self.atlas)))?;
         Some(route)
     }
 

@@ -55,6 +55,11 @@ impl Part {
     pub fn check_of(whole: &[u8]) -> u32 {
         (short_hash(blake3::hash(whole)) % (1 << CHECK_BITS)) as u32
     }
+
+    /// Whether it ends where the other begins, or earlier. Each stands for its share of the parcel, however finely that was cut.
+    pub(crate) fn is_before(self, other: Self) -> bool {
+        (u32::from(self.index) + 1) * u32::from(other.count) <= u32::from(other.index) * u32::from(self.count)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,6 +130,26 @@ impl Piece {
             .iter()
             .fold(0, |all, relay| u64::wrapping_mul(all, 4099).wrapping_add(u64::from(relay.0) + 1));
         gist ^ u64::from(self.serial) ^ as_of << SERIAL_BITS ^ spot << 48 ^ avoided << 20
+    }
+
+    /// Part `i` of `n` becomes parts `2i` and `2i + 1` of `2n`, so that halves and uncut pieces of other sendings fit together.
+    /// `None` for a piece that is not put together anywhere.
+    pub(crate) fn halves(&self) -> Option<[Self; 2]> {
+        matches!(self.to, End::Pocket(..) | End::Relay(_) | End::Ward(_)).then_some(())?;
+        let whole = || Part { check: Part::check_of(&self.bytes), index: 0, count: 1 };
+        let Part { check, index, count } = self.part.unwrap_or_else(whole);
+        let (count, (first, second)) =
+            (count.checked_mul(2)?, self.bytes.split_at(self.bytes.len().div_ceil(2)));
+        Some([(2 * index, first), (2 * index + 1, second)].map(|(index, bytes)| Self {
+            part: Some(Part { check, index, count }),
+            bytes: bytes.into(),
+            ..self.clone()
+        }))
+    }
+
+    /// How many relays it can be told to go round, if it is cut in [halves](Self::halves) to make room.
+    pub(crate) fn avoid_room_if_halved(&self, atlas: &Atlas) -> usize {
+        self.avoid_room(atlas).max(self.halves().map_or(0, |[first, _]| first.avoid_room(atlas)))
     }
 
     /// How many relays it can be told to go round, and still fit in a frame.

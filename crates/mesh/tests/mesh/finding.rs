@@ -3,8 +3,9 @@
 use harrow_base::radio::Purpose;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::Urgency::{self, Payment, Text};
-use harrow_charter::{Parcel, SiteId, Survey};
-use harrow_mesh::{Port, wire};
+use harrow_charter::{Parcel, RelayId, SiteId, Survey};
+use harrow_mesh::Port;
+use harrow_mesh::wire::{self, Body, End, Hop, Part, Piece, Speaker};
 
 use crate::valley::*;
 
@@ -123,14 +124,11 @@ fn words_of_two_moves_never_bear_one_date() {
 /// Relays 1 to 4 each join relay 0 to relay 7. So does a longer way, by 5 and 6.
 #[test]
 fn a_text_goes_round_four_dead_relays_even_if_it_fills_its_frame() {
-    let mut survey = survey();
-    for (one, other) in (0..8).flat_map(|one| (0..one).map(move |other| (other, one))) {
-        let is_short = one == 0 && other <= 4 || (1..=4).contains(&one) && other == 7;
-        let is_long = [(0, 5), (5, 6), (6, 7)].contains(&(one, other));
-        survey =
-            with_link(survey, one, other, (is_short || is_long).then_some(if is_long { -4.0 } else { 6.0 }));
-    }
-    survey.sites.iter_mut().for_each(|site| site.x_km = 0.0);
+    let survey = survey_of_relays(|one, other| match (one, other) {
+        (0, 1..=4) | (1..=4, 7) => Some(6.0),
+        (0, 5) | (5, 6) | (6, 7) => Some(-4.0),
+        _ => None,
+    });
     always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
         (1..=4).for_each(|relay| valley.switch_off(relay));
         for bytes in [30, valley.with(0, |mesh, _| mesh.one_frame_bytes()).unwrap()] {
@@ -159,8 +157,60 @@ fn every_relay_that_may_reach_a_handset_tries_in_the_end() {
 }
 
 #[test]
-#[should_panic(expected = "no room to name a fourth")]
 fn every_relay_tries_a_piece_that_fills_its_frame() {
     let full = |valley: &mut Valley| valley.with(0, |mesh, _| mesh.one_frame_bytes()).unwrap();
     assert!(is_reached_by_the_fifth_relay(full), "the piece has no room to name a fourth relay");
+}
+
+#[test]
+fn and_every_piece_of_the_longest_parcel() {
+    assert!(is_reached_by_the_fifth_relay(|_| Parcel::BYTES_MAX));
+}
+
+/// Relay 0 finds relays 1 to 3 dead, and only relay 4 can find that the next best way is dead too.
+#[test]
+fn a_long_text_goes_round_a_fourth_dead_relay_that_it_meets_later() {
+    let survey = survey_of_relays(|one, other| match (one, other) {
+        (0, 1..=3) | (1..=3, 7) => Some(9.0),
+        (0, 4) | (4, 5) | (5, 7) => Some(-4.0),
+        (4, 6) | (6, 7) => Some(-7.0),
+        _ => None,
+    });
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        [1, 2, 3, 5].into_iter().for_each(|relay| valley.switch_off(relay));
+        assert!(arrived_of_ten(valley, 0, 7, Text, 400, HOUR_S) >= 9);
+    });
+}
+
+/// Relays 1 to 4 each seem to join relay 0 to relay 5, which is dead. The longer way is by relay 6.
+#[test]
+fn a_piece_that_is_turned_back_before_it_was_acked_is_not_lost() {
+    let survey = survey_of_relays(|one, other| match (one, other) {
+        (0, 1..=4) | (1..=4, 5) | (5, 7) => Some(9.0),
+        (0, 6) | (6, 7) => Some(-9.0),
+        _ => None,
+    });
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        valley.switch_off(5);
+        assert!(arrived_of_ten(valley, 0, 7, Text, 400, HOUR_S) >= 9);
+    });
+}
+
+/// One sending was not cut, one was halved and one was halved again. Some pieces of each were lost.
+#[test]
+fn pieces_of_different_cuts_fit_together() {
+    let valley = &mut Valley::new(0);
+    let whole: Vec<u8> = (0..240).collect();
+    for (index, count) in [(0, 4), (2, 8), (0, 2), (1, 8), (7, 8), (2, 4), (6, 8)] {
+        assert!(!valley.has(0, &whole));
+        let bytes = whole.chunks(whole.len() / usize::from(count)).nth(index.into()).unwrap();
+        let [from, to] = [1, 0].map(|id| End::Relay(RelayId(id)));
+        let part = Some(Part { check: Part::check_of(&whole), index, count });
+        let piece = Piece { part, ..Piece::new(Port::Post, Text, from, to, bytes.into()) };
+        let body =
+            Body { pieces: vec![(Hop::Relay { near: RelayId(0), far: None }, piece)], ..Body::default() };
+        let speaker = Speaker::Relay { id: RelayId(1), scarcity: Default::default() };
+        valley.hear(0, &wire::seal(&valley.atlas, valley.now, speaker, &body).0, Sf7, 6.0);
+    }
+    assert!(valley.has(0, &whole));
 }

@@ -88,6 +88,15 @@ pub fn with_link(mut survey: Survey, one: u16, other: u16, snr_db: Option<f32>) 
     survey
 }
 
+/// The usual spots, among relays that stand together and have these links. The lower number comes first.
+pub fn survey_of_relays(snr_db: impl Fn(u16, u16) -> Option<f32>) -> Survey {
+    let pairs = (0..8).flat_map(|high| (0..high).map(move |low| (low, high)));
+    let mut survey =
+        pairs.fold(survey(), |survey, (low, high)| with_link(survey, low, high, snr_db(low, high)));
+    survey.sites.iter_mut().for_each(|site| site.x_km = 0.0);
+    survey
+}
+
 pub fn atlas(band: Band) -> Arc<Atlas> {
     atlas_of(band, survey(), &HOMES)
 }
