@@ -1,5 +1,5 @@
 # 49. Two forged frames from any member cut a village off for a day
-**State:** fixed. Another forgery, of where a handset is, can still last four hours while its relays are busy.
+**State:** fixed.
 
 ## How it showed
 A member advertised, in the names of two relays, that all their links were gone. Their neighbours believed it for 24 hours. A member could also hand such a piece to a true relay, which said it aloud as its own.
@@ -12,16 +12,20 @@ An advertisement ends in a code for each hearer, under the key that the two rela
 Believing advertisements for under an hour was the other way, but a busy relay sends none, so market day would have lost its corrections.
 
 Two other forgeries lasted as long. Faint frames in a relay's name are now outweighed by a few true ones (42). A false word that a handset is home lasted four hours, and a handset that is away now repeats its word every 50 minutes while its relays are idle.
+To repeat it as often among busy relays would feed a jam. So a handset proves its word to the keeper of its home, which looks for it at the proved place when it has missed it at home (`relay/find.rs`).
 
 ## Tests
 `crates/mesh/tests/mesh/forgeries.rs`, which has the first two cases, and `links::a_true_advertisement_is_believed`.
+The false place among busy relays is `so_is_one_whose_relays_are_busy` and `a_true_proof_does_not_serve_for_another_place`.
+Each is played on 400 seeds, of which 4 may need a second sending, as in [60](60-stories-that-needed-luck.md): on one, four tries in a row were lost at the right place.
 
 ## Cost
 An advertisement is up to 48 bytes longer, which is 0.4 s at SF10, and only the 24 relays that hear it best use it. Old and new relays cannot read each other's. A handset that is away sends up to five times as many words while the relays are idle.
+A word to or from a handset's home is three bytes longer, and old and new nodes cannot read each other's words.
 
 ## What is left
-A guess at a code is right once in 32,768, and a hearer soon holds all posers to one member's share of its airtime. Where the relays near a handset are busy, a false word that it is home lasts until it next sends, or four hours at most.
-To repeat words more often then would feed a jam, and the cure is a word that its handset proves to its home. `forgeries::so_is_one_whose_relays_are_busy` is expected to fail.
+A guess at an advertisement's code is right once in 32,768, and a hearer soon holds all posers to one member's share of its airtime.
+A parcel for a handset whose place was forged is still tried at the false place first, which costs a text some minutes. A keeper that is down or has restarted has no proved place until the handset's next word, four hours at most.
 
 ## Review
 A second reader tried every code in turn, and none was believed: the hearers had found the poser out long before the right one came (`forgeries::nor_does_a_member_who_tries_every_code`).

@@ -232,7 +232,8 @@ impl Handset {
                 return;
             }
             let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
-            word.as_of = Some(Moment::of(&self.core.clock, now));
+            let moment = Moment::of(&self.core.clock, now);
+            (word.as_of, word.place_proof) = (Some(moment), self.prove_place(now, place, moment));
             self.core.custody.waiting.retain(|held| held.piece.to != word.to || held.is_for_earshot);
             let mut held = Held::new(now, word);
             if self.core.custody.waiting.iter().any(roll::is_call) {
@@ -240,6 +241,14 @@ impl Handset {
             }
             self.core.hold(now, held);
         }
+    }
+
+    /// For a word that the keeper of its home will hear.
+    fn prove_place(&mut self, now: Time, told: Place, moment: Moment) -> Option<u32> {
+        let (Core { atlas, clock, .. }, here) = (&self.core, self.locator.place());
+        let home = self.end().home(atlas).filter(|home| [told.spot, here.spot].contains(&home.spot))?;
+        let (keeper, date) = (atlas.keeper(home.spot)?, clock.date(moment.time(clock, now)));
+        Some(self.proofs.of_place(keeper, &atlas.charter().relay(keeper).key, here, date))
     }
 
     fn pocket(&self) -> Pocket {

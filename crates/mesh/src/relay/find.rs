@@ -64,6 +64,39 @@ impl Relay {
         }
     }
 
+    pub(super) fn check_place_proof(&mut self, now: Time, word: &Piece) {
+        let (End::Pocket(pocket @ Pocket::Handset(id), place), Some(moment), Some(proof)) =
+            (word.from, word.as_of, word.place_proof)
+        else {
+            return;
+        };
+        let Core { atlas, clock, .. } = &self.core;
+        let (charter, as_of) = (atlas.charter(), moment.time(clock, now));
+        let is_proved_by = |&member| {
+            self.fairness.proofs.of_place(member, &charter.member(member).key, place, clock.date(as_of))
+                == proof
+        };
+        if atlas.keeper(atlas.home(id).spot) == Some(self.id)
+            && charter.handset(id).members.iter().any(is_proved_by)
+        {
+            self.proved_places.learn(pocket, place, as_of);
+        }
+    }
+
+    /// Any member can say that a handset has come home. So one that is missed there is looked for where it last proved
+    /// itself to be, once for each sending.
+    fn turn_to_proved_place(&mut self, now: Time, held: &mut Held, pocket: Pocket, missed_at: Place) -> bool {
+        let Some((proved, _)) = self.proved_places.find(&self.core.atlas, now, pocket) else { return false };
+        let sending = !(held.gist ^ u64::from(held.piece.serial));
+        let is_turned = proved.spot != missed_at.spot
+            && held.piece.to.home(&self.core.atlas).is_some_and(|home| home.spot == missed_at.spot)
+            && self.pieces_heard.insert(now, sending, patience::life_of(&held.piece));
+        if is_turned {
+            turn(held, End::Pocket(pocket, proved), Moment::of(&self.core.clock, now));
+        }
+        is_turned
+    }
+
     pub(super) fn learn(&mut self, now: Time, pocket: Pocket, place: Place, as_of: Time) {
         if !self.whereabouts.learn(pocket, place, as_of) {
             return;
@@ -141,6 +174,9 @@ impl Relay {
         let pause = pause + self.core.jitter(Duration::from_millis(600));
         held.ready += pause;
         held.due += pause;
+        if held.pocket_misses == MISSES_TO_MOVE_ON && self.turn_to_proved_place(now, held, pocket, place) {
+            return true;
+        }
         if held.pocket_misses == MISSES_TO_MOVE_ON && self.stands_aside(now, &held.piece, place) {
             held.piece.avoid.push(self.id);
             return true;

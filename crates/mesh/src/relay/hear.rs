@@ -157,6 +157,7 @@ impl Relay {
         if is_relayed {
             self.learn_from(now, piece);
         }
+        self.check_place_proof(now, piece);
         if piece.to == End::Nearby || matches!((hop, piece.to), (Hop::Pocket, End::Around(_))) {
             if is_relayed {
                 self.core.arrive(now, piece.clone());

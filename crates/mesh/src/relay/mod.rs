@@ -71,6 +71,8 @@ pub struct Relay {
     pub core: Core,
     id: RelayId,
     whereabouts: Whereabouts,
+    /// Where those whose homes it keeps have proved themselves to be. All else that it knows of places is hearsay.
+    proved_places: Whereabouts,
     /// The pieces from which it has learnt where their senders were.
     pieces_heard: Seen,
     travel: Travel,
@@ -100,6 +102,7 @@ impl Relay {
         Self {
             id,
             whereabouts: Whereabouts::new(core.atlas.charter().capacity().handsets + GUESTS_MAX),
+            proved_places: Whereabouts::new(core.atlas.charter().capacity().handsets),
             pieces_heard: Seen::default(),
             travel: Travel::default(),
             fairness: Fairness::new(id, secret.clone()),

@@ -24,7 +24,7 @@ pub use header::{Header, Hint, STAMP_CYCLE, Speaker, TICK, Who};
 pub use jam::JamAges;
 pub use manifest::{Manifest, Mark};
 pub use outage::Outage;
-pub use piece::{AVOID_MAX, Moment, Part, Piece};
+pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece};
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};
 pub use time::{

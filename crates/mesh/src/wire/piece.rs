@@ -15,6 +15,8 @@ use crate::{Atlas, Port};
 /// How many relays any piece can be told to go round. A short one has [room](Piece::avoid_room) for more.
 pub const AVOID_MAX: usize = 3;
 const LONG_COUNT_BITS: u32 = 5;
+/// A radio that did nothing else would take days to guess one, and a word lasts five hours.
+pub const PLACE_PROOF_BITS: u32 = 24;
 const SERIAL_BITS: u32 = 3;
 const CHECK_BITS: u32 = 20;
 /// Five bits for the length of an ack, seven for most texts.
@@ -73,6 +75,8 @@ pub struct Piece {
     pub part: Option<Part>,
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
+    /// In word of a move, the handset's proof to the keeper of its home.
+    pub place_proof: Option<u32>,
     pub avoid: Vec<RelayId>,
     /// It has been said to a crowd, of whom one may bring it by hand.
     pub is_handed_out: bool,
@@ -91,6 +95,7 @@ impl Piece {
             serial: 0,
             part: None,
             as_of: None,
+            place_proof: None,
             avoid: Vec::new(),
             is_handed_out: false,
             bytes,
@@ -216,6 +221,10 @@ impl Piece {
         if let Some(moment) = self.as_of {
             out.fixed(moment.0.into(), Moment::BITS);
         }
+        if self.is_word() && self.as_of.is_some() {
+            out.flag(self.place_proof.is_some());
+            self.place_proof.into_iter().for_each(|proof| out.fixed(proof.into(), PLACE_PROOF_BITS));
+        }
         out.flag(!self.avoid.is_empty());
         if self.avoid.is_empty() {
             return;
@@ -262,6 +271,9 @@ impl Piece {
         }
         if input.flag()? {
             self.as_of = Some(Moment(input.fixed(Moment::BITS)? as u16));
+        }
+        if self.is_word() && self.as_of.is_some() && input.flag()? {
+            self.place_proof = Some(input.fixed(PLACE_PROOF_BITS)? as u32);
         }
         if !input.flag()? {
             return Ok(());

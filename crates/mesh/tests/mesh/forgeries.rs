@@ -4,7 +4,7 @@ use harrow_base::radio::SpreadingFactor::{Sf7, Sf10};
 use harrow_charter::Urgency::{Errand, Payment, Text};
 use harrow_charter::{HandsetId, RelayId, SiteId};
 use harrow_mesh::Port;
-use harrow_mesh::wire::{self, Advertisement, Body, End, Header, Hint, Hop, Piece, Speaker};
+use harrow_mesh::wire::{self, Advertisement, Body, End, Header, Hint, Hop, Piece, Place, Pocket, Speaker};
 
 use crate::valley::*;
 
@@ -94,19 +94,58 @@ fn a_handset_that_is_away_and_was_said_to_be_home_is_found_an_hour_later() {
     });
 }
 
+/// An hour in which the east's relay is too busy for its visitors to repeat their words.
+fn trade(valley: &mut Valley) {
+    for _ in 0..120 {
+        valley.send(7, address(EVE), Payment, &valley.now.as_secs().to_le_bytes().repeat(12));
+        valley.run(30);
+    }
+}
+
 #[test]
-#[should_panic(expected = "she has not said again")]
 fn so_is_one_whose_relays_are_busy() {
-    let trade = |valley: &mut Valley| {
-        for _ in 0..120 {
-            valley.send(7, address(EVE), Payment, &valley.now.as_secs().to_le_bytes().repeat(12));
-            valley.run(30);
-        }
-    };
+    nearly_always(|valley| {
+        after_a_false_homecoming(valley, trade);
+        trade(valley);
+        valley.assert_arrived(0, ANN, Text, b"where are you?");
+    });
+}
+
+/// The member says that she has come home, with the date and the proof of her last true word.
+#[test]
+fn a_true_proof_does_not_serve_for_another_place() {
+    nearly_always(|valley| {
+        valley.carry(ANN, EAST);
+        valley.run(1800);
+        trade(valley);
+        let mut words =
+            valley.frames.iter().filter(|(_, node, _)| *node == ANN).flat_map(|(at, _, frame)| {
+                wire::open(&valley.atlas, *at, &frame.bytes).into_iter().flat_map(|it| it.body.pieces)
+            });
+        let (_, word) = words.rfind(|(_, it)| it.place_proof.is_some()).expect("she has sent word");
+        let from = End::Pocket(Pocket::Handset(HandsetId(0)), Place { spot: WEST, sf: Sf7 });
+        let body = Body { pieces: vec![(Hop::All, Piece { from, ..word })], ..Body::default() };
+        let speaker = Speaker::Relay { id: RelayId(2), scarcity: Default::default() };
+        let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+        (0..2).for_each(|relay| valley.hear(relay, &frame, Sf7, 0.0));
+        valley.send(0, address(ANN), Text, b"where are you?");
+        trade(valley);
+        valley.assert_arrived(0, ANN, Text, b"where are you?");
+    });
+}
+
+#[test]
+fn one_who_has_truly_come_home_is_not_looked_for_where_she_was() {
     let valley = &mut Valley::new(0);
-    after_a_false_homecoming(valley, trade);
-    trade(valley);
-    assert!(valley.has(ANN, b"where are you?"), "she has not said again where she is");
+    for spot in [EAST, WEST] {
+        valley.carry(ANN, spot);
+        valley.run(3600);
+    }
+    valley.switch_off(ANN);
+    valley.frames.clear();
+    valley.send(0, address(ANN), Text, b"where are you?");
+    valley.run(3 * 3600);
+    assert_eq!(valley.airtime(4..RELAYS), Default::default());
 }
 
 #[test]
