@@ -1,5 +1,5 @@
 # 40. Relays whose dates parted by 64 s never talked again
-**State:** fixed. Two groups of relays that deaths have left with a single link talk, but may keep two dates.
+**State:** fixed.
 
 ## How it showed
 Five months of drift and one power cut split a valley for good. So did a long cut, three relays on summer time, or one slow relay beside one that had lost the date.
@@ -13,11 +13,15 @@ Relays stand in one order, worked out from the survey, and take the date from th
 A second relay must bear a senior out, which keeps one liar from misleading anyone. The first relay holds the date against its neighbours' own clocks, so a forged one does not last.
 Frames open at each neighbour's date meanwhile. Every relay now sends beacons, at gaps that vary.
 
+Where deaths leave one link between two groups, nobody in earshot can bear the senior out, and a relay may hear no senior at all. It then asks the first relay and those nearest to it, in parcels.
+Their answers are proved by the key that the two relays share, so the relay at the link can pass them on but not forge them (`relay/arbiters.rs`).
+
 Tried and failed: asking all in earshot at every unreadable frame. In the reference valley that took 5,300 questions and three hours, since relays ran out of answers.
 A relay now asks the one neighbour by name, and believes a frame at a date that it already knows. That takes 1,200 questions and half an hour.
 
 ## Tests
 `crates/mesh/tests/mesh/dates.rs`: clocks 15 minutes apart, an hour apart and lost, a cut of two days, five months of drift, a liar in each seat, and dates forged in five names.
+The single link is tried at each place in a row and in a ring, and with a liar at its end.
 The first case, five months of drift and a power cut in `harrow sim`, was run again, and every promise was kept.
 
 ## Cost
@@ -37,9 +41,11 @@ These are for 40, 41, 42, 48 and 49 together, and other fixes landed in between.
 
 On one channel the day was worse: see [69](69-one-channel.md).
 
+A relay whose date no senior has sends up to seven parcels of four bytes after four minutes, and at gaps that double to an hour. So does one that hears no senior, about once an hour for as long as that lasts.
+
 ## What is left
-Where one link joins two groups, the relay at either end cannot tell an honest group from one liar. If the survey shows that link to be the only one, the smaller group believes the larger.
-If it is deaths that have left it so, they keep their dates and talk across the gap (`relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ`). `relays_that_a_death_has_left_with_one_link_come_to_one_date` is expected to fail. A steward should mend the dead relay, or set the clocks.
+Across a single link that loses most beacons, one date took over an hour on 8 seeds of 200, and under three on all of 400. The groups talk meanwhile.
+A group that is cut off from the first relay and from all six nearest to it has nobody to ask.
 
 ## Review
 A second reader scattered the clocks by an hour, lost a quarter of them, and killed each inner relay in turn, the first among them. They came to one date on every seed (`dates::relays_come_to_one_date_whichever_of_them_is_dead`).

@@ -52,10 +52,14 @@ impl Asking {
         self.named.front().map(|&it| Question { due: it.due.max(earned_at), ..it })
     }
 
-    /// One answer may be lost, so it is asked twice.
-    pub fn name(&mut self, due: Time, relay: RelayId, sf: SpreadingFactor) {
+    /// One answer may be lost, so it is asked twice, at these spreading factors.
+    pub fn name(&mut self, due: Time, relay: RelayId, [first, second]: [SpreadingFactor; 2]) {
         if self.named.iter().all(|it| it.to != Some(relay)) {
-            self.named.extend([due, due + QUESTION_GAP].map(|due| Question { due, sf, to: Some(relay) }));
+            self.named.extend([(due, first), (due + QUESTION_GAP, second)].map(|(due, sf)| Question {
+                due,
+                sf,
+                to: Some(relay),
+            }));
         }
     }
 

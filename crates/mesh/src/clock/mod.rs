@@ -165,10 +165,19 @@ impl Clock {
     }
 
     /// A frame in a relay's name was at no date that is believed. `wait` keeps all who heard it from asking at once.
-    pub fn hear_unreadable(&mut self, now: Time, relay: RelayId, sf: SpreadingFactor, wait: Duration) {
+    pub fn hear_unreadable(
+        &mut self,
+        seniority: &Seniority,
+        now: Time,
+        relay: RelayId,
+        sf: SpreadingFactor,
+        wait: Duration,
+    ) {
         self.has_unread = true;
         if self.relay.is_some() && !self.votes.is_empty() {
-            return self.asking.name(now + wait, relay, sf);
+            // A relay that hears no senior may have only this link to one, however faint.
+            let again = if self.is_orphan(seniority) { SpreadingFactor::Sf10 } else { sf };
+            return self.asking.name(now + wait, relay, [sf, again]);
         }
         // A handset with good reason to believe its date waits until it finds that it is not heard.
         let fresh = || self.votes.iter().filter(|vote| now.since(vote.heard_at) < VOTE_STALE);
@@ -259,6 +268,43 @@ impl Clock {
             if !self.is_in_doubt {
                 self.asking.begin_afresh();
             }
+        }
+    }
+
+    /// `None` if it stems only from clocks that have lost the date.
+    pub fn known_date(&self, now: Time) -> Option<Time> {
+        self.is_known.then(|| self.date(now))
+    }
+
+    pub fn has_vote_of(&self, relay: RelayId) -> bool {
+        self.vote_of(relay).is_some()
+    }
+
+    /// Whether a relay that hears others has a senior's date, or if it is the first, anyone's.
+    pub fn is_led(&self, seniority: &Seniority) -> bool {
+        let Some(this) = self.relay.filter(|_| !self.votes.is_empty()) else { return true };
+        let is_near = |vote: &Vote| (vote.lead_ms - self.lead_ms).abs() < STEP_MS;
+        match seniority.rank(this) {
+            0 => self.votes.iter().any(is_near),
+            _ => self.seniors(seniority, this).into_iter().any(is_near),
+        }
+    }
+
+    /// Whether it is a relay with seniors, and hears none of them.
+    pub fn is_orphan(&self, seniority: &Seniority) -> bool {
+        self.relay.is_some_and(|this| seniority.rank(this) > 0 && self.seniors(seniority, this).is_empty())
+    }
+
+    /// A relay beyond earshot has proved that it had this date, at about `at` by this node's own clock.
+    pub fn hear_arbiter(&mut self, seniority: &Seniority, at: Time, relay: RelayId, date: Time) {
+        self.hear_answer(
+            seniority,
+            at,
+            relay,
+            TimeAnswer { date, is_known: true, is_from_senior: false, clock: None },
+        );
+        if !self.is_weighing {
+            self.choose(seniority);
         }
     }
 

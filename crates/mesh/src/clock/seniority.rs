@@ -14,12 +14,16 @@ use harrow_charter::RelayId;
 use crate::Atlas;
 use crate::route::cost;
 
+/// Enough that some are up, whatever has died.
+const ARBITERS_MAX: usize = 7;
+
 #[derive(Clone, Default)]
 pub struct Seniority {
     /// Each relay's place in the order. A lower one is senior.
     ranks: Vec<usize>,
     /// For each relay, the senior that is its only way to most of the others, if there is one.
     gateways: Vec<Option<RelayId>>,
+    arbiters: Vec<RelayId>,
 }
 
 impl Seniority {
@@ -37,7 +41,8 @@ impl Seniority {
             (hops, Reverse(neighbours[relay.index()].len()))
         };
         let (mut ranks, mut earshot) = (vec![count; count], vec![0.0; count]);
-        let mut next = atlas.relays().min_by_key(remoteness);
+        let first = atlas.relays().min_by_key(remoteness);
+        let mut next = first;
         for rank in 0..count {
             let Some(relay) = next else { break };
             ranks[relay.index()] = rank;
@@ -55,12 +60,25 @@ impl Seniority {
             let behind = hops_from(&neighbours, relay, Some(senior)).iter().flatten().count();
             (2 * behind <= count).then_some(senior)
         };
-        let gateways = atlas.relays().map(gateway_of).collect();
-        Self { ranks, gateways }
+        let gateways: Vec<_> = atlas.relays().map(gateway_of).collect();
+        let mut arbiters: Vec<_> = atlas.relays().collect();
+        for (relay, &gateway) in atlas.relays().zip(&gateways).filter(|(_, gateway)| gateway.is_some()) {
+            let behind = hops_from(&neighbours, relay, gateway);
+            arbiters.retain(|it| behind[it.index()].is_none());
+        }
+        let hops = first.map_or(Vec::new(), |first| hops_from(&neighbours, first, None));
+        arbiters.sort_by_key(|it| (hops[it.index()].unwrap_or(count), ranks[it.index()]));
+        arbiters.truncate(ARBITERS_MAX);
+        Self { ranks, gateways, arbiters }
     }
 
     pub fn rank(&self, relay: RelayId) -> usize {
         self.ranks[relay.index()]
+    }
+
+    /// The first relay and those nearest to it, but for those behind a gateway, whose word would only repeat the gateway's.
+    pub fn arbiters(&self) -> &[RelayId] {
+        &self.arbiters
     }
 
     pub fn gateway(&self, relay: RelayId) -> Option<RelayId> {

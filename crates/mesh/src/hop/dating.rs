@@ -62,7 +62,7 @@ impl Core {
         };
         if !is_believed {
             let wait = self.jitter(QUESTION_SPREAD);
-            self.clock.hear_unreadable(now, relay, heard.tuning.sf, wait);
+            self.clock.hear_unreadable(&self.atlas.seniority, now, relay, heard.tuning.sf, wait);
             self.wake_at(now);
         }
         opened.filter(|_| is_believed)

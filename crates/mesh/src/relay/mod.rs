@@ -1,6 +1,7 @@
 //! A relay: it hears every channel, cannot sense the carrier, and is short of airtime.
 
 mod acks;
+mod arbiters;
 mod beacons;
 mod by_hand;
 mod claims;
@@ -30,6 +31,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::{Acks, Receipts};
+use self::arbiters::Inquiry;
 use self::beacons::Beacons;
 use self::by_hand::Travel;
 use self::claims::Claims;
@@ -87,6 +89,7 @@ pub struct Relay {
     ears: Ears,
     beacons: Beacons,
     time_answers: TimeAnswers,
+    inquiry: Inquiry,
     links: Links,
     crowd: Crowd,
     spent: Spent,
@@ -115,6 +118,7 @@ impl Relay {
             ears: Ears::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             time_answers: TimeAnswers::default(),
+            inquiry: Inquiry::default(),
             links: Links::default(),
             crowd: Crowd::default(),
             spent: Spent::default(),
@@ -162,6 +166,7 @@ impl Relay {
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.review_date(now);
+        self.ask_arbiters(now);
         self.review_links(now);
         self.core.neighbours.age(now);
         self.take_in_turn(now);
@@ -204,7 +209,9 @@ impl Relay {
 
     /// This relay now answers for the piece.
     fn take(&mut self, now: Time, mut held: Held) {
-        if self.is_end_of(held.piece.to) {
+        if self.is_end_of(held.piece.to) && arbiters::is_about_the_date(&held.piece) {
+            return self.hear_about_the_date(now, &held.piece);
+        } else if self.is_end_of(held.piece.to) {
             return self.core.arrive(now, held.piece);
         } else if self.spent.contains(now, &held.piece) {
             return;

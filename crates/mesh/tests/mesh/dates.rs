@@ -1,10 +1,12 @@
 //! Relays that hear each other come to one date and stay there, from any state of their clocks.
 
+use std::cell::Cell;
+
 use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_charter::SiteId;
-use harrow_charter::Urgency::Text;
-use harrow_mesh::wire::{self, Speaker, TimeAnswer};
+use harrow_charter::Urgency::{Payment, Text};
+use harrow_charter::{RelayId, SiteId};
+use harrow_mesh::wire::{self, Body, Hop, Piece, Speaker, TimeAnswer};
 use rand::{Rng, SeedableRng};
 
 use crate::valley::*;
@@ -133,7 +135,7 @@ fn a_relay_at_the_end_of_the_road_takes_the_date_of_the_only_one_that_it_hears()
     });
 }
 
-/// With relay 2 dead, nobody can tell relay 1 whether relay 3 lies.
+/// With relay 2 dead, nobody in earshot can tell relay 1 whether relay 3 lies.
 #[test]
 fn relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ() {
     always(|valley| {
@@ -145,12 +147,72 @@ fn relays_that_a_death_has_left_with_one_link_talk_although_their_dates_differ()
 }
 
 #[test]
-#[should_panic(expected = "the relays' dates")]
 fn relays_that_a_death_has_left_with_one_link_come_to_one_date() {
     let valley = &mut Valley::new(0);
     valley.switch_off(2);
     [0, 1].into_iter().for_each(|relay| valley.restart_with_clock_error(relay, 3600));
     assert_they_agree(valley);
+}
+
+/// That link loses most beacons, so it can be over an hour before either end knows of the other.
+#[test]
+fn they_do_so_within_three_hours_on_any_draw_and_keep_the_true_date() {
+    always(|valley| {
+        valley.switch_off(2);
+        [0, 1].into_iter().for_each(|relay| valley.restart_with_clock_error(relay, 3600));
+        valley.run(2 * HOUR_S);
+        assert!(assert_they_agree(valley).abs() < 10);
+    });
+}
+
+#[test]
+fn so_do_they_wherever_that_link_is_and_whatever_their_clocks() {
+    always(|valley| {
+        scatter_clocks(valley, 3600, 0.25);
+        valley.switch_off(1 + valley.seed as usize % 6);
+        valley.run(2 * HOUR_S);
+        assert!(assert_they_agree(valley).abs() <= 1801);
+    });
+}
+
+/// The relays stand in a ring. With some dead, the date must go round the other way, from juniors to their seniors.
+#[test]
+fn and_if_that_link_joins_the_most_junior_relays() {
+    let survey = survey_of_relays(|low, high| [1, 7].contains(&(high - low)).then_some(6.0));
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        let dead = 1 + valley.seed as usize % 6;
+        valley.switch_off(dead);
+        (1..=3).for_each(|next| valley.restart_with_clock_error((dead + next) % RELAYS, 3600));
+        valley.run(2 * HOUR_S);
+        assert_they_agree(valley);
+    });
+}
+
+/// Relay 3 is the west's one link, and lies to it. It also answers in the name of each relay that the west asks,
+/// with a code that is not theirs.
+#[test]
+fn a_liar_at_that_link_misleads_nobody() {
+    let valley = &mut Valley::new(0);
+    [2, 3].into_iter().for_each(|relay| valley.switch_off(relay));
+    let forged = Cell::new(0);
+    forge_answers(valley, &[3], 5000, 2 * HOUR_S, |valley| {
+        let Some((at, 1, frame)) = valley.frames.last() else { return };
+        let Ok(frame) = wire::open(&valley.atlas, *at, &frame.bytes) else { return };
+        let date = valley.now + Duration::from_secs(5000);
+        for (_, asked) in frame.body.pieces.into_iter().filter(|(_, it)| it.urgency == Payment) {
+            let bytes = [&(date.as_micros() / 1000).to_le_bytes()[..6], &[0; 4]].concat();
+            let answer = Piece { from: asked.to, to: asked.from, bytes, ..asked };
+            let body = Body {
+                pieces: vec![(Hop::Relay { near: RelayId(1), far: None }, answer)],
+                ..Body::default()
+            };
+            let speaker = Speaker::Relay { id: RelayId(3), scarcity: Default::default() };
+            valley.hear(1, &wire::seal(&valley.atlas, valley.now, speaker, &body).0, Sf7, 6.0);
+            forged.set(forged.get() + 1);
+        }
+        assert!(dates_s(valley).iter().all(|date_s| date_s.abs() < 2), "{:?}", dates_s(valley));
+    });
+    assert!(forged.get() > 0 && one_date_s(valley).abs() < 2);
 }
 
 /// Every relay hears two on each side well, so that no one death leaves a single link. The first relay is one of them.
@@ -234,8 +296,7 @@ fn forge_answers(
         for (&name, &(node, challenge)) in
             names.iter().flat_map(|name| questions.iter().map(move |it| (name, it)))
         {
-            let speaker =
-                Speaker::Relay { id: harrow_charter::RelayId::at(name), scarcity: Default::default() };
+            let speaker = Speaker::Relay { id: RelayId::at(name), scarcity: Default::default() };
             let answer = TimeAnswer { date, is_known: true, is_from_senior: true, clock: Some(date) };
             valley.hear(node, &wire::seal_time_answer(&valley.atlas, speaker, challenge, answer), Sf7, 6.0);
         }
