@@ -16,7 +16,7 @@ On seeds 40 to 399 they failed 31 times, so nearly any change to the mesh failed
 `the_longest_parcel…`, `a_text_waits_for_a_handset_that_is_off` and `a_text_gets_through_heavy_rain` each failed on one seed in 400 on the way, and were not traced. They too sent their parcels once.
 
 ## Fix
-The two faults are mended. The mesh promises that a parcel arrives if it is sent again, and not that one sending does. So each story named here keeps its first limit, and is played on 400 seeds, of which fewer than one in 40 may miss it (`nearly_always`).
+The two faults are mended. The mesh promises that a parcel arrives if it is sent again, and not that one sending does. So each story named here keeps its first limit, and is played on 400 seeds, of which at most 4 may miss it (`nearly_always`), or 9 in the five that lose most frames (`as_a_rule`).
 On every seed the parcel must arrive within three more sendings (`Valley::assert_arrived`).
 
 ## Tests
@@ -28,3 +28,10 @@ Not measured apart: see 40.
 ## Review
 As first written, a story could be late on 2 of its 40 seeds, and a second reader found that an easing. A change that made one parcel in 20 late failed the old story 87 times in 100, and the new one only 32.
 On 400 seeds with at most 9 late it fails 99 times in 100, and one that makes 1 in 30 late is caught more often than before too. These are binomial figures. Every other story may be late on no seed.
+
+A third reader, who wrote none of that form, held each story against its form at c985e28.
+- **About what is promised it is stricter.** Every story keeps its first wait and every other assertion. A parcel that never arrives fails it on any of 400 seeds, where there were 40.
+- **About time it was still easier for small losses.** With 9 allowed everywhere, a change that made one parcel in 50 late was caught 28 times in 100, against 55, and one in 100 hardly ever, against 33.
+  On 1,200 seeds, nine of the fourteen stories were late twice at most. Those may now be late on 4 seeds of 400, which catches the same two changes 90 and 37 times in 100.
+  The other five were late 3 to 12 times. Their old form fails 10 to 33 times in 100 with no fault at all, so they keep the 9.
+- `a_recording_is_not_echoed_again` may now send 20 payments, and not 2, to get a frame to record. What it asserts of the recording is unchanged.

@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency::{Payment, Text};
 use harrow_mesh::wire;
 
-use crate::valley::{ANN, EVE, HAL, MAX, RELAYS, Valley, WEST, address, always, nearly_always};
+use crate::valley::{ANN, EVE, HAL, MAX, RELAYS, Valley, WEST, address, always, as_a_rule};
 
 const HOUR_S: u64 = 3600;
 const YEAR_S: i64 = 365 * 86_400;
@@ -41,7 +41,7 @@ fn a_handset_with_any_wrong_clock_has_the_date_within_two_minutes_of_hearing_a_r
 
 #[test]
 fn parcels_cross_although_relays_and_handsets_have_wrong_clocks() {
-    nearly_always(|valley| {
+    as_a_rule(|valley| {
         valley.run(600);
         for (node, wrong_s) in [(2, YEAR_S), (5, -700), (ANN, 90), (EVE, -3000), (HAL, YEAR_S)] {
             valley.restart_with_clock_error(node, wrong_s);

@@ -40,7 +40,7 @@ fn a_payment_for_a_dead_relay_is_handed_back_and_the_relay_is_found_again() {
 
 #[test]
 fn word_of_a_dead_relay_reaches_those_that_never_named_it_and_so_does_word_that_it_is_back() {
-    nearly_always(|valley| {
+    as_a_rule(|valley| {
         let chat = |valley: &mut Valley, minutes| {
             for _ in 0..minutes * 3 {
                 valley.send(4, address(0), Payment, b"votes");
@@ -107,7 +107,7 @@ fn a_text_waits_for_a_handset_that_is_off() {
 
 #[test]
 fn a_village_that_has_lost_its_relay_listens_for_the_next() {
-    nearly_always(|valley| {
+    as_a_rule(|valley| {
         valley.switch_off(7);
         valley.run(3000);
         valley.send(ANN, address(EVE), Text, b"still there?");

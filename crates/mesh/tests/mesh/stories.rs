@@ -109,7 +109,7 @@ fn a_guest_is_answered_at_the_address_that_it_wrote_from() {
 
 #[test]
 fn a_house_in_a_hollow_is_reached_at_a_higher_spreading_factor() {
-    nearly_always(|valley| {
+    as_a_rule(|valley| {
         valley.send(HAL, address(ANN), Text, b"up");
         valley.send(ANN, address(HAL), Text, b"down");
         valley.run(3600);
@@ -121,7 +121,7 @@ fn a_house_in_a_hollow_is_reached_at_a_higher_spreading_factor() {
 
 #[test]
 fn the_longest_parcel_is_cut_and_put_together_and_one_frame_holds_what_is_promised() {
-    nearly_always(|valley| {
+    as_a_rule(|valley| {
         let long: Vec<u8> = (0..Parcel::BYTES_MAX).map(|byte| (byte % 251) as u8).collect();
         let one_frame = &long[..valley.with(ANN, |mesh, _| mesh.one_frame_bytes()).unwrap()];
         valley.send(ANN, address(EVE), Text, &long);

@@ -383,12 +383,21 @@ pub fn always_in(atlas: &Arc<Atlas>, true_links: &Survey, story: impl Fn(&mut Va
     assert_eq!(late_seeds(atlas, true_links, seeds("0..39"), story), [], "the story is late on these seeds");
 }
 
-/// For a story that a run of lost frames can make [late](Valley::assert_arrived), as it does the worst on one seed in a hundred.
-/// It must be on time on over 39 seeds in 40, and is played on 400 so that this is a measure and not luck.
+/// For a story that a run of lost frames can make [late](Valley::assert_arrived), on under one seed in 500.
+/// It must be on time on over 79 seeds in 80, and is played on 400 so that this is a measure and not luck.
 pub fn nearly_always(story: impl Fn(&mut Valley)) {
+    late_on_under_one_seed_in(80, story);
+}
+
+/// The same for one with a faint link or many frames, which is late on up to one seed in a hundred.
+pub fn as_a_rule(story: impl Fn(&mut Valley)) {
+    late_on_under_one_seed_in(40, story);
+}
+
+fn late_on_under_one_seed_in(count: usize, story: impl Fn(&mut Valley)) {
     let seeds = seeds("0..399");
     let late = late_seeds(&ATLAS, &ATLAS.charter().survey, seeds.clone(), story);
-    assert!(40 * late.len() < seeds.count(), "the story is late on seeds {late:?}");
+    assert!(count * late.len() < seeds.count(), "the story is late on seeds {late:?}");
 }
 
 fn seeds(usual: &str) -> RangeInclusive<u64> {
