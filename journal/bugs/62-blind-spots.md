@@ -27,6 +27,21 @@ A record did not say whether a balance was checked, and each check looked only a
 | The deleted test of a clerk | It is back ([bug 60](60-stories-that-needed-luck.md)) |
 | The ordeal has no steward, PIN, closing, liar or recovery by words | `tests/outside` has them all, and reads `/v1/account` |
 
+## A second reading of the outside check
+Three of its checks had been replaced, and five false alarms removed. A reader who wrote none of that held each against the promise as it was worded at c985e28.
+
+| change | verdict | now |
+|---|---|---|
+| T4 lets a text be *overtaken* | An exception is needed, since T3 forbids that delivery. But it was too wide: it also excused a text that was lost behind a later one on the same restored disk | The later text must be from a disk that lacked the earlier. Archived texts count, and a new forgery shows that the check can fail |
+| R8 lets a request have its true outcome | Right, and stricter about the outcome. But its stories would have passed with the books never closed, which *lapsed* used to prove, and the promise had been reworded | An audit must show the books closed. The wording is back |
+| M9 excuses a refund that another till gave | As strict: S4 forbids paying it, and M9 refusing it | Unchanged |
+| M9 excuses a release after any blank handset | **Weaker.** No promise requires that word for it, and it excused even a guest's payment, which an earlier run had caught being released | Removed. M9 is broken again, as [bug 76](76-released-unasked.md) |
+| A6 excuses a 423 that overlaps an outage | Wider than its cause | Removed. A request whose unlocking got no answer is recorded as unanswered |
+| A6 excuses the steward's repeat of the same terms | Sound, but it excused any status | Only a 422 |
+| A2 passes over a 507. A1 lets a cancelled sale leave the list, and a deleted text stay deleted when its request is repeated | As strict: each is what the API says | Unchanged |
+
+The eleven promises that it left out are now checked, but for C7, which the browser tests hold, and C8, which needs altered firmware. [The list](../../tests/outside/PROMISES.md) says how.
+
 ## Tests
 In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
 In `crates/sim/tests`: `the_promises_hold_among_clocks_that_are_never_put_right`, `after_a_real_start_the_steward…` and `they_hold_too_with_old_copies…`. The swarm's seeds draw what they drew before.

@@ -20,15 +20,17 @@ from collections import defaultdict
 from pathlib import Path
 
 import checks
-import disk_stories  # noqa: F401 (it adds to STORIES)
+import disk_stories
 import forgeries
+import impostor_stories  # noqa: F401 (it adds to STORIES)
+import market_days
 import radio_stories  # noqa: F401
 from history import History, read
 from stories import STORIES
 from storms import CROWD, STORMS
 from valley import NotStaged, Valley
 
-PLAYS = STORMS | STORIES | CROWD
+PLAYS = STORMS | STORIES | disk_stories.UPGRADES | CROWD
 
 
 def play(options, name):
@@ -37,7 +39,9 @@ def play(options, name):
 
     def make_valley(*plan, **more):
         port = options.port + sum(130 if other in STORMS else 16 for other in list(PLAYS)[:list(PLAYS).index(name)])
-        valleys.append(Valley(options.harrow, options.out / name, options.speed, port, *plan, **more))
+        first = options.earlier if name in disk_stories.UPGRADES else options.harrow
+        valleys.append(Valley(first, options.out / name, options.speed, port, *plan, **more))
+        valleys[0].latest_harrow = options.harrow
         return valleys[0]
 
     threading.excepthook = lambda failure: troubles.append("".join(traceback.format_exception(failure.exc_value)))
@@ -56,7 +60,9 @@ def play(options, name):
 def play_and_check(task):
     options, name = task
     if not (options.out / name).exists():
-        play(options, name)
+        market_days.play(options.harrow, name, options.out / name, options.seed) if name in market_days.DAYS else play(options, name)
+    if name in market_days.DAYS:
+        return name, *market_days.judge(options.out / name), []
     rows = read(options.out / name / "record.jsonl")
     verifier = options.harrow.with_name("harrow-verifier")
     history = History(rows, verifier)
@@ -69,10 +75,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("harrow", type=lambda path: Path(path).resolve())
     parser.add_argument("--out", type=lambda path: Path(path).resolve(), default="runs/outside")
-    parser.add_argument("--only", nargs="+", choices=PLAYS, default=[*STORMS, *STORIES], metavar="NAME", help=", ".join(PLAYS))
+    parser.add_argument("--only", nargs="+", choices=[*PLAYS, *market_days.DAYS], metavar="NAME", help="%(choices)s")
+    parser.add_argument("--earlier", type=lambda path: Path(path).resolve(), help="an earlier version of the program, to upgrade from")
     for name, default in dict(seed=1, speed=50, jobs=12, port=15000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
+    options.only = options.only or [*STORMS, *STORIES, *(disk_stories.UPGRADES if options.earlier else [])]
     with multiprocessing.Pool(options.jobs, maxtasksperchild=1) as pool:
         results = pool.map(play_and_check, [(options, name) for name in options.only], chunksize=1)
     cases, breaches, can_fail = defaultdict(int), defaultdict(list), set()

@@ -99,7 +99,7 @@ def nothing_completes_without_a_quorum(history):
     events = sorted((it for it in history.setup["events"] if it["do"] != "move"), key=lambda it: it["t"])
     for bought, requests in history.by_purchase.items():
         began = history.keyed_at(bought)
-        seen = min([*(it.when("completed", "certified") for it in requests), *(history.received_at(slot) for slot, paid in history.paid.items() if paid == bought)])
+        seen = min([*(it.when("completed", "certified") for it in requests), *(seen.at for sightings in history.takings.values() for seen in sightings[:1] if purchase(seen.item) == bought)])
         seats = next(ward["seats"] for ward in history.directory["wards"] if history.names.index(bought[0]) in ward["members"])
         up = {seat for seat in seats if not any(start <= began and seen <= end for start, end in history.outages[seat])}
         for cut, heal in zip(events[::2], events[1::2]):
@@ -135,19 +135,13 @@ def is_doubtful_refund(history, request, at):
     return is_given or may_repeat_a_refund(history, request.node, request.sent["payer"], slot, at)
 
 
-def was_replaced(history, request, at):
-    """After it was keyed in, its owner went on with a blank handset, and its own disk then came back."""
-    blanks = [row for row in history.rows if row.get("fault") == "new disk" and not row["copy"] and request.began < row["t"] < at]
-    return any(row["node"] not in history.guests and request.sent["payer"] in history.holders.get(row["node"], []) for row in blanks)
-
-
 @promise("M9")
 def refusals_and_releases_have_their_cause(history):
     for request in history.payments.values():
         (payer, payee, amount), at = request.purchase, request.when("refused", "released")
         terms = [it for it in history.terms[payer] if it["asked"] < at] + [it for it in history.terms[payee] if "leaving" in it]
         if "released" in request.states:
-            has_cause = request.is_release_asked or is_doubtful_refund(history, request, at) or was_replaced(history, request, at)
+            has_cause = request.is_release_asked or is_doubtful_refund(history, request, at)
             yield has_cause, f"{request} was released, and nobody had asked{' (the steward had curbed it)' * bool(terms)}"
         if "refused" not in request.states or any(it.get("frozen") or it.get("leaving") for it in terms):
             continue
@@ -241,19 +235,19 @@ def texts_arrive_in_order(history):
 
 
 def is_rightly_overtaken(history, text, at):
-    """It was never stored, and can no longer come in order: its sender wrote from another disk, and that text was stored."""
+    """It was never stored, and can no longer come in order: its sender wrote from a disk that lacked it, and that text was stored."""
     request = history.texts.get(text["id"])
     if not request or words(text) in history.stored:
         return False
     later = [it for it in history.texts.values() if words(it.sent)[:2] == words(text)[:2] and it.began > request.began]
-    later = [it for it in later if it.node != request.node or history.lost_disk(request.node, request.began, it.began)]
+    later = [it for it in later if text["id"] not in it.earlier_texts and (it.node != request.node or history.lost_disk(it.node, request.began, it.began))]
     return any(seen.not_before <= at for it in later for seen in history.stored.get(words(it.sent), []))
 
 
 @promise("T4")
 def in_the_end_every_text_is_delivered(history):
     """Or is overtaken, when its arrival would break T3."""
-    for look in history.looks("/v1/texts"):
+    for look in history.looks("/v1/texts", "/v1/texts?archived=true"):
         for text in (it for it in look["answer"] if it.get("overtaken")):
             yield is_rightly_overtaken(history, text, look["t"]), f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not"
     for look in history.at_the_end("/v1/texts"):
@@ -490,16 +484,13 @@ def changes_nothing(history, row):
     asked = row.get("sent") or {}
     term = {"/v1/steward/limit": "limit", "/v1/steward/freeze": "frozen"}.get(row["path"])
     earlier = [it[term] for it in history.terms[asked["member"]] if term in it and it["asked"] < row["began"]] if term else []
-    return bool(earlier) and earlier[-1] == asked[term]
+    return row["status"] == 422 and bool(earlier) and earlier[-1] == asked[term]
 
 
 @promise("A6")
 def no_sound_request_is_turned_down(history):
     """A repeat is up to A2. A 409 or a 507 says to ask again."""
     for row in history.rows:
-        if row.get("status") == 423 and any(start < row["t"] and row["began"] < end for start, end in history.outages[row["node"]]):
-            # The node was paused, so the request to unlock it got no answer.
-            continue
         if row.get("status") and row["status"] not in (200, 409, 507):
             is_forgotten = row["path"].endswith("/release") and history.lost_disk(row["node"], 1, row["t"])
             if row["path"] == "/v1/refunds":

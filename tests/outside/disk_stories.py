@@ -3,11 +3,14 @@
 import json
 import random
 import shutil
+from functools import partial
 
-from stories import UNFINISHED, closes_the_books, enacts, ends, pays, puts_back, story, writes
+from stories import UNFINISHED, closes_the_books, enacts, ends, pays, puts_back, refunds, story, writes
 from valley import HOUR, PIN, together
 
-PAGE_BYTES = 4096
+FEED_NOTICES = 20_000
+# Stories that begin on an earlier version of the program.
+UPGRADES = {}
 
 
 def completes(valley, promise, what, payer, payee, amount, member=None):
@@ -255,21 +258,8 @@ def bits_and_pages_are_damaged(valley, ann, bob, cat):
         pays(valley, ann, "bob", 1000 + turn), pays(valley, bob, "cat", 2000 + turn)
         writes(valley, ann, "bob", f"to bob {turn}"), writes(valley, bob, "cat", f"from bob {turn}")
         with bob.talking:
-            before = lists()
-            bob.kill()
-            bob.hear_last_words()
-            disk = bytearray(bob.disk.read_bytes())
-            place = dice.choice([place for place, byte in enumerate(disk) if byte and place >= PAGE_BYTES])
-            is_ruined = turn >= 5
-            if is_ruined:
-                page = place - place % PAGE_BYTES
-                disk[page:page + PAGE_BYTES] = dice.randbytes(PAGE_BYTES)
-                bob.forget(None)
-            else:
-                disk[place] ^= 1 << dice.randrange(8)
-            bob.disk.write_bytes(disk)
-            bob.did("damage", place=place, is_ruined=is_ruined)
-            bob.start()
+            before, is_ruined = lists(), turn >= 5
+            place = bob.damage(dice, is_ruined)
             is_whole = all(item in now for then, now in zip(before, lists()) for item in then)
             valley.expect("A7", f"after damage at {place}, all is there or the loss is told", is_whole or is_ruined and bool(bob.listed("account").get("loss")))
             bob.call("POST", "/v1/loss/dismiss", {}, {"Harrow-Session": bob.session("bob")})
@@ -301,3 +291,87 @@ def disks_are_full(valley, ann, bob, cat):
     valley.expect("A7", "relays with full disks vote", valley.wait_for(lambda: cat.find("takings", amount=1300), 1), False)
     together(lambda relay: relay.set_room(), relays)
     valley.expect("A8", "they vote once they have room", valley.wait_for(lambda: cat.find("takings", amount=1300), 6))
+
+
+@story
+def backup_is_added_to_a_till_in_use(valley, ann, bob):
+    """Its clock is two hours behind. It has taken the payment of a sale that only the backup has, and has been sent a text again."""
+    pays(valley, ann, "bob", 100), writes(valley, ann, "bob", "only in the backup")
+    bob.pause()
+    id, copy = ann.text("bob", "on both disks"), ann.copy_disk()
+    bob.resume()
+    valley.stage("it is delivered", lambda: ann.find("texts", id=id, delivered=True))
+    sale, backup = bob.sell(900), bob.save_backup()
+    bob.clock_error_s = -2 * HOUR
+    bob.recover(), puts_back(ann, copy)
+    valley.stage("the blank till is checked, and has the text", lambda: bob.is_checked() and bob.find("inbox"))
+    pays(valley, ann, "bob", 900, sale=sale["number"], note="eggs")
+    valley.stage("it knows what the payment was for", lambda: "eggs" in str(bob.insist("GET", "/v1/statement")))
+    bob.add_backup(backup)
+    valley.stage("the till is checked again", bob.is_checked)
+    valley.expect("S2", "a sale that was paid before its backup came", bob.insist("GET", f"/v1/sales/{sale['id']}")["state"], "paid")
+    bob.insist("POST", "/v1/texts/move", {"to": "deleted", "received": [text["number"] for text in bob.listed("inbox")]})
+    valley.expect("T5", "the feed has no deleted text's body", [it["body"] for it in bob.insist("GET", "/v1/feed")["notices"] if it.get("body")], [])
+
+
+@story
+def feed_overflows(valley, farm):
+    """Texts between housemates need no radio, and each makes two notices."""
+    def numbers(member):
+        found = []
+        while notices := farm.aside(f"/v1/feed?after={found[-1] if found else 0}", member=member)["notices"]:
+            found += [notice["number"] for notice in notices]
+        return found
+
+    with farm.talking:
+        farm.members = []
+    for n in range(FEED_NOTICES // 2 + 50):
+        farm.aside("/v1/texts", {"id": next(valley.ids), "recipient": "eve", "body": str(n)}, "dan")
+    valley.stage("all are delivered", lambda: farm.aside("/v1/texts", member="dan")[-1]["delivered"])
+    farm.restart()
+    last = farm.aside("/v1/feed?after=0", member="dan")["last"]
+    valley.stage("the feed has overflowed", lambda: last > FEED_NOTICES, 0)
+    valley.expect("A12", "the newest notices are all there", sorted(numbers("dan") + numbers("eve")) == list(range(last - FEED_NOTICES + 1, last + 1)))
+    return UNFINISHED
+
+
+@partial(story, plays=UPGRADES)
+def every_node_is_upgraded(valley, sam, ann, bob, cat, farm):
+    """It comes while one payment has four votes, another awaits its receipt, a sale is open, a text waits and a member is frozen."""
+    pays(valley, ann, "bob", 1000, sale=bob.sell(1000)["number"], note="eggs"), refunds(valley, bob, 1000)
+    pays(valley, ann, "eve", 700), writes(valley, ann, "dan", "before"), writes(valley, cat, "ann", "before")
+    enacts(valley, sam.amend("freeze", member="dan", frozen=True))
+    sale, backup = bob.sell(1100), farm.save_backup()
+    cat.pause()
+    id, _ = ann.pay("cat", 1200), ann.text("cat", "during")
+    valley.stage("the quorum signs", lambda: ann.find("payments", id=id, waiting="receipt"))
+    together(lambda relay: relay.pause(), list(valley.relays.values())[4:])
+    bob.pay("ann", 1300)
+    valley.sleep(900)
+    running = [node for node in valley.nodes() if node.process]
+    notices = ann.aside("/v1/feed", member="ann")["notices"]
+    together(lambda node: node.kill(), running)
+    for handset in valley.handsets.values():
+        handset.cursors = {}
+    earlier, valley.harrow = valley.harrow, valley.latest_harrow
+    together(lambda node: node.start(), running)
+    valley.expect("A12", "the feed outlasts an upgrade", ann.aside("/v1/feed", member="ann")["notices"][:len(notices)] == notices)
+    for payee, amount in (cat, 1200), (ann, 1300):
+        valley.expect("A11", f"the payment of {amount} arrives", valley.wait_for(lambda: payee.find("takings", amount=amount), 6))
+    pays(valley, ann, "bob", 1100, sale=sale["number"]), refunds(valley, bob, 1000)
+    ends(valley, farm, farm.pay("bob", 100, "dan"), "completed", "refused", "released", member="dan")
+    farm.recover(backup)
+    completes(valley, "A11", "eve spends a taking from the earlier version's backup", farm, "bob", 700, "eve")
+
+    # Opening a database after a kill changes its bytes, so it is what they hold that is compared. For cat, A1 does that.
+    relay = valley.relays["r0"]
+    with cat.talking:
+        cat.kill(), relay.kill()
+        before, valley.harrow = valley.run("audit", "--json", relay.folder, check=False), earlier
+        for node in cat, relay:
+            process = valley.spawn(node.name, node.COMMAND, node.folder)
+            valley.expect("A11", f"the earlier version refuses {node.name}'s folder", valley.wait_for(process.poll, 0.5))
+            process.kill(), process.wait()
+        valley.harrow = valley.latest_harrow
+        valley.expect("A11", "the refused disk's audit", valley.run("audit", "--json", relay.folder, check=False), before)
+        cat.start(), relay.start()

@@ -102,6 +102,18 @@ def overtake(rows):
     last(rows, "/v1/texts")[-1].update(delivered=False, overtaken=True)
 
 
+def overtake_after_a_restore(rows):
+    """A text is called overtaken by a later one, though that was written on a restored disk which held them both."""
+    ids = [text["id"] for text in last(rows, "/v1/texts", lambda texts: len(texts) > 1 and texts[-1]["recipient"] == texts[-2]["recipient"])[-2:]]
+    place = [n for n, row in enumerate(rows) if row.get("path") == "/v1/texts" and row.get("sent", {}).get("id") == ids[1]][0]
+    fault = {"t": rows[place]["began"], "node": rows[place]["node"], "copy": "forged"}
+    rows[place:place] = [fault | {"fault": "backup"}, fault | {"fault": "new disk"}]
+    for text in items(rows, "/v1/texts", id=ids[0]):
+        text.update(delivered=False, overtaken=True)
+    for row in shown(rows, "/v1/inbox"):
+        row["answer"][:] = [it for it in row["answer"] if it["body"] != text["body"]]
+
+
 # A promise with several forgeries must catch each.
 FORGERIES = {
     "M1": lambda rows: drop(rows, "/v1/takings"),
@@ -122,7 +134,7 @@ FORGERIES = {
     "T1": lambda rows: drop(rows, "/v1/inbox"),
     "T2": lambda rows: (inbox := last(rows, "/v1/inbox")).append(inbox[0] | {"number": 999}),
     "T3": swap_bodies,
-    "T4": [lambda rows: last(rows, "/v1/texts")[0].update(delivered=False), overtake],
+    "T4": [lambda rows: last(rows, "/v1/texts")[0].update(delivered=False), overtake, overtake_after_a_restore],
     "T6": lambda rows: last(rows, "/v1/inbox")[0].update(body="altered"),
     "S1": lambda rows: [sale for sale in sales(rows) if sale["id"]][0].update(number=-1),
     "S2": unpay_sales,

@@ -19,7 +19,7 @@ CLOCK_BELIEVED_REAL_S = 35
 STORIES, UNFINISHED = {}, object()
 
 
-def story(play):
+def story(play, plays=STORIES):
     """Its arguments after the first name the handsets that it wants. It is left to come to rest, unless it returns `UNFINISHED`."""
 
     def staged(make_valley, seed):
@@ -29,7 +29,7 @@ def story(play):
         if play(valley, *handsets) is not UNFINISHED:
             valley.settle()
 
-    STORIES[play.__name__] = staged
+    plays[play.__name__] = staged
     return play
 
 
@@ -250,6 +250,8 @@ def closes_the_books(valley, payers):
     # A week on, and just before the hour of the night at which a ward closes its books.
     valley.set_date(7 * DAY - 8 * HOUR - valley.now())
     valley.sleep(3 * HOUR)
+    # An audit counts only the payments that the books have not been closed on.
+    valley.stage("the books are closed", lambda: valley.audit()["payments"] < 10 or valley.sleep(600))
 
 
 @story
@@ -587,3 +589,19 @@ def small_promises(valley, ann, bob, sam, farm):
     (damaged / "node.redb").write_bytes((damaged / "node.redb").read_bytes()[:4096] + b"\x55" * 100_000)
     verdict = valley.run("audit", *(relay.folder for relay in list(valley.relays.values())[:6]), damaged, check=False)
     valley.expect("W11", "an audit names a damaged disk", f"FOUND: {damaged}" in verdict)
+
+
+@story
+def requests_about_one_who_has_left(valley, sam, ann, cat):
+    requests = {"/v1/texts": {"id": writes(valley, ann, "cat", "goodbye"), "recipient": "cat", "body": "goodbye"},
+                "/v1/payments": {"id": ann.pay("cat", 0), "payee": "cat", "amount": 0}}
+    ends(valley, ann, requests["/v1/payments"]["id"], "completed")
+    cat.kill()
+    unsent = ann.text("cat", "too late")
+    sam.amend("leave", member="cat", leaving=True)
+    valley.stage("ann hears that cat has left", lambda: "cat" not in ann.aside("/v1/directory", member="ann"))
+    for path, body in requests.items():
+        valley.expect("A2", f"a repeat of {body} is answered as it stands", bool(ann.aside(path, body, "ann")))
+    moved = ann.insist("POST", "/v1/texts/move", {"to": "deleted", "sent": [unsent]})["moved"]
+    valley.expect("T5", "an undelivered text is counted as deleted or is listed", moved + sum(it["id"] == unsent for it in ann.insist("GET", "/v1/texts")), 1)
+    return UNFINISHED

@@ -11,7 +11,7 @@ STALLS, GUESTS = 3, 3
 
 
 class Storm:
-    def __init__(self, make_valley, seed, villages, members, payments, texts, faults, hours, calm_s=900, wrong_clocks=False, liar=False, relays_apart_s=0):
+    def __init__(self, make_valley, seed, villages, members, payments, texts, faults, hours, calm_s=900, wrong_clocks=False, liar=False, relays_apart_s=0, mishaps=0):
         dice = self.dice = random.Random(seed)
         self.calm_s, self.span, self.wrong_clocks, self.has_liar = calm_s, calm_s + hours * HOUR, wrong_clocks, liar
         # Each price is used once, so a certificate names its request. One less is a short payment or a part refund.
@@ -38,7 +38,7 @@ class Storm:
         for relay in self.valley.relays.values() if relays_apart_s else []:
             relay.clock_error_s = dice.randint(-relays_apart_s, relays_apart_s)
         self.guests = dict(zip(self.names[5:], (self.valley.handsets[f"guest{n}"] for n in range(GUESTS))))
-        self.acts = [(self.purchase, payments), (self.sale, payments // 5), (self.conversation, texts // 3), (self.curb, 4), (self.fault, faults)]
+        self.acts = [(self.purchase, payments), (self.sale, payments // 5), (self.conversation, texts // 3), (self.curb, 4), (self.fault, faults), (self.mishap, mishaps)]
 
     def after(self, share):
         return self.calm_s + share * (self.span - self.calm_s)
@@ -172,6 +172,19 @@ class Storm:
         node.ask("GET", "/v1/status", quietly=True)
         self.busy[node].release()
 
+    def mishap(self, dice):
+        """A handset's disk is full for a while, or a page of it is ruined, or it is lost. Its backup may be added when it is in use again."""
+        valley, kind = self.valley, dice.choice(["full", "ruined", "lost", "lost", "none"])
+        node = valley.home[dice.choice(self.names[1:] + self.stalls * 3)]
+        if not self.busy[node].acquire(blocking=False):
+            return
+        backup = node.save_backup()
+        valley.sleep(dice.uniform(60, 1500))
+        node.set_room(1024) if kind == "full" else node.damage(dice, True) if kind == "ruined" else node.recover() if kind == "lost" else None
+        valley.sleep(dice.choice([0, 60, 300, 900]))
+        node.set_room() if kind == "full" else node.add_backup(backup) if dice.random() < 0.8 else None
+        self.busy[node].release()
+
 
 def old_copies_in_a_ward_that_shares_fences(make_valley, seed):
     """While the relays are idle, handsets come back from copies that lack a payment: made, taken, or left half done."""
@@ -209,6 +222,7 @@ STORMS = {
     "storm_with_relays_clocks_apart": storm(villages=5, members=40, payments=200, texts=180, faults=60, hours=3, relays_apart_s=HOUR),
     "storm_with_a_liar": storm(villages=2, members=24, payments=120, texts=90, faults=40, hours=3, liar=True),
     "storm_in_a_ward_that_shares_fences": storm(villages=2, members=120, payments=200, texts=120, faults=100, hours=3, calm_s=3 * HOUR),
+    "storm_of_mishaps": storm(villages=2, members=16, payments=120, texts=150, faults=10, hours=4, mishaps=70),
     "old_copies_in_a_ward_that_shares_fences": old_copies_in_a_ward_that_shares_fences,
 }
 # It is played only when it is named.

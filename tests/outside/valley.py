@@ -15,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
@@ -27,7 +28,7 @@ FIRST_READING_S = 10 * DAY + 8 * HOUR
 LOOK_EVERY_REAL_S, HUNG_AFTER_REAL_S = 0.4, 30
 # One Python process can make about so many looks a second.
 LOOKS_A_SECOND_MAX = 300
-PIN = "2468"
+PIN, PAGE_BYTES = "2468", 4096
 LISTS = ("payments", "takings", "texts", "inbox", "inbox?archived=true", "texts?archived=true", "till?since_s=0")
 
 
@@ -137,7 +138,9 @@ class Valley:
 
     def audit(self, **marks):
         began, folders = self.now(), [relay.folder for relay in self.relays.values() if relay.disk.exists()]
-        self.note(began=began, audit=json.loads(self.run("audit", "--json", *folders, check=False) or "null"), **marks)
+        audit = json.loads(self.run("audit", "--json", *folders, check=False) or "null")
+        self.note(began=began, audit=audit, **marks)
+        return audit
 
     def set_date(self, shift_s):
         """Switches everything off, and on again with every clock so far from where it began."""
@@ -195,7 +198,7 @@ class Node:
         self.disk, self.process, self.clock_error_s, self.copies = self.folder / "node.redb", None, 0, itertools.count()
         # Held through each request, so that the record says which disk answered it.
         self.talking, self.sessions, self.shown, self.disks_lost = threading.RLock(), {}, {}, 0
-        self.environment, self.more_settings, self.status = None, "", None
+        self.environment, self.more_settings, self.status, self.unlock_status = None, "", None, 200
 
     def did(self, fault, **details):
         self.valley.note(node=self.name, fault=fault, **details)
@@ -306,6 +309,9 @@ class Node:
             status, data = self.call(method, path, body, {"Harrow-Session": self.session(member)})
             if status == 423 and self.sessions.pop(member, None):
                 status, data = self.call(method, path, body, {"Harrow-Session": self.session(member)})
+            if status == 423 and member and member not in self.sessions and self.unlock_status in (None, 0):
+                # It was sent with no session, since the request to unlock got no answer. That is what is recorded.
+                status, data = self.unlock_status, b""
             # The port of a node that has just been killed may have been given to another.
             status = None if status in (401, 423) and self.process is not process else status
             answer = data if raw and status == 200 else json.loads(data) if status and data else None
@@ -319,10 +325,16 @@ class Node:
             self.status = status
             return answer if status == 200 else None
 
+    def aside(self, path, body=None, member=None):
+        """The answer, if it was a 200, to a request that the record's checks would misread, such as an impostor's."""
+        with self.talking:
+            status, data = self.call("GET" if body is None else "POST", path, body, {"Harrow-Session": self.session(member)})
+            return json.loads(data) if status == 200 else None
+
     def session(self, member):
         if member and not self.is_guest and member not in self.sessions:
-            status, data = self.call("POST", "/v1/unlock", {"member": member, "pin": PIN})
-            if status == 200:
+            self.unlock_status, data = self.call("POST", "/v1/unlock", {"member": member, "pin": PIN})
+            if self.unlock_status == 200:
                 self.sessions[member] = json.loads(data)["session"]
         return self.sessions.get(member)
 
@@ -408,6 +420,42 @@ class Handset(Node):
             copy.write_bytes(self.insist("GET", "/v1/backup", raw=True))
             self.did("backup", copy=copy.name)
         return copy
+
+    def add_backup(self, backup):
+        """That numbers the inbox afresh, so the record takes it for a new disk. What must be kept is asked here."""
+        def contents():
+            self.valley.stage(f"{self.name} answers", lambda: self.look(fully=True))
+            lists = itertools.product(self.members, ["payments", "takings", "texts", "inbox"])
+            items = ((name, it) for member, name in lists for it in self.listed(name, member) + self.listed(f"{name}?archived=true", member))
+            return Counter((name, *(it.get(field) for field in ("id", "payer", "seq", "amount", "sender", "body"))) for name, it in items)
+
+        with self.talking:
+            before = contents()
+            status, _ = self.call("POST", "/v1/backup", backup.read_bytes(), {"Harrow-Session": self.session(self.members[0])})
+            self.valley.expect("R10", f"{self.name} takes its backup while in use", status, 200)
+            self.forget(None)
+            self.did("start", clock_error_s=self.clock_error_s)
+            after = contents()
+            self.valley.expect("R10", f"what {self.name}'s backup took away", list(before - after), [])
+            self.valley.expect("R10", f"what {self.name}'s backup doubled", [it for it, count in after.items() if count > max(before[it], 1)], [])
+
+    def damage(self, dice, is_ruined):
+        """While it is off, a bit of its database is flipped, or a page is ruined. Returns the place."""
+        with self.talking:
+            self.kill()
+            self.hear_last_words()
+            disk = bytearray(self.disk.read_bytes())
+            place = dice.choice([place for place, byte in enumerate(disk) if byte and place >= PAGE_BYTES])
+            if is_ruined:
+                page = place - place % PAGE_BYTES
+                disk[page:page + PAGE_BYTES] = dice.randbytes(PAGE_BYTES)
+                self.forget(None)
+            else:
+                disk[place] ^= 1 << dice.randrange(8)
+            self.disk.write_bytes(disk)
+            self.did("damage", place=place, is_ruined=is_ruined)
+            self.start()
+        return place
 
     def forget(self, copy):
         self.cursors = {}
