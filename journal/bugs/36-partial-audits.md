@@ -19,6 +19,7 @@ gathered, so no date has a part. A witness that only lacks certificates is *behi
 `sim/tests/steward.rs`: `an_audit_that_has_not_heard_a_ward…` and `an_audit_that_is_begun_before_the_desk_has_the_time…`, which are the first cases.
 `an_audit_of_folders_that_hold_no_database…` is in `cli/tests/real_processes/founding.rs`, and `the_desk_holds_a_gap_against_a_member_only_once…` in
 `ledger/tests/stories/audits.rs`. `an_audit_during_trade_goes_round_again…` plays a second pass over the radio. Seeds 1 to 30 of that swarm pass.
+The first case on the real program, an audit of folders with no database, was run again at 2c74402, and passes.
 
 Two tests demanded the old words. `an_audit_adds_up_and_names_the_witness…` now demands *behind* in place of *disagrees*, with the books in order, and
 `a_member_pays_once_texts_is_refused…` demands *incomplete* of one relay's folder.

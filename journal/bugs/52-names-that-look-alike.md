@@ -14,7 +14,7 @@ admitted earlier stay, since a name cannot be changed.
 
 ## Tests
 `daemon/tests/forms.rs`: `a_name_that_is_drawn_like_a_members_is_refused`, with the first case's names. In `cli/tests/real_processes`:
-`members_whose_names_differ_only…` for the founding, and `the_demos_suggestion_works…` for the desk.
+`members_whose_names_differ_only…` for the founding, and `the_demos_suggestion_works…` for the desk. The first case was run again on real processes at 2c74402, and passes.
 
 ## Cost
 One new library, `unicode-security`. Some honest pairs are refused, such as "Tom" and "Torn".

@@ -16,6 +16,7 @@ Keepalives alone were tried first. They do nothing against a phone that is still
 
 ## Tests
 In `crates/daemon/tests/phones.rs`: `silent_connections_make_room_for_new_ones_and_a_flood_displaces_only_itself` and `a_request_cannot_take_memory_by_a_long_head`.
+The first case was run again at 2c74402, and passes: of 1,024 silent connections the handset kept 256, each with a keepalive.
 
 ## Cost
 A request whose head is over 32 KB is turned down. A client with over 256 connections at once loses its oldest, and must send that request again.
