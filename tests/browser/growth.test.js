@@ -58,6 +58,28 @@ test("a member leaves only at zero, and can then not be paid", async ({ valley }
   expect(await pays(valley, "Ada", "Hugo", "1")).not.toContain("completed");
 });
 
+test("a text that is asked for again after its recipient has left is answered as it stands", async ({ valley }) => {
+  const write = () => valley.api("Sam", "/v1/texts", { id: 1, recipient: "Hugo", body: "Goodbye" });
+  await expect.poll(async () => (await write()).body.delivered).toBe(true);
+  await valley.cli("Sam", ["steward", "leave", "Hugo"]);
+  await expect.poll(async () => (await valley.api("Sam", "/v1/directory")).body).not.toContain("Hugo");
+  // See journal/bugs/73-a-repeat-after-leaving.md.
+  test.fail();
+  expect((await write()).body.delivered).toBe(true);
+});
+
+test("a text to one who has left is either deleted or said to stay", async ({ valley }) => {
+  await valley.mischief({ do: "kill", node: (await valley.handset("Hugo")).name });
+  await valley.api("Sam", "/v1/texts", { id: 1, recipient: "Hugo", body: "Too late" });
+  await valley.cli("Sam", ["steward", "leave", "Hugo"]);
+  await expect.poll(async () => (await valley.api("Sam", "/v1/texts")).body[0].recipient_left).toBe(true);
+  const { moved } = (await valley.api("Sam", "/v1/texts/move", { to: "deleted", sent: [1] })).body;
+  const listed = (await valley.api("Sam", "/v1/texts")).body;
+  // See journal/bugs/79-a-deleted-text-that-stays.md.
+  test.fail();
+  expect(moved + listed.length).toBe(1);
+});
+
 test("a steward makes room, adds a relay and hands over, and the heir signs the next amendment", async ({ valley }) => {
   const desk = await valley.open("Sam", "members", DESK);
   await follow(desk, "Make room for more");

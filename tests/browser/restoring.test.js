@@ -147,6 +147,32 @@ test("a late backup keeps a payment that was made while the handset was lost", a
   expect(await ada("takings")).toContain("3.00 from Ines");
 });
 
+test("a text that came both to a blank handset and with a late backup leaves the feed when it is deleted", async ({ valley }) => {
+  const [ada, { name }] = [as(valley, "Ada"), await valley.handset("Ada")];
+  await receive(valley, "Ada", "only in the backup");
+  await valley.mischief({ do: "kill", node: name });
+  await valley.cli("Ines", ["text", "Ada", "a secret"]);
+  await valley.cli("Ines", ["backup", file("ines.harrow")]);
+  await valley.mischief({ do: "start", node: name });
+  await expect.poll(() => ada("inbox").catch(String)).toContain("a secret");
+  await ada("backup", file("ada.harrow"));
+  await lose(valley, "Ada");
+  await recover(valley, "Ada");
+  await lose(valley, "Ines");
+  await recover(valley, "Ines", "--backup", file("ines.harrow"));
+  await expect.poll(() => ada("inbox")).toContain("a secret");
+  await recover(valley, "Ada", "--backup", file("ada.harrow"));
+  await ada("delete-texts", "Ines");
+  expect(await ada("inbox")).not.toContain("a secret");
+
+  const { session } = (await valley.api("Ada", "/v1/unlock", { member: "Ada", pin: "2468" })).body;
+  const { notices } = (await valley.api("Ada", "/v1/feed", undefined, { "Harrow-Session": session })).body;
+  const stored = notices.filter(({ saw }) => saw === "stored");
+  // See journal/bugs/74-deleted-text-in-the-feed.md.
+  test.fail();
+  expect(stored.map(({ body }) => body)).toEqual([""]);
+});
+
 test("a damaged handset keeps what can be read, says so until it is dismissed, and takes a backup", async ({ valley }) => {
   const ada = as(valley, "Ada");
   await ada("pay", "Ines", "1", "--wait");

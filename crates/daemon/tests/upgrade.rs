@@ -91,6 +91,17 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the feed begins again")]
+async fn an_upgrade_keeps_the_feed() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let payee = start(folder(&valley, "payee"), run_handset).await;
+    assert!(
+        get(&payee, "/v1/feed").await["notices"].to_string().contains("Any cheddar left?"),
+        "the feed begins again"
+    );
+}
+
 /// Even one in whose ward nothing was ever paid.
 #[test]
 fn a_relay_from_before_the_set_up_mark_is_not_taken_for_a_wiped_one() {

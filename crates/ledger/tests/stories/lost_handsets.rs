@@ -472,6 +472,28 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
     assert!(exchange.is_sale_paid(VENDOR, sale));
 }
 
+#[test]
+#[should_panic(expected = "the sale is shown as unpaid")]
+fn a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(7200);
+    exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    let sale = exchange.open_sale(VENDOR);
+    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    exchange.clock_lags.insert(handset(VENDOR), Duration::from_secs(7200));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 50, PaidFor::Sale(sale.1))).unwrap();
+    exchange.settle();
+
+    mark_as_restored(&mut backup).unwrap();
+    add_takings(&mut backup, &exchange.disks[&handset(VENDOR)]).unwrap();
+    exchange.restart_from(handset(VENDOR), backup);
+    exchange.settle();
+    assert_eq!(exchange.balance(VENDOR), 450);
+    assert!(exchange.is_sale_paid(VENDOR, sale), "the sale is shown as unpaid");
+}
+
 /// Ann's handset starts, and is lost before it has reached her ward with a payment. Returns that and the disk.
 fn lost_with_a_marked_payment(exchange: &mut Exchange) -> (RequestId, Disk) {
     exchange.pay(ANN, DAN, 1);
@@ -483,6 +505,27 @@ fn lost_with_a_marked_payment(exchange: &mut Exchange) -> (RequestId, Disk) {
     exchange.switch_off(handset(ANN));
     exchange.heal();
     (request, exchange.disks[&handset(ANN)].clone())
+}
+
+#[test]
+#[should_panic(expected = "it is shown as if she had cancelled it")]
+fn a_payment_that_a_takeover_has_ended_is_told_from_one_that_was_cancelled() {
+    let [taken_over, cancelled] = [false, true].map(|cancels| {
+        let mut exchange = Exchange::new();
+        let (request, its_disk) = lost_with_a_marked_payment(&mut exchange);
+        if !cancels {
+            exchange.restart_from(handset(ANN), Disk::new());
+            exchange.settle();
+        }
+        exchange.restart_from(handset(ANN), its_disk);
+        if cancels {
+            exchange.release(ANN, request);
+        }
+        exchange.settle();
+        assert_eq!(exchange.balance(BEN), 0);
+        exchange.payments(ANN).pop()
+    });
+    assert_ne!(taken_over, cancelled, "it is shown as if she had cancelled it");
 }
 
 #[test]
