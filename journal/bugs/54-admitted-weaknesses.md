@@ -1,5 +1,5 @@
 # 54. A housemate could set another's first PIN, a retired steward's key misled a node, a forged line held a payment, and the phone's link is plain HTTP
-**State:** partly fixed. The PINs are fixed. A retired key is erased, but a copy still misleads. A forged line holds a payment for under an hour, unless the relays at the payer's home are truly pressed. Plain HTTP stays.
+**State:** partly fixed. The PINs are fixed. A retired key is erased. A copy still misleads a node that missed the handover, until it is given today's charter. A forged line holds a payment for under an hour, unless the relays at the payer's home are truly pressed. Plain HTTP stays.
 
 ## How it showed
 The documents admitted each of these. In the third, a member tells the square of a long line of batches, and a payer who goes home with a payment pending holds it there for up to two days.
@@ -12,6 +12,8 @@ A line is hearsay, and on its word alone a payment waited an hour and a half, or
 ## Fix
 On a shared handset a first PIN takes the member's recovery words. Waits and sessions go by the time since the start, and a restart begins a wait
 again. The handset erases a steward's key within seconds of its handover going out (`daemon/src/retired_keys.rs`).
+A charter's file prevails over amendments that came by radio, so it puts a misled node right with no wipe. A handset now restarts for a file that differs, though it is no longer, and overwrites the rival on its disk.
+It refuses a file that would undo a handover that it knows of. Before, such a file misled even a handset that had heard the handover.
 
 Hearsay of a line holds a payment for 40 minutes, which with the longest line that can be told of is within an hour (`wallet/admission.rs`). A longer hold needs the relays' present word that they are pressed, and a forgery of that dies in 15 minutes, or 48 for word of a jam.
 Ending every hold at 40 minutes was tried. On `market-day-one-channel --seed 901` it left 1,915 payments unpaid at 36 hours, against 159 before and 200 with the fix (one run each).
@@ -23,14 +25,21 @@ Ending every hold at 40 minutes was tried. On `market-day-one-channel --seed 901
 `overload::a_forged_line_holds_a_payment_that_is_taken_home_for_an_hour_at_most` replaces one that allowed an hour and a half. `narrow_band::one_who_goes_home_from_a_line_pays_within_the_hour_if_the_relays_there_are_at_ease` replaces one that demanded a hold of over an hour and allowed six.
 The hourly tries have no test of their own.
 
+`todays_charter_puts_right_a_handset_that_a_retired_key_misled…` is in `daemon/tests/upgrade.rs`. No test does the same for a relay.
+
 ## Cost
 A restart lengthens a wait, by a day at most. The recovery words still end it at once. `POST /v1/pin` needs `words` in one more case.
 For the shorter hold, see [69](69-one-channel.md). `market-day-double`, where a wide band has real lines, was not measured.
 
 ## What is left
-**A copy of a retired key** can sign a rival to the handover, and a node that has not heard of the handover takes it and must be wiped. That node holds
+**A copy of a retired key** can sign a rival to the handover, and a node that has not heard of the handover takes it. That node holds
 exactly what it would hold had there been no handover, so no check of its own can tell. Having four witnesses countersign each amendment would
-do it, but then no amendment could go by hand to a ward that is down, which is how its relays are replaced. Destroy every copy of the old `steward.key`.
+do it, but then no amendment could go by hand to a ward that is down, which is how its relays are replaced.
+
+Nor can hearing the true chain put it right. It then has two logs that part at one number, each signed there by the old key. Either may be the thief's, since the copy can sign a handover too, and then go on under a new key.
+Only others' word could decide, such as five seats signing for one log under the keys that they had before it parted. That is a new protocol, with a rollback of whatever was certified under the rival, and was not built.
+
+Destroy every copy of the old `steward.key`. Give a misled node today's charter as a file. Wipe it as well if the rival replaced a relay or handed over.
 `a_copy_of_a_retired_key_does_not_mislead…` in `charter/tests/stewardship.rs` shows it.
 
 **The phone's link is plain HTTP,** sealed only by the Wi-Fi's password. A browser trusts HTTPS only with a certificate that a public authority keeps renewing,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use harrow_base::disk::Disk;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
+use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::{Atlas, Handset, Owner, rows};
 
@@ -40,7 +41,8 @@ pub fn restore(
         Handset::new(boot, Owner::Household { members, forwards: false }).ok().filter(knows_everyone)
     };
     if !backup.names_exchange {
-        if charter.is_newly_founded() {
+        let is_anothers = |&own| rows::are_foreign(&backup.rows, own, charter, &Pairings).unwrap_or(true);
+        if charter.is_newly_founded() || seeds.keys().next().is_some_and(is_anothers) {
             return Err(BackupError::Foreign);
         }
         // Another exchange's rows may name a ward or a seat that this one lacks, which no machine expects.

@@ -8,9 +8,11 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use harrow_base::disk::{Disk, Writes};
-use harrow_charter::WardId;
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::Secret;
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Steward, Successor};
+use harrow_charter::{Charter, HandsetId, MemberId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
     Client, ClientError, Clock, Folder, Snapshot, Store, run_handset, run_relay, write_charter,
@@ -22,6 +24,7 @@ use tempfile::TempDir;
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 /// The witness's log of certificates.
 const LOG_TABLE: u8 = 0x10;
+const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 
 fn unpack(archive: &Path) -> TempDir {
     let scratch = tempfile::tempdir().unwrap();
@@ -211,7 +214,71 @@ async fn no_backup_of_one_part_opens_in_an_exchange_that_this_version_founded() 
     assert!(answer.unwrap_err().to_string().contains("another exchange"));
 }
 
-/// Both foundings were by an earlier version.
+#[tokio::test]
+async fn a_backup_of_one_part_is_refused_where_its_owner_has_another_number() {
+    let valley = founded_again(false);
+    let mut charter = folder(&valley, "payer").charter().unwrap();
+    let [payer, payee] = ["payer", "payee"].map(|name| {
+        let keys = folder(&valley, name).keys().unwrap();
+        charter.named(keys.secrets().next().unwrap().0).unwrap().index()
+    });
+    let [payer, payee] = charter.members.get_disjoint_mut([payer, payee]).unwrap();
+    std::mem::swap(&mut payer.key, &mut payee.key);
+    std::mem::swap(&mut payer.name, &mut payee.name);
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    let (_, answer) = restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await;
+    assert!(answer.unwrap_err().to_string().contains("another exchange"));
+}
+
+fn steward() -> Secret {
+    Secret::from_seed(&[100; 32])
+}
+
+fn with_steward(valley: &TempDir) -> Charter {
+    let mut charter = folder(valley, "payer").charter().unwrap();
+    charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(0) }, 0);
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    charter
+}
+
+fn freeze(charter: &Charter) -> Amendment {
+    Amendment::sign(Change::Freeze { member: MemberId(1), is_frozen: true }, &steward(), charter)
+}
+
+#[test]
+fn an_amendment_tells_the_rows_of_another_exchange_though_the_steward_is_the_same() {
+    let [own, other] =
+        [unpack(&Path::new(FORMATS).join("1.tar.gz")), founded_again(false)].map(|it| with_steward(&it));
+    let (mut writes, mut rows) = (Writes::default(), Disk::new());
+    AMENDMENTS.put(&mut writes, &1, &freeze(&own));
+    writes.apply_to(&mut rows);
+    let is_foreign =
+        |charter| harrow_node::rows::are_foreign(&rows, MemberId(0), charter, &Pairings).unwrap();
+    assert_eq!([&own, &other].map(is_foreign), [false, true]);
+}
+
+/// A copy of the old key signs a freeze under the handover's number. One handset has heard that, and one the handover.
+#[tokio::test]
+async fn todays_charter_puts_right_a_handset_that_a_retired_key_misled_and_no_file_undoes_a_handover() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let heir = Successor::sign(HandsetId(1), &Secret::from_seed(&[101; 32]), &charter);
+    let (handover, rival) = (Amendment::sign(Change::HandOver(heir), &steward(), &charter), freeze(&charter));
+    for (name, heard, offered) in [("payer", &rival, &handover), ("payee", &handover, &rival)] {
+        let (folder, mut writes) = (folder(&valley, name), Writes::default());
+        fs::remove_file(folder.database()).unwrap();
+        AMENDMENTS.put(&mut writes, &1, heard);
+        Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+        let client = start(folder.clone(), run_handset).await;
+        let file = charter.amended(offered, &Pairings).unwrap().to_file();
+        let answer = client.visit().upload::<Value>("/v1/household/charter", file).await;
+        assert_eq!(answer.is_ok(), *offered == handover, "{name}: {answer:?}");
+        let disk = Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
+        assert_eq!(AMENDMENTS.load::<Vec<_>>(&disk).unwrap(), [(1, handover.clone())], "{name}");
+    }
+}
+
+/// Both foundings were by an earlier version, and the owner has the same number in each.
 #[tokio::test]
 #[should_panic(expected = "it was taken")]
 async fn a_backup_of_one_part_with_no_certificate_is_refused_in_another_exchange() {

@@ -6,12 +6,13 @@
 use alloc::collections::BTreeSet;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
-use harrow_charter::MemberId;
+use harrow_charter::signature::Verifier;
+use harrow_charter::{Charter, MemberId};
 pub use harrow_ledger::wallet::has_own_past;
 use harrow_ledger::wallet::{add_takings, open_account};
 use harrow_post::rows as post;
 
-use crate::mark_as_restored;
+use crate::{latest_charter, mark_as_restored};
 
 /// The tables of `steward/src/gossip.rs`.
 const AMENDMENTS: u8 = 0x70;
@@ -71,6 +72,19 @@ pub fn knows(disk: &Disk, member: MemberId) -> bool {
     open_account(member, &mut account);
     account.0.keys().any(|key| disk.contains_key(key))
         || post::of_member(disk, member).is_ok_and(|rows| !rows.is_empty())
+}
+
+/// Whether the rows cannot be those of this member's household in this exchange, by their texts or their amendments.
+pub fn are_foreign(
+    disk: &Disk,
+    member: MemberId,
+    charter: &Charter,
+    verifier: &dyn Verifier,
+) -> Result<bool, Damaged> {
+    let latest = latest_charter(charter, verifier, [disk]);
+    let household = &latest.as_ref().unwrap_or(charter).handset(charter.member(member).handset).members;
+    Ok(post::owners(disk)?.iter().any(|owner| !household.contains(owner))
+        || harrow_steward::has_foreign_amendments(charter, disk, verifier)?)
 }
 
 /// Adds a backup to a disk, which may be empty. With `takes_money`, the backup's wallet and till replace the disk's,

@@ -29,6 +29,16 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     Ok(rows)
 }
 
+/// The members whose texts these rows hold.
+pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
+    let (written, stored) = (OUTBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(disk)?);
+    Ok(written
+        .iter()
+        .map(|((pair, _), _)| pair.own)
+        .chain(stored.iter().map(|(_, it)| it.pair.own))
+        .collect())
+}
+
 /// Ends each outbox at its first missing text, which leaves it as it once was. The inbox can have gaps.
 /// The disk is to be marked as restored next.
 pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {

@@ -43,10 +43,21 @@ pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Resul
     Ok(restored)
 }
 
+/// Whether the first amendment on the disk was signed for another exchange.
+pub fn has_foreign_amendments(
+    charter: &Charter,
+    disk: &Disk,
+    verifier: &dyn Verifier,
+) -> Result<bool, Damaged> {
+    let first = AMENDMENTS.load::<BTreeMap<_, _>>(disk)?.remove(&1);
+    Ok(first.is_some_and(|it| !charter.was_signed(&it, verifier)))
+}
+
 /// Saves the amendments that came in a charter's file, so that the disk can be read under any older charter.
+/// They take the place of any others under their numbers, such as a retired key may have signed.
 pub fn keep_amendments(turn: &mut Turn, disk: &Disk) -> Result<(), Damaged> {
     let (kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
-    for amendment in charter.amendments().iter().filter(|it| !kept.contains_key(&it.number)) {
+    for amendment in charter.amendments().iter().filter(|&it| kept.get(&it.number) != Some(it)) {
         AMENDMENTS.put(turn.writes(), &amendment.number, amendment);
     }
     Ok(())
