@@ -1,5 +1,5 @@
 # 01. Three wiped or restored relays woke on each other's word, and a completed payment was spent again
-**State:** partly fixed. A stored certificate now outlives any number of wiped relays. Two cases are impossible to mend: three restored relays whose fellows are away, and three wiped ones whose votes nobody heard of.
+**State:** partly fixed. An order with five votes now outlives any number of wiped relays, whether or not its certificate was stored. Two cases are impossible to mend in a ward that must go on with two relays down: three restored relays whose fellows are away, and three wiped ones whose votes nobody heard of.
 
 ## How it showed
 Two seats missed a payment, three of its five signers lost their disks, and the other two were away. The three and the two woke, the payment
@@ -18,6 +18,9 @@ relay and a wiped one both started with an empty disk.
 - Each answer says, under its tag, whether its giver is awake, waking or has lost its memory. Four peers that remember, three of them awake, are enough at once.
   Otherwise every peer is asked, and a witness wakes on four that remember, or on three that are awake and a fourth of any kind, or on all six if three
   of the seven remember. Each of those includes a signer of every certificate.
+- A witness that has lost its memory has its peers state their locks in full. Whatever fewer than three of them lack, and it has not taken up, is a *doubt* (`witness/doubts.rs`).
+  It signs nothing against a doubt, and passes its doubts on to a peer that is wiped later. Without that, three wipes in turn got a second order certified where the peers were evenly split,
+  and got a payment with five votes released after a freeze, with no cheat at all.
 - A ward that restarts with two seats silent waits 15 minutes for them.
 - A relay that is still waking after half an hour says in its troubles whom it has heard, and how many of them have lost their records.
 
@@ -25,7 +28,7 @@ A first trial took a ward in which nobody has a record for a new one, and so let
 of the other two, which is unsafe: the five may have signed alone.
 
 ## Tests
-`crates/ledger/tests/stories/forgetful_wards.rs`. The first case, on the whole simulator, is `wiped_relays_wait_for_those_that_remember_a_payment` in
+`crates/ledger/tests/stories/forgetful_wards.rs`, and `forgotten_votes.rs` for doubts. The first case, on the whole simulator, is `wiped_relays_wait_for_those_that_remember_a_payment` in
 `crates/sim/tests/runs.rs`, and its script was run again. `a_relay_from_before_the_set_up_mark_is_not_taken_for_a_wiped_one` is in `crates/daemon/tests/upgrade.rs`.
 The review's test that five wiped relays wake from the other two is replaced by `five_or_more_wiped_relays_never_wake`.
 `harrow swarm --calamities` draws such wards. Of seeds 151 to 350, two left a payment pending, each with three relays' clocks over a week ahead. Both pass since bug 40 was mended, and CI plays them.
@@ -33,9 +36,10 @@ The review's test that five wiped relays wake from the other two is replaced by 
 ## Cost
 - Availability. A ward with five or more disks lost at once stays halted until its keepers act (`docs/relay-setup.md`). One with two to four lost
   may have to wait until every seat answers. A ward that restarts, or is founded, with two seats dead is halted for 15 minutes more.
-- Airtime. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
-- Format. Two new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
-- Protocol. One more bit in `Compare`, and two in `Compared`.
+  A witness in doubt is as good as down at that one number, so with two others down that account waits.
+- Airtime. A wiped witness is sent each open vote of each peer in full, and one that only restarts is not. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
+- Format. Three new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
+- Protocol. Two more bits in `Compare`, and two bits and a list in `Compared`.
 
 ## Review
 A second reader broke the fix in four places, and mended each.
@@ -53,12 +57,26 @@ Bug 66 was found on the way. Wiping all seven in turn lost nothing (`a_payment_o
 with a payment half done, one relay wiped and one off, and finished that payment. The reader agrees that five wiped relays must not wake, and that the case below cannot be mended.
 
 ## What is left
-Three relays are put back to backups, two others missed all that those three have signed since, and the last two stay away for over 15 minutes.
+Both cases take three faulty witnesses in one ward. In each, the five relays that are running cannot tell the history from one in which they must go on paying.
+
+**Three restored relays.** Three are put back to backups, two others missed all that those three have signed since, and the last two stay away for over 15 minutes.
 The five then see exactly what they would if they had only restarted and the two had died: the same disks, the same answers and the same silence.
 That ward must return, so this one does too, without the payment. No wait is long enough, and no mark helps, since a backup holds the marks as well.
-The same goes if one of the three was wiped and not restored, for four restored with one away, and for five or more. Setting a relay up again from a copy of its founding folder, with `new-relay`, is a restore too. So a keeper must **never put an old disk back, but wipe it**, which is safe.
+The same goes if one of the three was wiped and not restored, for four restored with one away, and for five or more. Setting a relay up again from a copy of its founding folder, with `new-relay`, is a restore too.
+The ward gets the payment back when the two return, when the payer next pays from the same handset, or when the payee spends it (`such_a_ward_gets_the_payment_back…`). But a rival order may come first,
+and the ward cannot wait for handsets, since it does not know whose to wait for. So a keeper must **never put an old disk back, but wipe it**.
 `three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment` shows it, and is expected to fail.
 
-A vote that no peer had heard of when its witness was wiped cannot be taken up again, since no trace of it is in reach. Nor can a wiped witness tell which of two rivals it voted for,
-if the peers that answer are evenly split. At that number it counts as faulty, as before, and three such can let a second order be certified there.
-`three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of` shows it, and is expected to fail.
+**Three wiped relays whose votes no peer had heard of.** A tour breaks off after three seats, all three are wiped, someone keeps their votes and has two more seats add theirs,
+and those two then go down. The five see what they would if there had been no such tour, and then they must pay (`a_ward_pays_with_three_relays_lately_wiped_and_two_others_down`).
+Nobody votes on a batch whose stamp is over a day from the date, so the first wipe must fall within two days of the tour. The others can come later, while the number is open.
+
+| way to wait | why it was not kept |
+|---|---|
+| A wiped witness casts no vote in round 0 at a number that was open when it woke | Built. The rival was certified in a later round instead, since the three report no vote |
+| It makes no report there either, until the account's next certificate | It cannot know which accounts, so that is all of them. Three such witnesses leave four, and no next certificate ever comes |
+| It stays out for two days, until the batch is too old to finish | Every wipe would cost a seat for two days, and three would halt a ward. Honest wipes are far likelier than this case |
+| Its peers refuse every batch that is stamped before its waking | A cheat stamps the batch up to a day ahead. Votes would have to name an epoch, which only the steward's benches give them |
+
+So `docs/relay-setup.md` has the steward replace one of three relays that lose their disks together, which begins a new bench. A test follows that advice.
+`three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of` shows the case, and is expected to fail.

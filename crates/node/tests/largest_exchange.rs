@@ -201,6 +201,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             question: Question {
                 is_waking: true,
                 has_forgotten: true,
+                wants_pledges: true,
                 of: trip.visited,
                 holding,
                 locks: vec![batch],

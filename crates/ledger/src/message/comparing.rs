@@ -6,7 +6,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::Charter;
 
 use super::Nonce;
-use crate::papers::{Order, Reference, Seats, Wire};
+use crate::papers::{Order, Pledge, Reference, Seats, Wire};
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.
 pub type Position = u64;
@@ -30,6 +30,8 @@ pub struct Question {
     pub is_waking: bool,
     /// The asker's memory is [`Memory::Lost`], which it may have found out since it last answered.
     pub has_forgotten: bool,
+    /// The asker has lost its memory, or has doubts left from that, and wants the peer's locks in full.
+    pub wants_pledges: bool,
     /// Who is to answer.
     pub of: Seats,
     pub holding: Holding,
@@ -71,7 +73,9 @@ pub struct Lacks {
     pub open: Vec<Reference>,
     /// With those: the orders that it has voted for and that the steward has since overtaken.
     pub overtaken: Vec<Fingerprint>,
-    /// Where to ask again from, if there are too many of the two to name. No records are named until the last of them.
+    /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have.
+    pub pledges: Vec<Pledge>,
+    /// Where to ask again from, if there are too many of the three to name. No records are named until the last of them.
     pub locks_rest: Option<Reference>,
     /// That of the one who answers.
     pub memory: Memory,
@@ -82,6 +86,7 @@ impl Wire for Question {
         let Holding { salt, from, until, sketch, locks_from } = &self.holding;
         to.flag(self.is_waking);
         to.flag(self.has_forgotten);
+        to.flag(self.wants_pledges);
         self.of.emit(to, charter);
         salt.emit(to, charter);
         emit_position(to, Some(*from).filter(|&from| from > 0));
@@ -92,7 +97,7 @@ impl Wire for Question {
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (is_waking, has_forgotten) = (from.flag()?, from.flag()?);
+        let (is_waking, has_forgotten, wants_pledges) = (from.flag()?, from.flag()?, from.flag()?);
         let (of, salt) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
         let (sketch, locks_from) = Wire::parse(from, charter)?;
@@ -100,7 +105,7 @@ impl Wire for Question {
         let locks = Wire::parse(from, charter)?;
         until
             .is_none_or(|until| start <= until)
-            .then_some(Self { is_waking, has_forgotten, of, holding, locks })
+            .then_some(Self { is_waking, has_forgotten, wants_pledges, of, holding, locks })
             .ok_or(Malformed)
     }
 }
@@ -111,16 +116,17 @@ impl Wire for Lacks {
         emit_position(to, self.rest);
         self.open.emit(to, charter);
         self.overtaken.emit(to, charter);
+        self.pledges.emit(to, charter);
         self.locks_rest.emit(to, charter);
         to.fixed(self.memory as u64, 2);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
-        let (open, overtaken) = Wire::parse(from, charter)?;
+        let (open, (overtaken, pledges)) = Wire::parse(from, charter)?;
         let (locks_rest, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
         let memory = *[Memory::Lost, Memory::Unchecked, Memory::Checked].get(memory).ok_or(Malformed)?;
-        Ok(Self { records, rest, open, overtaken, locks_rest, memory })
+        Ok(Self { records, rest, open, overtaken, pledges, locks_rest, memory })
     }
 }
 

@@ -65,7 +65,8 @@ impl Witness {
         } else {
             None
         };
-        if seq > next {
+        // Its peers may be able to fill a gap, or to end a doubt.
+        if seq > next || report.is_none() && self.is_awake() {
             self.catch_up.suspect_gap(turn);
         }
         self.watch(turn, payer);

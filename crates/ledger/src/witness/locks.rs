@@ -11,9 +11,10 @@ use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
+use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Objections, Opening, Order, Reference, Stamp, Submission};
+use crate::papers::{Objections, Opening, Order, Pledge, Reference, Seat, Stamp, Submission};
 use crate::rules::{Lock, Objection, Proof, Report, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
@@ -78,6 +79,23 @@ impl Open {
         votes.chain(ahead).chain(self.lock.prevote.iter().zip(&self.prevoted_on))
     }
 
+    fn pledges(&self, payer: MemberId, papers: &BTreeMap<Reference, Paper>) -> Vec<Pledge> {
+        let Lock { promised, ref votes, prevote } = self.lock;
+        let vote = |(&(round, order), paper)| {
+            let is_cleared = papers.get(paper).is_some_and(|it| it.cleared().contains(&(round, order)));
+            if round > 0 || is_cleared {
+                Pledge::ClearedVote(round, order)
+            } else {
+                Pledge::DirectVote(order)
+            }
+        };
+        (votes.iter().zip(&self.batches).map(vote))
+            .chain(self.ahead.iter().map(|&(order, _)| Pledge::DirectVote(order)))
+            .chain(prevote.map(|order| Pledge::Prevote(promised, order)))
+            .chain((promised > 0).then_some(Pledge::Promise(promised, payer, self.seq)))
+            .collect()
+    }
+
     fn orders(&self) -> impl Iterator<Item = &Order> {
         self.lock.votes.iter().map(|(_, order)| order).chain(self.ahead.iter().map(|(order, _)| order))
     }
@@ -87,6 +105,7 @@ pub struct Locks {
     ward: WardId,
     open: BTreeMap<MemberId, Open>,
     papers: BTreeMap<Reference, Paper>,
+    doubts: Doubts,
 }
 
 impl Locks {
@@ -97,8 +116,12 @@ impl Locks {
                 .map(|((_, key), value)| (key, value))
                 .collect()
         }
-        let locks =
-            Self { ward, open: of_ward(ward, LOCKS.load(disk)?), papers: of_ward(ward, PAPERS.load(disk)?) };
+        let locks = Self {
+            ward,
+            open: of_ward(ward, LOCKS.load(disk)?),
+            papers: of_ward(ward, PAPERS.load(disk)?),
+            doubts: Doubts::load(ward, disk)?,
+        };
         for open in locks.open.values() {
             open.orders().for_each(|order| books.note_stamp(order, ward, open.until));
         }
@@ -130,6 +153,7 @@ impl Locks {
             let mut open = self.opened(order.payer, books.account(order.payer).next);
             let before = open.lock.clone();
             let verdict = books.admits(order, &[], submission.is_under_way(), charter);
+            let verdict = verdict.and(self.doubts.allow(batch.round, order, false));
             if let Err(objection) = verdict.and_then(|()| open.lock.prevote(batch.round, order, &proof)) {
                 objections.insert(place, objection);
             } else if open.lock != before {
@@ -171,7 +195,7 @@ impl Locks {
                     let objections = submission.prevotes.iter().flat_map(|it| it.objections_to(place.into()));
                     Err(objections.max().unwrap_or(Objection::Behind))
                 }
-                _ => Ok(()),
+                _ => self.doubts.allow(batch.round, order, submission.is_cleared(place.into())),
             };
             let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
             let is_lapsed = (batch.orders[..place.into()].iter())
@@ -212,11 +236,12 @@ impl Locks {
         if batch.has_two_phases() {
             self.drop_unused_papers(writes);
         }
+        self.end_moot_doubts(books, writes);
         objections
     }
 
     /// Makes the promise that a genuine opening asks for, and returns what to report.
-    /// `None` unless the number is the account's next.
+    /// `None` unless the number is the account's next, and the witness knows what it has voted for there.
     pub fn promise(
         &mut self,
         opening: &Opening,
@@ -240,7 +265,7 @@ impl Locks {
             Some(Paper::Opening(granted)) => granted.opener,
             _ => 0,
         };
-        Some(open.lock.report(opener))
+        (!self.doubts.hide_a_vote(opening.payer, opening.seq)).then(|| open.lock.report(opener))
     }
 
     /// The paper behind the vote in this round at an open number.
@@ -278,6 +303,38 @@ impl Locks {
             }
         }
         self.drop_unused_papers(writes);
+        self.end_moot_doubts(books, writes);
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        self.doubts.pledges().next().is_some()
+    }
+
+    pub fn weigh_doubts(
+        &mut self,
+        new: Vec<Pledge>,
+        peers: &[(Seat, &[Pledge])],
+        books: &Books,
+        writes: &mut Writes,
+    ) {
+        self.doubts.weigh(new, peers, writes);
+        self.end_moot_doubts(books, writes);
+    }
+
+    fn end_moot_doubts(&mut self, books: &Books, writes: &mut Writes) {
+        let is_moot = |doubt: &Pledge| {
+            let (payer, seq) = doubt.number();
+            let held =
+                self.open.get(&payer).map(|open| open.pledges(payer, &self.papers)).unwrap_or_default();
+            seq < books.account(payer).next || held.iter().any(|it| it.covers(doubt))
+        };
+        self.doubts.end(is_moot, writes);
+    }
+
+    /// All that it has pledged at open numbers, or may have.
+    pub fn pledges(&self) -> Vec<Pledge> {
+        let held = self.open.iter().flat_map(|(&payer, open)| open.pledges(payer, &self.papers));
+        held.chain(self.doubts.pledges().copied()).collect()
     }
 
     fn opened(&self, payer: MemberId, seq: Seq) -> Open {
@@ -369,7 +426,8 @@ impl Locks {
 
     /// The most that the votes at open numbers could yet bring `payee`.
     pub fn voted_to(&self, payee: MemberId) -> i128 {
-        let payments = self.voted().filter_map(Order::payment);
+        let doubted = self.doubts.pledges().filter_map(Pledge::vote);
+        let payments = self.voted().chain(doubted).filter_map(Order::payment);
         payments.filter(|(to, _)| *to == payee).map(|(_, amount)| i128::from(amount)).sum()
     }
 }

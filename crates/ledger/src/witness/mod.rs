@@ -6,6 +6,7 @@ pub(crate) mod books;
 pub(crate) mod catch_up;
 mod closing;
 mod copying;
+mod doubts;
 mod guests;
 mod hearsay;
 mod inquiry;

@@ -39,6 +39,13 @@ impl Paper {
         }
     }
 
+    /// The orders that it holds a clearance for, each with its round.
+    pub fn cleared(&self) -> Vec<(Round, Order)> {
+        let Self::Submission(it) = self else { return Vec::new() };
+        let orders = it.batch.orders.iter().enumerate().filter(|(place, _)| it.is_cleared(*place));
+        orders.map(|(_, order)| (it.batch.round, *order)).collect()
+    }
+
     /// The name of the vote for one of its orders, or of the prevote if it is good for no more.
     pub fn name_of(&self, order: &Order) -> Reference {
         let head = self.orders().iter().position(|it| it.payer == order.payer);

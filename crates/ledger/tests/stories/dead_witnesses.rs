@@ -73,7 +73,7 @@ pub fn clear_only_for(
 }
 
 /// Ann pays Ben, and only these seats hear of it.
-fn half_pay(exchange: &mut Exchange, voters: &[usize]) -> RequestId {
+pub fn half_pay(exchange: &mut Exchange, voters: &[usize]) -> RequestId {
     exchange.lose(|_, _, _| true);
     let request = exchange.pay(ANN, BEN, 300);
     exchange.wait_s(1);

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use harrow_base::RequestId;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_ledger::audit::open_prevotes;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Batch, Mark, Order, Stamp, Submission};
+use harrow_ledger::wallet::Outcome::{Completed, Released};
 
-use crate::cheats::order;
-use crate::dead_witnesses::submit_only_to;
+use crate::cheats::{order, submission};
+use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
+use crate::stewards_word::{self, amend, freeze};
 
 /// Two batches of six orders, which witnesses name as wholes. Ann pays Ben in the first, and Cat in the second, whose
 /// name is the lower or the same.
@@ -50,15 +53,15 @@ fn exchange() -> Exchange {
     exchange
 }
 
-/// Five vote for one order, and the only one that has the certificate goes down. The two that are first to be asked
-/// vote for its rival. Three of the voters are then wiped, each once the last has woken.
-fn findings_after_wipes_in_turn(are_alike: bool) -> Vec<String> {
+/// Five vote for one order, and so many go `down`, among them the only one that has the certificate. The two that are
+/// first to be asked vote for its rival. Three of the voters are then wiped, each once the last has woken.
+fn findings_after_wipes_in_turn(are_alike: bool, down: usize) -> Vec<String> {
     let mut exchange = exchange();
     let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, are_alike));
     let others = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
     submit_among(&mut exchange, &witnesses[2..], &first);
     assert_eq!(exchange.audit().balances[&BEN], 3);
-    exchange.switch_off(witnesses[6]);
+    kill(&mut exchange, &[6, 5][..down]);
     others.into_iter().for_each(|it| exchange.resume(it));
     submit_among(&mut exchange, &witnesses[..2], &second);
 
@@ -74,7 +77,7 @@ fn findings_after_wipes_in_turn(are_alike: bool) -> Vec<String> {
 
 #[test]
 fn a_wiped_witness_whose_peers_disagree_asks_them_all_and_sides_with_most() {
-    assert_eq!(findings_after_wipes_in_turn(false), [""; 0]);
+    assert_eq!(findings_after_wipes_in_turn(false, 1), [""; 0]);
 }
 
 /// The rival shares a batch with an order of Dan's, which has more prevotes than either.
@@ -98,32 +101,129 @@ fn a_wiped_witness_sides_with_most_in_its_prevotes_too() {
     assert_eq!(open_prevotes(&exchange.disks[&wiped]).unwrap(), [(0, first.order), (0, dans.order)]);
 }
 
-/// See `journal/bugs/26-clashing-names.md`.
 #[test]
-#[should_panic(expected = "second certificate")]
 fn a_wiped_witness_tells_apart_two_locks_of_one_name() {
-    assert_eq!(findings_after_wipes_in_turn(true), [""; 0]);
+    assert_eq!(findings_after_wipes_in_turn(true, 1), [""; 0]);
 }
 
-/// A tour breaks off after three seats, which are then wiped. Its last step is played again. See `journal/bugs/01-forgetful-wards.md`.
+/// The second and third to be wiped hear fewer votes for the first order, and the doubts of those before them.
 #[test]
-#[should_panic(expected = "second certificate")]
-fn three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of() {
-    let mut exchange = exchange();
+fn a_wiped_witness_whose_peers_are_evenly_split_sides_with_neither() {
+    assert_eq!(findings_after_wipes_in_turn(false, 2), [""; 0]);
+}
+
+/// Ann is frozen with a payment half done, and two seats go down. Others are then wiped in turn, and she tries to release it.
+fn release_after_a_freeze(voters: &[usize], wiped: &[usize]) -> (Exchange, RequestId) {
+    let mut exchange = stewards_word::exchange();
+    let (witnesses, request) = (exchange.witnesses(ANN), half_pay(&mut exchange, voters));
+    kill(&mut exchange, &[5, 6]);
+    exchange.switch_off(handset(ANN));
+    amend(&mut exchange, freeze(true), &[]);
+    exchange.heal();
+    for &seat in wiped {
+        wipe(&mut exchange, &[seat]);
+        exchange.wait_s(600);
+        // What it could not take up must outlast a restart.
+        exchange.switch_on(witnesses[seat]);
+        exchange.wait_s(600);
+    }
+    exchange.switch_on(handset(ANN));
+    exchange.release(ANN, request);
+    exchange.wait_s(3 * 3600);
+    (exchange, request)
+}
+
+/// Five have signed it, so whoever has their votes holds a certificate. But the two votes in reach could be liars'.
+#[test]
+fn wiped_witnesses_do_not_swear_against_a_frozen_payment_that_they_may_have_signed() {
+    let (exchange, request) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
+    assert_eq!(exchange.outcome(request), None);
+}
+
+/// Only the two had voted, and it takes five that did not to release the payment.
+#[test]
+fn a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote() {
+    let (mut exchange, request) = release_after_a_freeze(&[3, 4], &[2]);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Released));
+}
+
+/// An old backup and its handset have each had two votes, and both dead seats had prevoted for the marked order.
+#[test]
+fn a_clearance_leaves_a_wiped_witness_in_no_doubt() {
+    for payees in [[BEN, CAT], [CAT, BEN]] {
+        let mut exchange = exchange();
+        let [plain, marked] = payees.map(|payee| order(ANN, 0, payee, 1));
+        let marked = Order { mark: Some(Mark { random: 1, is_guest: false }), ..marked };
+        let [plain, marked] = [plain, marked].map(|it| submission(&exchange, it, ANN));
+        submit_only_to(&mut exchange, &plain, &[0, 1]);
+        clear_only_for(&mut exchange, &marked, [2, 3, 4, 5, 6], &[3, 4]);
+        kill(&mut exchange, &[5, 6]);
+        exchange.heal();
+        exchange.restart_from(exchange.witnesses(ANN)[2], Disk::new());
+        exchange.wait_s(600);
+        exchange.restart_from(handset(ANN), Disk::new());
+        let request = exchange.pay(ANN, DAN, 1);
+        exchange.switch_on(handset(DAN));
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+    }
+}
+
+/// A tour breaks off after three seats, which then lose their disks. Its last step is played again to two more, which
+/// then go down, and a rival is put to the five that are left.
+fn findings_after_unheard_votes(lose_disks: impl FnOnce(&mut Exchange)) -> Vec<String> {
+    let mut exchange = stewards_word::exchange();
+    [ANN, DAN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
     let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
     submit_among(&mut exchange, &witnesses[..3], &first);
     let is_third_step = |(from, _, it): &&(Address, Address, Message)| {
         *from == witnesses[2] && matches!(it, Message::Tour { .. })
     };
     let (from, _, step) = exchange.said.iter().find(is_third_step).unwrap().clone();
-    witnesses[..3].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    lose_disks(&mut exchange);
     exchange.wait_s(300);
 
     exchange.lose(move |_, to, _| !witnesses[3..5].contains(&to));
     exchange.say(from, Address::Nearby, Message::Call { submission: first, clerk: GUEST });
     exchange.say(from, witnesses[3], step);
     exchange.wait_s(60);
-    witnesses[3..5].iter().for_each(|&witness| exchange.switch_off(witness));
+    kill(&mut exchange, &[3, 4]);
     submit_among(&mut exchange, &witnesses, &second);
-    assert_eq!(exchange.audit().findings, [""; 0]);
+    exchange.audit().findings
+}
+
+fn wipe(exchange: &mut Exchange, seats: &[usize]) {
+    seats.iter().for_each(|&seat| exchange.restart_from(exchange.witnesses(ANN)[seat], Disk::new()));
+}
+
+/// The five see just what they would if there had been no first tour. See `journal/bugs/01-forgetful-wards.md`.
+#[test]
+#[should_panic(expected = "second certificate")]
+fn three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of() {
+    assert_eq!(findings_after_unheard_votes(|exchange| wipe(exchange, &[0, 1, 2])), [""; 0]);
+}
+
+/// That history, in which the ward must go on paying.
+#[test]
+fn a_ward_pays_with_three_relays_lately_wiped_and_two_others_down() {
+    let mut exchange = Exchange::new();
+    wipe(&mut exchange, &[0, 1, 2]);
+    exchange.wait_s(360);
+    kill(&mut exchange, &[3, 4]);
+    let request = exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// As `docs/relay-setup.md` advises. Votes of two benches cannot be added up.
+#[test]
+fn votes_that_no_peer_heard_of_do_no_harm_if_the_steward_first_replaces_one_of_the_three() {
+    let findings = findings_after_unheard_votes(|exchange| {
+        replace(exchange, 2);
+        wipe(exchange, &[0, 1]);
+    });
+    assert_eq!(findings, [""; 0]);
 }

@@ -10,7 +10,7 @@ use harrow_charter::{Charter, Urgency};
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{BRISK_RECORDS, FETCH_MAX, sketch};
 use crate::message::{Fingerprint, Holding, Lacks, Memory, Message, Nonce, Position, Question};
-use crate::papers::{Order, RecordKey, Reference, Seat, Stamp, Wire};
+use crate::papers::{Order, Pledge, RecordKey, Reference, Seat, Stamp, Wire};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::books::position;
@@ -74,7 +74,7 @@ impl Witness {
             None => return None,
         }
         // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
-        let locks = if question.is_waking && from == 0 {
+        let locks = if (question.is_waking || question.wants_pledges) && from == 0 {
             self.page_of_locks(question, charter)
         } else {
             Lacks::default()
@@ -86,7 +86,8 @@ impl Witness {
         Some(Lacks { records, rest, memory: self.catch_up.memory, ..locks })
     }
 
-    /// Names and fingerprints go in one order, a fingerprint by its first part.
+    /// Names, fingerprints and pledges go in one order: a fingerprint by its first part, and a pledge by its payer.
+    /// Each takes as many places as it is names long.
     fn page_of_locks(&self, question: &Question, charter: &Charter) -> Lacks {
         let mut open = self.locks.names();
         if let Some(lacking) = sketch::lacking(&question.locks, &open) {
@@ -95,8 +96,19 @@ impl Witness {
         let is_overtaken =
             |order: &&Order| self.books.is_curbed(order, charter) || charter.moves(order.payer) > 0;
         let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();
+        if !question.is_waking {
+            (open, overtaken) = Default::default();
+        }
+        let mut pledges = if question.wants_pledges { self.locks.pledges() } else { Vec::new() };
+        let place_of = |pledge: &Pledge| {
+            let [_, place @ ..] = pledge.number().0.0.to_be_bytes();
+            Reference(place)
+        };
         let mut places: Vec<_> =
             overtaken.iter().flat_map(|it| it.0.map(|_| it.0[0])).chain(open.iter().copied()).collect();
+        for pledge in &pledges {
+            places.extend(pledge.to_bytes(charter).chunks(size_of::<Reference>()).map(|_| place_of(pledge)));
+        }
         places.retain(|&place| Some(place) >= question.holding.locks_from);
         places.sort();
         let locks_rest = places.iter().skip(LOCKS_NAMED_MAX).copied().find(|&place| place > places[0]);
@@ -104,7 +116,8 @@ impl Witness {
             |place| Some(place) >= question.holding.locks_from && locks_rest.is_none_or(|rest| place < rest);
         open.retain(|&name| is_on_page(name));
         overtaken.retain(|it| is_on_page(it.0[0]));
-        Lacks { open, overtaken, locks_rest, ..Lacks::default() }
+        pledges.retain(|it| is_on_page(place_of(it)));
+        Lacks { open, overtaken, pledges, locks_rest, ..Lacks::default() }
     }
 
     pub(super) fn answer_tag(

@@ -81,6 +81,7 @@ impl Witness {
                 self.take_peers_locks(turn);
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Awake { ward: self.ward });
             }
+            self.weigh_doubts(turn);
             return self.catch_up.end(turn);
         }
         let comparisons = &self.catch_up.comparisons;
@@ -149,7 +150,15 @@ impl Witness {
         let locks =
             names.map(|names| sketch::sketch(names.iter().copied(), LOCKS_SKETCH_LENGTH.min(names.len())));
         let has_forgotten = state.memory == Memory::Lost;
-        let question = Question { is_waking, has_forgotten, of, holding, locks: locks.unwrap_or_default() };
+        let wants_pledges = has_forgotten || self.locks.has_doubts();
+        let question = Question {
+            is_waking,
+            has_forgotten,
+            wants_pledges,
+            of,
+            holding,
+            locks: locks.unwrap_or_default(),
+        };
         state.asked.push_front((question.clone(), furthest));
         state.asked.truncate(QUESTIONS_KEPT);
         let urgency = if is_waking { Urgency::Payment } else { Urgency::Text };

@@ -6,7 +6,7 @@ use harrow_base::Time;
 
 use super::sketch::sketch;
 use crate::message::{Fingerprint, Holding, Lacks, Memory, Nonce, Position};
-use crate::papers::{RecordKey, Reference};
+use crate::papers::{Pledge, RecordKey, Reference};
 use crate::witness::books::{Books, position};
 
 /// The lengths of sketch that are tried in turn before a stretch is cut in two. Most routine comparisons find
@@ -25,6 +25,7 @@ pub struct Comparison {
     /// What the peer said that it holds locks on.
     pub listed: Vec<Reference>,
     pub overtaken: Vec<Fingerprint>,
+    pub pledges: Vec<Pledge>,
     /// Where that list goes on.
     locks_from: Option<Reference>,
     /// What the peer has and this witness has yet to get.
@@ -48,6 +49,7 @@ impl Comparison {
             failures: is_waking.into(),
             listed: Vec::new(),
             overtaken: Vec::new(),
+            pledges: Vec::new(),
             locks_from: None,
             records: Vec::new(),
             papers: Vec::new(),
@@ -102,6 +104,7 @@ impl Comparison {
         if holding.from == 0 {
             self.listed.extend(&lacks.open);
             self.overtaken.extend(lacks.overtaken);
+            self.pledges.extend(lacks.pledges);
             (self.papers, self.locks_from) = (lacks.open, lacks.locks_rest);
             if self.locks_from.is_some() {
                 return;

@@ -5,9 +5,9 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
-use crate::message::Fingerprint;
+use crate::message::{Fingerprint, Memory};
 use crate::papers::{Certificate, Order, Phase, Record, RecordKey, Reference, Seats, Submission};
-use crate::rules::{Seq, VOUCHERS};
+use crate::rules::{Round, Seq, VOUCHERS};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::paper::{Paper, vote_name};
@@ -71,13 +71,15 @@ impl Witness {
     }
 
     /// Peers may have voted for one order in different batches.
-    fn voters(&self) -> BTreeMap<Order, Seats> {
-        let mut voters: BTreeMap<Order, Seats> = BTreeMap::new();
+    fn voters(&self) -> BTreeMap<(Round, Order), Seats> {
+        let mut voters: BTreeMap<_, Seats> = BTreeMap::new();
         for paper in &self.catch_up.papers {
             let Paper::Submission(submission) = paper else { continue };
             for order in &submission.batch.orders {
-                let (names, seats) =
-                    ([paper.reference(), paper.name_of(order)], voters.entry(*order).or_default());
+                let (names, seats) = (
+                    [paper.reference(), paper.name_of(order)],
+                    voters.entry((submission.batch.round, *order)).or_default(),
+                );
                 for (&peer, comparison) in &self.catch_up.comparisons {
                     if names.iter().any(|name| comparison.listed.contains(name)) {
                         *seats = seats.with(peer);
@@ -110,6 +112,15 @@ impl Witness {
         orders.iter().map(|it| (it.payer, it.seq)).collect::<BTreeSet<_>>().len() < orders.len()
     }
 
+    /// After a comparison. Only a peer that remembers can say that it lacks a pledge.
+    pub(super) fn weigh_doubts(&mut self, turn: &mut Turn) {
+        let sound = self.catch_up.comparisons.iter().filter(|(_, it)| it.is_done() && !it.was_in_vain());
+        let peers: Vec<_> = sound.map(|(&peer, it)| (peer, &it.pledges[..])).collect();
+        let has_forgotten = self.catch_up.memory == Memory::Lost;
+        let new = peers.iter().flat_map(|(_, pledges)| *pledges).filter(|_| has_forgotten).copied().collect();
+        self.locks.weigh_doubts(new, &peers, &self.books, turn.writes());
+    }
+
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
     pub(super) fn take_peers_locks(&mut self, turn: &mut Turn) {
         let voters = self.voters();
@@ -117,14 +128,18 @@ impl Witness {
         papers.sort_by_key(|paper| {
             (
                 paper.turn(),
-                Reverse(paper.orders().iter().map(|it| voters[it].count()).max()),
+                Reverse(paper.orders().iter().map(|it| voters[&(paper.turn().0, *it)].count()).max()),
                 paper.reference(),
             )
         });
         // In the first round each order is weighed on its own too, since two batches may have others in common.
+        // A clearance outweighs any number of voters.
+        let cleared: BTreeSet<_> = papers.iter().flat_map(Paper::cleared).collect();
+        let weight = |order: &Order| (cleared.contains(&(0, *order)), voters[&(0, *order)].count());
         let is_outvoted = |order: &Order| {
-            let mut rivals = voters.iter().filter(|(it, _)| (it.payer, it.seq) == (order.payer, order.seq));
-            rivals.any(|(_, seats)| seats.count() > voters[order].count())
+            let mut rivals =
+                voters.keys().filter(|(round, it)| (*round, it.payer, it.seq) == (0, order.payer, order.seq));
+            rivals.any(|(_, rival)| weight(rival) > weight(order))
         };
         let mut signed = Vec::new();
         for paper in papers {

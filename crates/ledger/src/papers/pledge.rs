@@ -1,0 +1,91 @@
+//! One part of a witness's lock, stated in full for a peer that has lost its own.
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::{Charter, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::{Order, Wire};
+use crate::rules::{Round, Seq};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pledge {
+    Promise(Round, MemberId, Seq),
+    Prevote(Round, Order),
+    /// In round 0, with no clearance.
+    DirectVote(Order),
+    ClearedVote(Round, Order),
+}
+
+impl Pledge {
+    pub fn number(&self) -> (MemberId, Seq) {
+        match *self {
+            Self::Promise(_, payer, seq) => (payer, seq),
+            Self::Prevote(_, order) | Self::DirectVote(order) | Self::ClearedVote(_, order) => {
+                (order.payer, order.seq)
+            }
+        }
+    }
+
+    fn round(&self) -> Round {
+        match *self {
+            Self::Promise(round, ..) | Self::Prevote(round, _) | Self::ClearedVote(round, _) => round,
+            Self::DirectVote(_) => 0,
+        }
+    }
+
+    pub fn vote(&self) -> Option<&Order> {
+        if let Self::DirectVote(order) | Self::ClearedVote(_, order) = self { Some(order) } else { None }
+    }
+
+    fn backed(&self) -> Option<&Order> {
+        if let Self::Prevote(_, order) = self { Some(order) } else { self.vote() }
+    }
+
+    /// Whether a witness that holds this has no more need of `other`. A lock always holds something that covers each
+    /// pledge that it has ever held.
+    pub fn covers(&self, other: &Self) -> bool {
+        let is_cleared = matches!(self, Self::ClearedVote(..));
+        let is_enough = match other {
+            Self::Promise(..) => true,
+            Self::Prevote(round, order) => {
+                is_cleared || self.round() > *round || self.backed() == Some(order)
+            }
+            Self::DirectVote(order) | Self::ClearedVote(_, order) => is_cleared || self.vote() == Some(order),
+        };
+        self.number() == other.number() && self.round() >= other.round() && is_enough
+    }
+
+    /// Whether a witness that holds this must turn down the order in that round.
+    pub fn forbids(&self, round: Round, order: &Order, is_cleared: bool) -> bool {
+        let backs_a_rival = !is_cleared && self.backed().is_some_and(|backed| backed != order);
+        self.number() == (order.payer, order.seq)
+            && (self.round() > round || self.round() == round && backs_a_rival)
+    }
+}
+
+impl Wire for Pledge {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.number(self.round().into(), 0);
+        self.backed().copied().emit(to, charter);
+        if let Self::Promise(_, payer, seq) = *self {
+            payer.emit(to, charter);
+            to.number(seq.into(), 5);
+        } else {
+            to.flag(self.vote().is_some());
+            to.flag(matches!(self, Self::ClearedVote(..)));
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let round = from.small(0)?;
+        let Some(order) = Wire::parse(from, charter)? else {
+            return Ok(Self::Promise(round, Wire::parse(from, charter)?, from.small(5)?));
+        };
+        match (from.flag()?, from.flag()?) {
+            (false, false) => Ok(Self::Prevote(round, order)),
+            (true, false) if round == 0 => Ok(Self::DirectVote(order)),
+            (true, true) => Ok(Self::ClearedVote(round, order)),
+            _ => Err(Malformed),
+        }
+    }
+}
