@@ -28,14 +28,15 @@ when both pay one sale whose number is in the mark. It also fails for a copy of 
 
 | question | covered | answer |
 |---|---|---|
-| Two liars, a key that signs anything, requests in any order, and every old report and prevote kept for later. Rounds 0 and 1 | 68,806 states | Safe |
+| Two liars, a key that signs anything, requests in any order, and every old report and prevote kept for later. Rounds 0 and 1, and in the long check round 2 | 10,182 states, and 1,639,144 | Safe |
 | The same with three liars, or with one oath, prevote or vote fewer | | Two certificates, after 4 to 13 requests |
-| Rounds in order, three values, and anything cleared that can be. Is a rival of a certified value ever cleared? Do five honest witnesses settle the number? | 105,935 states after four half-done rounds | Never, and always |
-| The same with seven honest witnesses, after a thief, for a new key | 227,238 states after three rounds. 2,232,117 after four, run once | They settle, unless two unmarked orders have three votes each |
+| Rounds in order, three values, and anything cleared that can be. Is a rival of a certified value ever cleared? Do five honest witnesses settle the number? | 105,935 states after four half-done rounds. 662,600 after five, in the long check | Never, and always |
+| The same with seven honest witnesses, after a thief, for a new key | 227,238 states after three rounds. 2,232,117 after four, in the long check | They settle, unless two unmarked orders have three votes each |
 | Can two liars make an honest payer sign an order that it never made? | Every set of reports | No. Three can |
 | Does a real witness act at each number of a chain as one ordinary lock, prevotes included? | Three numbers, two rounds | Yes |
 
-The search in any order was also tried with three rounds, and stopped unfinished after 15 minutes and 5 GB. Beyond two rounds, safety rests on the search in order.
+The long check is `HARROW_LONG_MODEL=1 cargo test -p harrow-ledger --test model`, and took six minutes of one core. Three rounds in any order first ran unfinished for 15 minutes and 5 GB.
+They take under a minute now that the search ignores who signed a thing once enough have, or too few ever can. Beyond three rounds, safety rests on the search in order.
 
 ## What a market can bear
 

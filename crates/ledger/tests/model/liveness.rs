@@ -16,7 +16,7 @@ use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
 use crate::Value::{Cheese, Eggs, Void};
-use crate::{Lock, OATH, Report, VALUES, Value, Vote, every_report};
+use crate::{Lock, OATH, Report, VALUES, Value, Vote, every_report, more_rounds};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct State {
@@ -140,7 +140,7 @@ fn honest_starts() -> impl Iterator<Item = Vec<Option<Value>>> {
 
 #[test]
 fn five_honest_witnesses_settle_whatever_four_half_done_rounds_have_left() {
-    assert_eq!(find_stuck(honest_starts(), 4, Papers::Whole), None);
+    assert_eq!(find_stuck(honest_starts(), 4 + more_rounds(), Papers::Whole), None);
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn seven_settle_whatever_a_thief_has_left_unless_two_unmarked_orders_have_three_
     let is_split =
         |votes: &Vec<_>| votes.iter().flatten().counts().values().filter(|&&it| it >= VOUCHERS).count() > 1;
     let (split, others): (Vec<_>, Vec<_>) = starts.partition(is_split);
-    assert_eq!(find_stuck(others.into_iter(), 3, Papers::WithoutSignatures), None);
+    assert_eq!(find_stuck(others.into_iter(), 3 + more_rounds(), Papers::WithoutSignatures), None);
     assert!(
         split
             .into_iter()

@@ -78,9 +78,8 @@ impl Pasts {
         pasts
     }
 
-    /// For each past, whether it holds all of `votes` or can yet come to.
-    pub fn able_to(&self, votes: &[Vote]) -> Vec<bool> {
-        let holds = |past: &Past| votes.iter().all(|vote| past.votes.contains(vote));
+    /// For each past, whether it `holds` something or can yet come to.
+    pub fn able_to(&self, holds: impl Fn(&Past) -> bool) -> Vec<bool> {
         let mut able = self.all.iter().map(holds).collect_vec();
         loop {
             let is_news = |&past: &usize| !able[past] && self.steps[past].iter().any(|&(_, next)| able[next]);

@@ -4,6 +4,8 @@
 //! - `liveness`: whatever is signed in later rounds, five honest witnesses can settle the number.
 //! - `chains`: at each number of a chain, a real witness acts as it does at one number alone.
 //! - `payer`: two liars cannot talk an honest payer into anything.
+//!
+//! With `HARROW_LONG_MODEL=1` the searches go on for one round more, which takes minutes.
 
 mod chains;
 #[allow(dead_code)]
@@ -33,6 +35,10 @@ type Vote = (Round, Value);
 
 /// The lie that does most for a cheat: it swears against everything.
 const OATH: Report = Report { promised: Round::MAX, vote: None, opener: 0 };
+
+fn more_rounds() -> Round {
+    std::env::var_os("HARROW_LONG_MODEL").is_some().into()
+}
 
 /// All that a witness can report once it has promised this round, truly or not.
 fn every_report(promised: Round) -> Vec<Report> {

@@ -2,6 +2,7 @@
 
 use harrow_charter::QUORUM;
 
+use crate::more_rounds;
 use crate::search::World;
 
 const TWO_LIARS: World = World { rounds: 2, faulty: 2, votes: QUORUM, prevotes: QUORUM, oaths: QUORUM };
@@ -20,7 +21,7 @@ fn is_unsafe(world: World) {
 
 #[test]
 fn two_liars_or_amnesiacs_cannot_help_a_cheat_to_spend_twice() {
-    is_safe(TWO_LIARS);
+    is_safe(World { rounds: TWO_LIARS.rounds + more_rounds(), ..TWO_LIARS });
 }
 
 #[test]

@@ -4,16 +4,16 @@
 //! honest witness may be asked anything next. A faulty witness votes and prevotes for everything and reports
 //! whatever helps, which includes all that one with an old or empty disk could do.
 //!
-//! Three things keep the search small. Witnesses are alike, so a state is a sorted list of their pasts.
+//! Four things keep the search small. Witnesses are alike, so a state is a sorted list of their pasts.
 //! Values are alike, so it is enough to look for cheese certified in one round and eggs in the same or
-//! a later one. And a state is not followed further once too few witnesses could ever hold those votes.
+//! a later one. A state is not followed further once too few witnesses could ever hold those votes. And once
+//! enough have signed something, or too few ever can, it no longer matters which did, so states that differ only in that count as one.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use harrow_charter::{QUORUM, SEATS};
 use harrow_ledger::rules::{Proof, Round};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
 use crate::locks::{Ask, Past, Pasts};
@@ -31,6 +31,44 @@ pub struct World {
 
 /// The honest witnesses' pasts, by number and sorted. The faulty ones' places at the end stay zero.
 type State = [u16; SEATS];
+
+/// Something that a cheat can use once enough witnesses have signed it.
+#[derive(Clone, Copy)]
+enum Fact {
+    Prevoted(Vote),
+    Voted(Vote),
+    /// A report that counts towards the proof for a prevote, beside a clearance from that round or none.
+    Sworn(Vote, Option<Round>),
+}
+
+impl Fact {
+    fn is_in(self, past: &Past) -> bool {
+        match self {
+            Self::Prevoted(vote) => past.prevotes.contains(&vote),
+            Self::Voted(vote) => past.votes.contains(&vote),
+            Self::Sworn(vote, cleared_in) => past.reports.iter().any(|it| worth(it, vote, cleared_in) > 0),
+        }
+    }
+
+    fn signers_needed(self, world: &World) -> usize {
+        match self {
+            Self::Prevoted(_) => world.prevotes,
+            Self::Voted(_) => world.votes,
+            Self::Sworn(..) => world.oaths,
+        }
+    }
+}
+
+fn worth(report: &Report, (round, value): Vote, cleared_in: Option<Round>) -> usize {
+    Proof { reports: std::slice::from_ref(report), cleared_in }.oaths(round, &value)
+}
+
+/// A set of facts, a bit for each.
+type Facts = u32;
+
+/// All of a state that bears on what can follow: the facts that enough have signed, and then each witness's lock,
+/// by number, with its other facts.
+type Gist = (Facts, [(u16, Facts); SEATS]);
 
 /// The requests that lead to two certificates, each with the lock of the witness that got it.
 pub type Story = Vec<(Ask, Lock)>;
@@ -57,17 +95,51 @@ struct Search<'a> {
     goal: [Vote; 2],
     /// For each past, whether it can hold the first vote, the second, and both.
     able: [Vec<bool>; 3],
+    facts: Vec<Fact>,
+    /// For each past: the number of its lock, its facts, and those that it has or can yet come to.
+    locks: Vec<u16>,
+    held: Vec<Facts>,
+    within_reach: Vec<Facts>,
 }
 
 impl<'a> Search<'a> {
     fn new(world: &'a World, pasts: &'a Pasts, goal: [Vote; 2]) -> Self {
-        let able = [&goal[..1], &goal[1..], &goal].map(|votes| pasts.able_to(votes));
-        Self { world, pasts, honest: SEATS - world.faulty, goal, able }
+        let able = [&goal[..1], &goal[1..], &goal]
+            .map(|votes| pasts.able_to(|past| votes.iter().all(|it| past.votes.contains(it))));
+        let votes = || iproduct!(0..world.rounds, [Value::Cheese, Value::Eggs]);
+        let clearances = (0..world.rounds).map(Some).chain([None]);
+        let oaths =
+            iproduct!(votes().filter(|vote| vote.0 > 0), clearances).map(|(vote, it)| Fact::Sworn(vote, it));
+        let facts = oaths.chain(votes().map(Fact::Prevoted)).chain(goal.map(Fact::Voted)).collect_vec();
+        let locks = pasts.all.iter().map(|past| &past.lock).sorted().dedup().collect_vec();
+        let locks = pasts.all.iter().map(|past| locks.binary_search(&&past.lock).unwrap() as u16).collect();
+        let held_by = |past| facts.iter().positions(|fact| fact.is_in(past)).map(|bit| 1 << bit).sum();
+        let (held, mut within_reach) = (pasts.all.iter().map(held_by).collect(), vec![0; pasts.all.len()]);
+        for (bit, fact) in facts.iter().enumerate() {
+            let able = pasts.able_to(|past| fact.is_in(past));
+            able.into_iter().positions(|it| it).for_each(|past| within_reach[past] |= 1 << bit);
+        }
+        Self { world, pasts, honest: SEATS - world.faulty, goal, able, facts, locks, held, within_reach }
+    }
+
+    fn gist(&self, state: &State) -> Gist {
+        let enough = |of: &[Facts]| -> Facts {
+            let has_enough = |(bit, fact): &(usize, &Fact)| {
+                let signers = state[..self.honest].iter().filter(|&&it| of[usize::from(it)] >> bit & 1 == 1);
+                signers.count() + self.world.faulty >= fact.signers_needed(self.world)
+            };
+            self.facts.iter().enumerate().filter(has_enough).map(|(bit, _)| 1 << bit).sum()
+        };
+        let (now, ever) = (enough(&self.held), enough(&self.within_reach));
+        let mut seats = state.map(usize::from).map(|past| (self.locks[past], self.held[past] & ever & !now));
+        seats[..self.honest].sort_unstable();
+        (now, seats)
     }
 
     fn run(&self) -> Result<usize, Story> {
         let start = State::default();
         let mut came_from = HashMap::from([(start, None)]);
+        let mut seen = HashSet::from([self.gist(&start)]);
         let mut waiting = VecDeque::from([start]);
         while let Some(state) = waiting.pop_front() {
             if self.goal.iter().all(|vote| self.is_certified(&state, vote)) {
@@ -82,10 +154,12 @@ impl<'a> Search<'a> {
                     next[seat] = after as u16;
                     next[..self.honest].sort_unstable();
                     if self.may_reach_goal(&next)
-                        && let Entry::Vacant(unseen) = came_from.entry(next)
+                        && let gist = self.gist(&next)
+                        && !seen.contains(&gist)
                         && self.is_granted(ask, seat, &state)
                     {
-                        unseen.insert(Some((state, ask, state[seat])));
+                        seen.insert(gist);
+                        came_from.insert(next, Some((state, ask, state[seat])));
                         waiting.push_back(next);
                     }
                 }
@@ -103,8 +177,7 @@ impl<'a> Search<'a> {
         };
         let clearances = (0..self.world.rounds).filter(|&it| self.is_cleared(state, &(it, value)));
         clearances.map(Some).chain([None]).any(|cleared_in| {
-            let worth =
-                |it: &&Report| Proof { reports: std::slice::from_ref(*it), cleared_in }.oaths(round, &value);
+            let worth = |it: &&Report| worth(it, (round, value), cleared_in);
             // What a witness said before it had promised anything stands for any report from too early a round.
             let early = Lock::default().report(0);
             let best = (self.honest(state))
