@@ -1,5 +1,5 @@
 # 27. A thief could lock an account for good, even under a new key
-**State:** partly fixed. No pile of votes or rounds locks it now, but one kind of split does until a relay is replaced, and no rule can settle that safely.
+**State:** partly fixed. No pile of votes or rounds locks it now, but one kind of split does until a relay is replaced, and no rule can settle that safely. The handset and the desk now say so, and name the relay. An account that has had over sixteen keys can still be locked.
 
 ## How it showed
 A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
@@ -16,23 +16,34 @@ A new key opens its first round above the last that the old key could use. Befor
 In the model, `seven_settle_whatever_a_thief_has_left_unless_two_unmarked_orders_have_three_votes_each`.
 
 ## Cost
-See [bug 2](02-two-faulty-witnesses.md).
+See [bug 2](02-two-faulty-witnesses.md). A relay's report to the desk is one byte longer, and carries the witnesses' reports while there is a deadlock. The API has a new field, `deadlocked`, and a new value of `waiting`.
 
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is, so that one half-done round locked it for good. Such a key now begins in round 1
-(`the_key_after_sixteen_moves_has_more_than_one_round`). It shares its rounds with the keys before it, so a thief who has one of those can use them all up.
+(`the_key_after_sixteen_moves_has_more_than_one_round`).
 Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). The reader agrees that no safe rule settles the split below.
 
 ## What is left
-A key holder with altered firmware can sign two unmarked orders at one number, and get three votes or more for each. That number then cannot be settled, under any key, as in FastPay.
+**A deadlock.** A key holder with altered firmware can sign two unmarked orders at one number, and get three votes or more for each. That number then cannot be settled, under any key, as in FastPay.
 **This is new.** The lower thresholds used to settle it, and they were the double spend of bug 2, which is worse.
 
 No rule can do both. Say that four witnesses report X and three report Y. If one of the three lies, X has a hidden certificate. If two of the four lie, Y has. The reports are the same in both cases.
-There are two ways round it, and neither was built. Prevotes for every order would double the cost of all tours, which market day cannot bear. Leaving the number unsettled, and holding the larger sum
-back for ever, would change what the books, closings, statements and audits mean by a balance.
+Prevotes for every order would prevent the split, but double the cost of all tours, which market day cannot bear. Two ways to go on without settling the number were designed, and neither was built.
 
-**What a steward should do.** The sign is a member whose payments stay at *unlocking* for a day, with all seven witnesses in reach, after a theft. Move them to a new key, and replace one of their witnesses.
-If that relay held the order with fewer votes, the other is then finished and the account pays again. The desk does not show which relays those are, so a second may be needed. Each counts as
-a faulty witness at that number, so stop at two, and do none in a ward where a relay may have been stolen. Otherwise admit the member afresh.
+| design | where it fails |
+|---|---|
+| Settle the number by a *hold* of the larger sum, which X or Y may later replace | A half-done vote for the hold hides a witness's vote for X from its reports, and Y can then be finished over X's certificate. So reports, the rule for later rounds and the certificate's format all change |
+| Leave the number open, and let the new key go on from a far higher one. Each witness holds back the sum that it voted for | The limit is safe, since any two quorums share an honest witness, and balances sum to zero. But the account's books can never close, and a handset that walks its numbers never meets a late certificate |
 
-`a_new_key_pays_after_a_thief_has_split_the_first_round` is expected to fail. `such_a_split_ends_when_a_relay_of_the_smaller_side_is_replaced` shows the remedy.
+Both also fail in a way that no design can avoid. While X may yet turn up, no statement can say exactly what X's payee has been paid, and nobody can say what the payer has spent.
+So both payees, who may be honest stalls, could never again have a balance checked once a till was lost, none of the three could leave, and the member would lose that much credit for good.
+If the statements left X out instead, one liar could make a completed payment vanish from a checked balance. Replacing a relay ends the doubt for everyone, and is safe unless two others lie.
+
+**What a steward should do.** The member's payments wait for `steward`, and the handset's home page says what has happened. It and the desk name the three relays of the smaller side, the desk only on the witnesses' signed reports.
+Replacing any one of them is enough: [steward.md](../../docs/steward.md#a-deadlocked-account). If the two orders are marked ones that were chained behind a common first, reports alone cannot tell the deadlock from an ordinary race.
+Nothing is named then, and the payments stay at *unlocking* until a relay of the smaller side happens to be replaced.
+`a_new_key_pays_after_a_thief_has_split_the_first_round` is expected to fail. `such_a_split_ends_when_any_relay_that_the_handset_names_is_replaced` and `crates/sim/tests/steward/deadlock.rs` show the remedy.
+
+**After sixteen moves.** A round has 16 bits in every certificate, and each key has 4,096 of them. So the sixteenth key can reach the last round, and if a thief splits the prevotes there, no later key has one left.
+Smaller shares would only move that limit, and shares counted afresh at each number would need the witnesses to agree on which key was current when it opened. Admit such a member afresh.
+`the_key_after_sixteen_moves_pays_though_a_thief_has_used_the_last_round` is expected to fail.

@@ -35,6 +35,11 @@ pub enum Trouble {
     KeyRetired {
         name: String,
     },
+    /// This member's witnesses are split between two orders, until one of these relays is replaced.
+    Deadlock {
+        name: String,
+        relays: Vec<String>,
+    },
 }
 
 impl Trouble {
@@ -47,6 +52,7 @@ impl Trouble {
             Self::OutOfAirtime => "airtime".into(),
             Self::NotVoting { .. } => "voting".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
+            Self::Deadlock { name, .. } => ["deadlock ", name].concat(),
         }
     }
 }
@@ -84,6 +90,13 @@ impl fmt::Display for Trouble {
                 out,
                 "The account of {name} has been moved to a new key, so it can neither pay nor receive here. \
                  Enter its recovery words again, under More or with `harrow recover`."
+            ),
+            Self::Deadlock { name, relays } => write!(
+                out,
+                "The account of {name} cannot pay: someone who had its key signed two payments at once, and the witnesses \
+                 are split between them. Ask the steward to replace one of these relays: {}. One of the two payments \
+                 will then be made. If the key may still be in other hands, move to a new one first.",
+                relays.join(", ")
             ),
             Self::OutOfAirtime => {
                 write!(out, "This relay's airtime is spent, and payments are waiting for it.")

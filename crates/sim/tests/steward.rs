@@ -1,5 +1,7 @@
 //! A steward at work in a small valley, over the simulated radio.
 
+#[path = "steward/deadlock.rs"]
+mod deadlock;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 

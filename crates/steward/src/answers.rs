@@ -25,6 +25,8 @@ const PROMISED: Table<(), Ballot> = Table::new(0x78);
 const SESSIONS_MAX: usize = 64;
 /// An answer to the auditor stops at the certificate that takes it past this: about three frames.
 const PAGE_BYTES: usize = 320;
+/// So many make a report about as long.
+const DEADLOCKS_MAX: usize = 3;
 
 /// How hard the relay's radio is working, and on how much charge.
 #[derive(Clone, Copy, Debug)]
@@ -142,7 +144,15 @@ impl Answerer {
         Some(match *question {
             Question::Report | Question::Promise { .. } | Question::Reserve { .. } => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
-                Answer::Report(report(charter, witnesses, load), self.head(charter), promise, vitals)
+                let deadlocks = witnesses.iter().flat_map(Witness::deadlocks).take(DEADLOCKS_MAX);
+                let deadlocks = deadlocks.map(|reports| reports.to_bytes(charter)).collect();
+                Answer::Report(
+                    report(charter, witnesses, load),
+                    self.head(charter),
+                    promise,
+                    vitals,
+                    deadlocks,
+                )
             }
             // One that is waking may have been wiped, and five such would agree that there is nothing.
             Question::Books { ward, from, until, ref held } => Answer::Books(page(

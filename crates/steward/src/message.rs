@@ -100,7 +100,8 @@ impl Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
-    Report(Report, LogHead, Option<Promise>, Vitals),
+    /// Last come the witnesses' signed reports on any accounts that are deadlocked, as they go on the air.
+    Report(Report, LogHead, Option<Promise>, Vitals, Vec<Vec<u8>>),
     Books(Page),
     Totals {
         ward: WardId,

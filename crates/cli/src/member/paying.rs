@@ -153,6 +153,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Lapsed | Waiting::LapsedUnpaid | Waiting::PayeeLeft => "",
         Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
+        Waiting::Steward => " (the account is deadlocked until the steward replaces a relay)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });
     let why = if payment.said_unpaid { " (their handset says that it was not)" } else { why };

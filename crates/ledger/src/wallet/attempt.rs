@@ -14,7 +14,7 @@ use super::clerk::{Assurance, Handover};
 use super::proposer::{Proposer, Step};
 use super::purse::{Purse, shared_fence};
 use crate::message::Message;
-use crate::papers::{Order, Reports, Stamp, Submission};
+use crate::papers::{Deadlock, Order, Reports, Stamp, Submission};
 use crate::rules::Objection;
 use crate::turn::{Backoff, Turn, rest_after};
 
@@ -155,6 +155,10 @@ pub fn ask_nearby(turn: &mut Turn, order: &Order) {
 }
 
 impl Purse {
+    pub(super) fn deadlock(&self) -> Option<Deadlock> {
+        self.attempt.as_ref()?.proposer.as_ref()?.deadlock
+    }
+
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
         let must_unlock =

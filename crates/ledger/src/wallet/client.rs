@@ -81,6 +81,8 @@ pub enum Waiting {
     Witnesses,
     /// The witnesses' reports, to finish or release it.
     Unlocking,
+    /// The steward, to replace a relay and so end a [`Deadlock`](crate::papers::Deadlock).
+    Steward,
     /// It is final, and the payee has yet to say that they hold the certificate.
     Receipt,
     /// Nothing. It came back with a backup older than the witnesses' records, and the payee cannot tell whether it was

@@ -9,7 +9,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 
 use crate::papers::{
-    Batch, Clearance, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
+    Batch, Clearance, Deadlock, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
 };
 use crate::proposal::{self, Evidence, Grant, Proposal};
 use crate::rules::{Opener, Round, Seq};
@@ -48,6 +48,8 @@ pub struct Proposer {
     papers: BTreeMap<(Round, Order), Shown>,
     /// Papers are asked for once for each opening that is sent.
     has_fetched: bool,
+    /// The last that any reports have shown. Later ones may have left a seat out.
+    pub deadlock: Option<Deadlock>,
 }
 
 impl Proposer {
@@ -63,6 +65,7 @@ impl Proposer {
             reports: None,
             papers: BTreeMap::new(),
             has_fetched: false,
+            deadlock: None,
         }
     }
 
@@ -70,6 +73,7 @@ impl Proposer {
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
+        self.deadlock.take_if(|it| it.relays_to_replace(charter).is_none());
         let round = *self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
         Opening::sign(self.payer, self.seq, round, self.opener, secret, charter)
     }
@@ -83,6 +87,7 @@ impl Proposer {
         let votes = reports.latest_votes();
         self.papers.retain(|vote, _| votes.contains_key(vote));
         self.reports = Some(reports.clone());
+        self.deadlock = Deadlock::shown_by(reports, charter).or(self.deadlock);
         true
     }
 

@@ -26,10 +26,12 @@ mod tour;
 mod trips;
 pub(crate) mod upgrade;
 
+use alloc::collections::BTreeMap;
+
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, RelayId, SEATS, Urgency, WardId};
+use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
 
 use self::absences::Absences;
 use self::allowance::Allowances;
@@ -49,7 +51,7 @@ use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
-use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Scope, Seat};
+use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Reports, Scope, Seat};
 
 use crate::turn::{Turn, earliest};
 
@@ -75,6 +77,8 @@ pub struct Witness {
     closer: Closer,
     copyist: Option<Copyist>,
     nudges: Nudges,
+    /// The reports that have shown a deadlock, for the steward.
+    deadlocks: BTreeMap<MemberId, Reports>,
     summaries: Summaries,
     allowances: Allowances,
     payers_allowances: Allowances,
@@ -118,6 +122,7 @@ impl Witness {
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
             nudges: Nudges::default(),
+            deadlocks: BTreeMap::new(),
             summaries: Summaries::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),

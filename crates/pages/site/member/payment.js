@@ -12,6 +12,7 @@ const WHY = {
   funds: "The handset is asking the witnesses how much you have.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
+  steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward replaces a relay. The home page says which.",
   receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
   payee: "It may have been paid already, longer ago than the witnesses remember. The handset is asking the payee’s, so do not pay again.",
 };
@@ -77,7 +78,7 @@ export function payment({ id }) {
       const made = (await get("/v1/payments")).find((one) => String(one.id) === id);
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
-      clock.textContent = made.waiting ? outlook(made.keyed_s) : `Made at ${time(made.keyed_s)}`;
+      clock.textContent = made.waiting && made.waiting !== "steward" ? outlook(made.keyed_s) : `Made at ${time(made.keyed_s)}`;
       show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), isReleasing], drawChoices);
     },
   };

@@ -102,7 +102,7 @@ struct AtWork {
     charter: Charter,
 }
 
-fn turn<T>(
+pub fn turn<T>(
     dice: &mut Dice,
     now_s: u64,
     charter: &Charter,
@@ -110,7 +110,7 @@ fn turn<T>(
 ) -> (T, Vec<(Address, Message)>) {
     let (now, effects) = (Time::from_secs(now_s), &mut Effects::default());
     let done = act(&mut Turn { now, charter, verifier: &Pairings, carrier: &Idle, dice, effects });
-    (done, effects.parcels.iter().map(|it| (it.to, Message::from_bytes(&it.bytes).unwrap())).collect())
+    (done, effects.parcels.iter().filter_map(|it| Some((it.to, Message::from_bytes(&it.bytes)?))).collect())
 }
 
 #[test]

@@ -430,6 +430,7 @@ impl Purse {
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
+                Stage::InLine if self.deadlock().is_some() => (None, Some(Waiting::Steward)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),
                 Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {
                     (None, Some(Waiting::Unlocking))
