@@ -21,6 +21,7 @@ relay and a wiped one both started with an empty disk.
 - A witness that has lost its memory has its peers state their locks in full. Whatever fewer than three of them lack, and it has not taken up, is a *doubt* (`witness/doubts.rs`).
   It signs nothing against a doubt, and passes its doubts on to a peer that is wiped later. Without that, three wipes in turn got a second order certified where the peers were evenly split,
   and got a payment with five votes released after a freeze, with no cheat at all.
+  A first form let any later vote bear a doubt out, and a thief's pile of votes then kept a wiped witness from ever reporting (`a_relay_that_is_wiped_after_the_move…` in `clogging.rs`).
 - A ward that restarts with two seats silent waits 15 minutes for them.
 - A relay that is still waking after half an hour says in its troubles whom it has heard, and how many of them have lost their records.
 
@@ -36,7 +37,8 @@ The review's test that five wiped relays wake from the other two is replaced by 
 ## Cost
 - Availability. A ward with five or more disks lost at once stays halted until its keepers act (`docs/relay-setup.md`). One with two to four lost
   may have to wait until every seat answers. A ward that restarts, or is founded, with two seats dead is halted for 15 minutes more.
-  A witness in doubt is as good as down at that one number, so with two others down that account waits.
+  A witness in doubt is as good as down at that one number, so with two others down that account waits. So does one whose votes a cheat has split four to two,
+  if a relay was wiped while two of the four were away. Wiping it again with all six in reach ends that.
 - Airtime. A wiped witness is sent each open vote of each peer in full, and one that only restarts is not. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
 - Format. Three new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
 - Protocol. Two more bits in `Compare`, and two bits and a list in `Compared`.

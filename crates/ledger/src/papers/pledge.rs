@@ -55,6 +55,12 @@ impl Pledge {
         self.number() == other.number() && self.round() >= other.round() && is_enough
     }
 
+    /// Whether a witness that holds this may be one of five who gave `other`. Those who voted for an order that has five
+    /// votes never vote for another.
+    pub fn bears_out(&self, other: &Self) -> bool {
+        self.covers(other) && other.vote().is_none_or(|order| self.vote() == Some(order))
+    }
+
     /// Whether a witness that holds this must turn down the order in that round.
     pub fn forbids(&self, round: Round, order: &Order, is_cleared: bool) -> bool {
         let backs_a_rival = !is_cleared && self.backed().is_some_and(|backed| backed != order);

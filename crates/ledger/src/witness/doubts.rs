@@ -48,7 +48,7 @@ impl Doubts {
             self.lacked_by.entry(pledge).or_default();
         }
         for (pledge, lacked_by) in &mut self.lacked_by {
-            let lacking = peers.iter().filter(|(_, held)| !held.iter().any(|it| it.covers(pledge)));
+            let lacking = peers.iter().filter(|(_, held)| !held.iter().any(|it| it.bears_out(pledge)));
             *lacked_by = lacking.map(|&(peer, _)| peer).fold(*lacked_by, Seats::with);
             DOUBTS.put(writes, &(self.ward, *pledge), lacked_by);
         }
