@@ -1,5 +1,5 @@
 # 29. A payment or a text to a member who then left stayed pending for ever
-**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending.
+**State:** fixed as far as it can be. A payment to a member who is gone, and whom the steward has not let leave, stays pending, but blocks nothing.
 ## How it showed
 It was found by reading, and then shown in the simulator: the payee switches off, is paid and written to, and leaves. The payer's handset tried both for ever.
 None of its later orders could say that all before were receipted, so its witnesses could drop none of its certificates.
@@ -9,12 +9,17 @@ Only the payee's receipt or ack ended a delivery, and nothing heeded the charter
 Once the payee has left they are tried for most of a day more, by a count of tries, in case their handset is still on.
 - The payment then ends as `unreceipted`, "Paid, not confirmed". It is not called *completed*, which promises that the payee holds the certificate. A member leaves only at zero, and that sum counted the payment.
 - A text shows `recipient_left` at once, and is no longer counted as waiting. Its probes stop, and begin again if the steward undoes the leaving.
+
+A payee who has not left may only be away. After 40 days of their silence the payer's orders to anyone else say all the same that nothing is owed a receipt, so the books close (`may_be_closed` in `wallet/deliveries.rs`).
+The payer's handset keeps the certificate and goes on showing it. A till that is asked about a request in closed books no longer denies it on a statement older than that.
 ## Tests
 `a_payment_and_a_text_to_a_member_who_has_left_do_not_stay_pending` in `crates/sim/tests/growth.rs`, and `once_a_silent_payee_has_left_the_payers_orders_say_again…` in `stories/stewards_word.rs`.
+`a_payee_who_is_long_gone_does_not_keep_the_payers_books_open…` and `such_a_payee_does_not_tell_an_old_backup…` in `stories/closing_the_books.rs`.
 ## Cost
 The API has one more state of a payment, and one more field of a text. The count of tries begins again at each start. A member who is brought back after that gets the money by a statement, and no certificate.
+So does one who comes back after more than 45 days, if the payer has since lost their handset with no backup. Their balance has that payment once their handset has been started and checked, and their list has no line for it.
 ## What is left
-Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So the payment stays pending and the payer's books stay open.
+Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So *pending* is the true word, and the payment stays so.
 The steward should let such a member leave, which takes a balance of zero. A handset that missed that amendment goes on trying until it fetches the charter.
 `a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` is expected to fail.
 ## Review

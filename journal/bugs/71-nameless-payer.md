@@ -12,5 +12,6 @@ The like gap was looked for elsewhere, by reading. A text, a sale link and a rec
 A payment or a pay code to an unknown name is turned down with advice to ask the network. A refund needs a listed taking. A move to a new key keeps the name.
 ## Tests
 `a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it` in `crates/sim/tests/growth.rs`, which covers a text too, and `a_newcomers_payment_waits_for_the_admission…` in `stories/stewards_word.rs`.
+`backups_across_charters` was played twice more on real processes, and every promise was kept. It did not show the bug every time before, so that proves less than the tests do.
 ## Cost
 The payee sees such a payment only once the amendment has come. The payer waits no longer, since a receipt needed the amendment already.
