@@ -1,5 +1,5 @@
 # 20. A payer's abandoned payment left its payee unchecked for ever, and blocked the payee's own payments
-**State:** partly fixed. Nothing is blocked or wrongly refused. The balance stays unchecked where the witnesses can neither show that the payment failed nor finish it.
+**State:** partly fixed. An abandoned payment blocks nothing, and gives no wrong answer, but can leave a balance unchecked. Two liars and two witnesses that lag can still pass an old backup as current.
 ## How it showed
 A payment had three votes when its handset was lost. After the payee's next restart no statement was ever exact, and a payment between the two bounds waited for ever, with all those behind it.
 ## Cause
@@ -28,3 +28,15 @@ after a restart until the payer's key settles that number. The rest of the balan
 *Unchecked* is the true answer there. The witnesses look exactly as they would if two of them had voted in secret, and the till had been paid and forgotten it. Nor may a witness that has promised a later round vote in the first,
 since the payer may hold a clearance for another order. Only a new round could settle it, and only the key's holder can open one. Letting witnesses open rounds was not tried: it changes the rules that keep money safe, to mend no wrong answer.
 `a_payees_balance_is_checked_though_a_payment_with_four_votes_cannot_be_finished` is expected to fail.
+
+**Four summaries have the weakness that four non-voters had.** If an old disk is put back unannounced, and the four witnesses that answer it are two liars and two that missed a payment, it shows its old balance as checked until its scrub,
+and may refuse a payment that the member could afford. No money can be spent twice that way, and a handset that is restored with `harrow recover` fetches statements instead.
+Asking five (`OPINIONS` in `wallet/freshness.rs`) was built, and mends it for two liars in all. It was left out because every handset pays for it after every start:
+
+| `market-day`, stopped at 07:00, one run each | relays' airtime | handsets' airtime | balances still unchecked |
+|---|---|---|---|
+| four summaries | 4,208 s | 15,230 s | 94 |
+| five | 4,674 s | 17,210 s | 298 |
+
+The rest of that day was not measured. A cheaper cure, which was not built, would have a witness compare its log with four peers before it answers, once for all who ask. No honest witness could then lag, and three summaries would do.
+`two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current` in `stories/restarting_handsets.rs` is expected to fail.

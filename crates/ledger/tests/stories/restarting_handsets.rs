@@ -351,6 +351,33 @@ fn one_liar_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cur
     }
 }
 
+/// So are two. Ann's handset reaches only them and the two that missed the payment.
+#[test]
+#[should_panic(expected = "the balance is 50")]
+fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let witnesses = exchange.witnesses(ANN);
+    let is_cut = move |from, to| {
+        [from, to].iter().all(|it| witnesses.contains(it))
+            && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
+    };
+    exchange.lose(move |from, to, _| is_cut(from, to));
+    let taking = exchange.pay(BEN, ANN, 50);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    witnesses[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
+    exchange
+        .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..3].contains(&to));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert_eq!(checked_balance(&mut exchange), None, "the balance is 50");
+    let affordable = exchange.pay(ANN, CAT, LIMIT + 50);
+    exchange.heal();
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert_eq!(exchange.outcome(affordable), Some(Completed));
+}
+
 /// A seat asks only the seat with its own number in the other ward, and just three such pairs are left.
 #[test]
 fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
