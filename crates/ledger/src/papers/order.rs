@@ -76,6 +76,11 @@ impl Order {
         if let Deed::Heed { amendment, limit } = self.deed { Some((amendment, limit)) } else { None }
     }
 
+    /// Whether it ends a request that was keyed in: it is the payment, or its refusal or release.
+    pub(crate) fn is_for_request(&self) -> bool {
+        matches!(self.deed, Deed::Pay { .. } | Deed::Void(Reason::Refused | Reason::Released))
+    }
+
     /// Whether it is an unmarked payment, as nearly all are.
     pub(super) fn is_plain(&self) -> bool {
         self.payment().is_some() && self.mark.is_none()

@@ -65,8 +65,8 @@ impl Books {
             }
             Deed::Heed { .. } => Standing { room: -1, ..standing_under(binding) },
         };
-        // A deed that lowers the limit changes what may follow it, so only payments are chained.
-        if !chain.is_empty() && chain.iter().chain([order]).any(|order| order.payment().is_none()) {
+        // A deed that lowers the limit changes what may follow it, so it is never chained.
+        if !chain.is_empty() && chain.iter().chain([order]).any(|order| order.heeded().is_some()) {
             return Err(Objection::Behind);
         }
         chain

@@ -65,9 +65,9 @@ impl Purse {
         SaleLink::make(order, &purchase.memo()?, &self.secret, turn.charter)
     }
 
-    /// Chains on the payments that are next in line, as far as they are plainly affordable.
+    /// Chains on the requests that are next in line, as far as it is plain what becomes of them.
     pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
-        let Some(first) = self.account.signed.filter(|order| order.payment().is_some()) else { return };
+        let Some(first) = self.account.signed.filter(Order::is_for_request) else { return };
         // A request from before the start may be on another copy of this disk, which would chain other orders to it.
         if !self.payments.first_in_line().is_some_and(|(_, keyed)| self.payments.is_fresh(keyed)) {
             return;
@@ -81,26 +81,34 @@ impl Purse {
                 .payments
                 .line()
                 .nth(place)
-                .filter(|(_, keyed)| !keyed.wants_release && !may_be_regretted(keyed, turn.now))
+                .filter(|(_, keyed)| keyed.wants_release || !may_be_regretted(keyed, turn.now))
             else {
                 break;
             };
             let Purchase { payee, amount, .. } = keyed.purchase;
-            let mark = (keyed.must_mark || first.mark.is_some())
-                .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
-            let from_takings = self.signed_cost(turn) + i128::from(amount) - self.credit_left(turn);
-            if from_takings > self.till.at_least()
-                || !self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
+            let cost = self.signed_cost(turn) + i128::from(amount);
+            let from_takings = cost - self.credit_left(turn);
+            let deed = if keyed.wants_release {
+                Deed::Void(Reason::Released)
+            } else if self.is_surely_refused(turn, payee, cost) {
+                Deed::Void(Reason::Refused)
+            } else if from_takings <= self.till.at_least()
+                && self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
             {
+                Deed::Pay { payee, amount }
+            } else {
                 break;
-            }
+            };
+            let is_payment = matches!(deed, Deed::Pay { .. });
+            let mark = (!is_payment || keyed.must_mark || first.mark.is_some())
+                .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
             let seq = first.seq + place as Seq;
-            let order = Order { seq, deed: Deed::Pay { payee, amount }, mark, all_receipted: false, ..first };
+            let order = Order { seq, deed, mark, all_receipted: false, ..first };
             if let Some(link) = self.link_for(turn, &order, &keyed.purchase) {
                 self.telling.add(turn, order, link);
             }
             self.account.ahead.push(order);
-            turn.effects.notices.push(Notice::Signed { request, seq });
+            turn.effects.notices.extend(is_payment.then_some(Notice::Signed { request, seq }));
             self.save(turn);
         }
     }
