@@ -12,7 +12,7 @@ use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
 use super::proposer::{Proposer, Step};
-use super::purse::{Purse, shared_fence};
+use super::purse::{Purse, rivals, shared_fence};
 use crate::message::Message;
 use crate::papers::{Deadlock, Order, Reports, Stamp, Submission};
 use crate::rules::Objection;
@@ -40,6 +40,9 @@ const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// From an objection to the next try, which leaves time for the cure to arrive first.
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
+/// An unanswered ballot is most likely waiting for its tour, and an inquiry costs the ward as much as that tour. So it is
+/// sent again so many times before the reports are asked for anew.
+const BALLOT_TRIES: u32 = 3;
 /// Each round that is given up adds this to the wait before the next. So a rival device or a lying witness would need
 /// over a year to make a running handset use up its key's rounds.
 const ROUND_WAIT: Duration = Duration::from_secs(5);
@@ -70,6 +73,8 @@ pub struct Attempt {
     told_settled: u32,
     is_unlocking: bool,
     proposer: Option<Proposer>,
+    /// One that has had no answer, and the last try at which it is sent again as it is.
+    ballot: Option<(Submission, u32)>,
 }
 
 impl Attempt {
@@ -87,6 +92,7 @@ impl Attempt {
             told_settled: 0,
             is_unlocking,
             proposer: None,
+            ballot: None,
         }
     }
 
@@ -161,8 +167,9 @@ impl Purse {
 
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
-        let must_unlock =
-            self.account.round > 0 || self.wish() != Some(order) || self.account.must_read_first;
+        // A marked order needs a clearance, so it splits no votes, and draws an objection if the ward is locked on another.
+        let reads_first = self.account.must_read_first && rivals::is_takeover(&order);
+        let must_unlock = self.account.round > 0 || self.wish() != Some(order) || reads_first;
         let is_walking = self.is_walking();
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
         if turn.now < attempt.due {
@@ -181,10 +188,14 @@ impl Purse {
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
         let Attempt { tries, objections, told_settled, .. } = *attempt;
-        if attempt.is_unlocking {
+        attempt.ballot.take_if(|(_, last_try)| tries > *last_try);
+        if attempt.is_unlocking && attempt.ballot.is_none() {
             return self.open_round(turn);
         }
         attempt.due = turn.now + HANDOVER_WAIT;
+        if let Some((ballot, _)) = &attempt.ballot {
+            return self.handover = Some(Handover::Ballot(ballot.clone()));
+        }
         if tries > 1 {
             self.prove_funds(turn);
         }
@@ -249,8 +260,9 @@ impl Purse {
     /// A batch came back in which the member's order did not get five votes.
     pub(super) fn hear_refusal(&mut self, turn: &mut Turn, heard: &Heard, place: usize) {
         let Some(attempt) = &mut self.attempt else { return };
+        let is_ballot = attempt.ballot.as_ref().is_some_and(|(it, _)| it.batch == heard.certificate.batch);
         let is_current = attempt.began.is_some_and(|began| {
-            turn.carrier.date(began) - STAMP_SLACK <= heard.certificate.batch.stamp.time()
+            is_ballot || turn.carrier.date(began) - STAMP_SLACK <= heard.certificate.batch.stamp.time()
         });
         let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
         if !is_current || objections.is_empty() || !heard.is_genuine(turn) {
@@ -262,7 +274,7 @@ impl Purse {
         }
         attempt.due = turn.after_about(attempt.pause_after(attempt.objections));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
-        attempt.answered_at = turn.now;
+        (attempt.answered_at, attempt.ballot) = (turn.now, None);
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
 
         let is_repeated = attempt.objections > 1;
@@ -346,6 +358,7 @@ impl Purse {
                 if submission.batch.orders[0] != wish {
                     self.finishing = Some(submission.batch.orders[0]);
                 }
+                attempt.ballot = Some((submission.clone(), attempt.tries + BALLOT_TRIES));
                 self.handover = Some(Handover::Ballot(submission));
             }
         }

@@ -211,7 +211,9 @@ impl Delivery {
         let is_overdue = self.tries >= PROMPT_TRIES
             || self.silence(turn.now) >= PROMPT_SPELL
             || (turn.is_backlogged() || turn.carrier.is_jammed()) && self.searches > 0 && !is_near;
-        self.has_asked = (was_called || is_overdue) && !self.is_from_guest;
+        // And what was shown behind queues is most likely in one, or else its receipt is.
+        let may_be_queued = self.searches > 0 && turn.is_queueing();
+        self.has_asked = (was_called || is_overdue || may_be_queued) && !self.is_from_guest;
         let message = self.ask_or_show(payer, seq);
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.

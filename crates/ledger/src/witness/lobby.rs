@@ -41,6 +41,8 @@ const REST_MAX: Duration = Duration::from_secs(900);
 const ASIDE_GAP: Duration = Duration::from_secs(240);
 /// The fullest batch goes first, but one in so many is the oldest.
 const OLDEST_ONE_IN: u32 = 4;
+/// A ballot has one order, and counts as so many. It has cost an inquiry, which a rival's opening undoes if it waits.
+const BALLOT_WORTH: usize = 8;
 /// By then its payers have tried again in some other batch.
 const WAIT_MAX: Duration = Duration::from_secs(1800);
 
@@ -153,7 +155,8 @@ impl Witness {
                         .contains(&order.seq)
             };
             let open = batch.orders.iter().filter(is_open);
-            let size = open.count().checked_ilog2().filter(|_| turn.now.since(*came) < WAIT_MAX)?;
+            let worth = open.count() * if batch.round > 0 { BALLOT_WORTH } else { 1 };
+            let size = worth.checked_ilog2().filter(|_| turn.now.since(*came) < WAIT_MAX)?;
             Some((if is_oldests_turn { 0 } else { size }, Reverse(*came)))
         };
         self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());

@@ -193,7 +193,13 @@ fn a_guest_finishes_what_a_lost_handset_began_and_then_pays() {
     let request = exchange.pay_from(GUEST, ANN, CAT, 50);
     exchange.wait_s(HOUR_S);
     assert_eq!((exchange.outcome(request), exchange.audit().balances[&ANN]), (Some(Completed), -350));
-    assert_never_split(&exchange, "");
+    let is_vote_for_guest = |(.., message): &(_, _, Message)| match message {
+        Message::Seal { batch, tally, .. } => submissions(&exchange)
+            .filter(|it| it.batch.reference() == *batch && it.batch.orders[0].seq == 0)
+            .any(|it| it.batch.orders[0].is_from_guest() && tally.backers(0).count() > 0),
+        _ => false,
+    };
+    assert!(!exchange.said.iter().any(is_vote_for_guest), "the guest's order splits no votes");
 }
 
 /// Neither order has five reports against it, nor three for it. The void's clearance stands in for them.

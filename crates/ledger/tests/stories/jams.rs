@@ -1,4 +1,4 @@
-//! While the relays in earshot are idle, and there is word of a jam further off.
+//! What a handset spares the relays while they are short of airtime, or while there is word of a jam further off.
 
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome;
@@ -55,4 +55,85 @@ fn a_restarted_handset_checks_its_disk_after_the_jam() {
     exchange.is_jammed = false;
     exchange.wait_s(2 * HOUR);
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn behind_queues_a_payer_shows_the_certificate_once_and_then_asks() {
+    let mut exchange = Exchange::new();
+    exchange.scarcity_at_home = 0.9;
+    exchange.lose(|_, _, it| matches!(it, Message::Receipt { .. }));
+    let request = exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(HOUR);
+    assert_eq!(count_said(&exchange, 0, |it| matches!(it, Message::Show { .. })), 1);
+
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+fn count_seals(exchange: &Exchange) -> usize {
+    exchange
+        .said
+        .iter()
+        .filter(|(_, to, it)| to.handset().is_some() && matches!(it, Message::Seal { .. }))
+        .count()
+}
+
+/// Ann keys these in while the ward is out of reach. Each is within her limit, but not all together.
+fn queue_up(exchange: &mut Exchange, amounts: [u64; 4]) -> [harrow_base::RequestId; 4] {
+    exchange.lose(|_, _, _| true);
+    amounts.map(|amount| exchange.pay(ANN, BEN, amount))
+}
+
+#[test]
+fn refusals_and_releases_share_the_tour_of_the_payments_around_them() {
+    use Outcome::{Completed, Refused, Released};
+    let mut exchange = Exchange::new();
+    let requests = queue_up(&mut exchange, [LIMIT - 1, 2, 1, 1]);
+    exchange.release(ANN, requests[2]);
+    exchange.wait_s(300);
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Completed, Refused, Released, Completed].map(Some));
+    assert_eq!(count_seals(&exchange), 1);
+}
+
+#[test]
+fn a_refusal_in_a_chain_lapses_with_the_payment_that_it_allowed_for() {
+    use Outcome::{Completed, Refused, Released};
+    let mut exchange = Exchange::new();
+    let requests = queue_up(&mut exchange, [LIMIT, LIMIT, 1, 1]);
+    exchange.wait_s(300);
+    exchange.release(ANN, requests[0]);
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Released, Completed, Refused, Refused].map(Some));
+}
+
+#[test]
+fn a_guest_and_the_members_own_handset_take_turns_without_an_inquiry() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    for device in [GUEST, handset(ANN), GUEST] {
+        let request = exchange.pay_from(device, ANN, BEN, 20);
+        exchange.wait_s(HOUR);
+        assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+    }
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Open { .. })));
+}
+
+#[test]
+fn a_ballot_that_is_kept_waiting_is_mostly_sent_again_without_an_inquiry() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
+    let request = exchange.pay(ANN, BEN, 20);
+    exchange.release(ANN, request);
+    exchange.wait_s(2 * HOUR);
+    let inquiries = count_said(&exchange, 0, |it| matches!(it, Message::Open { .. }));
+    let sendings = count_said(&exchange, 0, |it| matches!(it, Message::Submit { .. }));
+    assert!(inquiries * 5 <= sendings, "{inquiries} inquiries for {sendings} sendings");
+
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Released));
 }

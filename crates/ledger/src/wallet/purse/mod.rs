@@ -7,8 +7,8 @@
 //!   the ward answers with the certificate, and the device moves on by one.
 //! - It leaves an order unmarked, or chains one on, only if the number before is settled by an order that it has made since its
 //!   start. So at each number one device at most does, and all others' orders need a clearance, which cannot split the votes.
-//! - When it knows that another device or a forgotten life has been at work, it reads before it writes: it
-//!   opens a round and hears five reports.
+//! - When it knows that it replaces another handset or a forgotten life, it reads before it writes: it
+//!   opens a round and hears five reports. Any other device does that only when the ward objects.
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
 //!   mark. So a backup that brings the request back also finds out what became of it.
 //! - After every start it marks its orders until one of them is settled. Nothing that it signed before and has
@@ -19,7 +19,7 @@ mod closed;
 mod lookout;
 mod refunds;
 pub(super) mod restoring;
-mod rivals;
+pub(super) mod rivals;
 mod settling;
 pub(super) mod shared_fence;
 mod signing;

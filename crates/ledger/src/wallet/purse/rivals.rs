@@ -52,6 +52,11 @@ impl Rivals {
     }
 }
 
+/// Whether the member's own handset signed the order while it knew that it was behind. It then reads before it writes.
+pub fn is_takeover(order: &Order) -> bool {
+    order.mark.is_some_and(|mark| !mark.is_guest && mark.random & TAKES_OVER != 0)
+}
+
 impl Purse {
     pub(super) fn draw_mark(&self, turn: &mut Turn) -> u32 {
         let random: u32 = turn.dice.random();
@@ -73,7 +78,7 @@ impl Purse {
         }
         let behind_from = self.rivals.behind_from.replace(0).unwrap_or(usize::MAX);
         // A replacement reads before it writes, so its first order is in a later round.
-        let takes_over = batch.round > 0 && order.mark.is_some_and(|mark| mark.random & TAKES_OVER != 0);
+        let takes_over = batch.round > 0 && is_takeover(order);
         // Nor is it from a forgotten life if the disk had been found current.
         let is_rivals = order.mark.is_some() && (!self.is_unfenced || self.is_checked());
         self.rivals.may_exist |= takes_over || is_rivals;
