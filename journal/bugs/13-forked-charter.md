@@ -15,7 +15,7 @@ being retried has none. The answers then queued among the texts. Also, each requ
 
 ## Fix
 The two phases of Flexible Paxos (`steward/src/desk/reports.rs`, `answers.rs`).
-1. After a start the desk takes a new *term*, and signs nothing until every ward has promised to reserve nothing for an earlier one, and knows of no number that the desk lacks.
+1. After a start or a change of key the desk takes a new *term*, and signs nothing until every ward has promised to reserve nothing for an earlier one, and knows of no number that the desk lacks.
    That takes five seats of each, or four once the other three have been asked in vain. A desk that is outbid takes a later term and asks every ward again. One liar cannot make it do so.
 2. It withholds a new amendment until four seats of any one ward have reserved its number on their disks. A saved charter, a welcome code and a lodger's entry wait for that too.
 

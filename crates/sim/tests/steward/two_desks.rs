@@ -33,6 +33,8 @@ impl Carrier for Idle {
 
 struct Wires<'a> {
     scenario: &'a Scenario,
+    /// As the relays have it, and its steward's key.
+    charter: (Charter, Secret),
     dice: Dice,
     relays: Vec<Crier>,
     now_s: u64,
@@ -40,7 +42,9 @@ struct Wires<'a> {
 
 impl<'a> Wires<'a> {
     fn new(scenario: &'a Scenario) -> Self {
-        let mut wires = Self { scenario, dice: Dice::seed_from_u64(1), relays: Vec::new(), now_s: 0 };
+        let charter = (Charter::clone(&scenario.charter), Secret::from_seed(&scenario.steward_seed()));
+        let mut wires =
+            Self { scenario, charter, dice: Dice::seed_from_u64(1), relays: Vec::new(), now_s: 0 };
         for id in scenario.charter.relays_in_service() {
             let secret = Secret::from_seed(&scenario.relay_seed(id));
             let start = |turn: &mut Turn| Crier::new(turn, id, secret, &Disk::new(), Start::Founding);
@@ -52,7 +56,7 @@ impl<'a> Wires<'a> {
 
     /// A desk with a blank disk.
     fn start(&mut self, start: Start) -> AtWork {
-        let (charter, secret) = (&self.scenario.charter, Secret::from_seed(&self.scenario.steward_seed()));
+        let (charter, secret) = (&self.charter.0, self.charter.1.clone());
         let open = |turn: &mut Turn| {
             let reader = Reader::new(turn, STEWARD, &Disk::new(), start).unwrap().unwrap();
             (Desk::new(turn, &reader, HandsetId(0), secret, &Disk::new(), start).unwrap(), reader)
@@ -63,7 +67,7 @@ impl<'a> Wires<'a> {
 
     /// For two hours the desk reaches only those relays.
     fn connect(&mut self, AtWork { desk, reader, charter }: &mut AtWork, reached: &[RelayId]) {
-        let Self { scenario, dice, relays, now_s } = self;
+        let Self { charter: (known, _), dice, relays, now_s, .. } = self;
         let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
         for now in (*now_s..*now_s + 2 * HOUR).step_by(300) {
             for (to, question) in turn(dice, now, charter, |turn| desk.handle_timeout(turn, reader)).1 {
@@ -71,7 +75,7 @@ impl<'a> Wires<'a> {
                 let from = Address::Handset(HandsetId(0));
                 let ask =
                     |turn: &mut Turn| relays[relay.index()].handle_message(turn, from, question, &[], load);
-                for (_, answer) in turn(dice, now, &scenario.charter, ask).1 {
+                for (_, answer) in turn(dice, now, known, ask).1 {
                     turn(dice, now, charter, |turn| desk.handle_message(turn, reader, to, &answer));
                 }
             }
@@ -88,7 +92,7 @@ impl<'a> Wires<'a> {
             *charter = amended.unwrap();
         }
         self.connect(at_work, reached);
-        !at_work.reader.withholds(1)
+        !at_work.reader.withholds(self.charter.0.edition() + 1)
     }
 
     fn everyone(&self) -> Vec<RelayId> {
@@ -148,6 +152,33 @@ fn two_desks_that_are_at_work_on_either_side_of_a_cut_do_not_both_use_a_number()
         assert!(wires.releases(successor, &[freeze(far)], there));
         assert!(!wires.releases(lost, &[], &wires.everyone()), "the charter has forked");
     }
+}
+
+/// Terms are counted afresh under a new key, so the promises that were given to the old one must not count.
+#[test]
+fn nor_do_they_after_the_first_has_changed_its_key() {
+    let (scenario, far) = long_valley();
+    let (mut wires, key) = (Wires::new(&scenario), Secret::from_seed(&[9; 32]));
+    let everyone = wires.everyone();
+    let [.., lost] = &mut [(); 6].map(|()| {
+        let mut desk = wires.start(Start::Restart);
+        wires.connect(&mut desk, &everyone);
+        desk
+    });
+    turn(&mut wires.dice, wires.now_s, &lost.charter, |turn| {
+        lost.desk.add_key(turn, &lost.reader, key.clone())
+    });
+    let handover = Change::HandOver(Successor::sign(HandsetId(0), &key, &scenario.charter));
+    assert!(wires.releases(lost, &[Task::Amend(handover)], &everyone));
+    wires.charter = (lost.charter.clone(), key);
+
+    let successor = &mut wires.start(Start::Restart);
+    wires.connect(successor, &everyone);
+    assert!(wires.releases(successor, &[freeze(far)], scenario.charter.witnesses(far)));
+    assert!(
+        !wires.releases(lost, &[limit(1)], scenario.charter.witnesses(STEWARD)),
+        "the charter has forked"
+    );
 }
 
 /// Each is the last to be heard on one side.

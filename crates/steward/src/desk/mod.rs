@@ -210,10 +210,8 @@ impl Desk {
         let before = core::mem::replace(&mut self.asking_as, known.as_ref().map(|(key, _)| key.clone()));
         if let Some((_, secret)) = known.filter(|_| before != self.asking_as) {
             self.asker.secret = secret;
-            // Unless it has only changed its own key, it is like a desk that has restarted.
-            if before.is_none() || !self.reports.is_level(turn.charter) {
-                self.reports.begin(turn, Start::Restart);
-            }
+            // The seats' promises were to the old key, even if this desk held that too.
+            self.reports.begin(turn, Start::Restart);
         }
         self.reports.enrol_relays(turn);
         self.departures.follow(turn);
