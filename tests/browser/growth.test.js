@@ -63,8 +63,6 @@ test("a text that is asked for again after its recipient has left is answered as
   await expect.poll(async () => (await write()).body.delivered).toBe(true);
   await valley.cli("Sam", ["steward", "leave", "Hugo"]);
   await expect.poll(async () => (await valley.api("Sam", "/v1/directory")).body).not.toContain("Hugo");
-  // See journal/bugs/73-a-repeat-after-leaving.md.
-  test.fail();
   expect((await write()).body.delivered).toBe(true);
 });
 
@@ -75,8 +73,6 @@ test("a text to one who has left is either deleted or said to stay", async ({ va
   await expect.poll(async () => (await valley.api("Sam", "/v1/texts")).body[0].recipient_left).toBe(true);
   const { moved } = (await valley.api("Sam", "/v1/texts/move", { to: "deleted", sent: [1] })).body;
   const listed = (await valley.api("Sam", "/v1/texts")).body;
-  // See journal/bugs/79-a-deleted-text-that-stays.md.
-  test.fail();
   expect(moved + listed.length).toBe(1);
 });
 

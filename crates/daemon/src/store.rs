@@ -216,19 +216,22 @@ impl Store {
         Ok(transaction.commit()?)
     }
 
-    /// Takes the bodies of these texts out of the feed. Their notices stay, so that no number is skipped.
-    pub fn blank_texts(&self, texts: &[InboxEntry]) -> Result<(), StoreError> {
-        self.noting(self.blank(texts))
+    /// Takes the bodies of the `deleted` texts out of the feed. Their notices stay, so that no number is skipped.
+    pub fn blank_texts(&self, deleted: &[InboxEntry], kept: &[InboxEntry]) -> Result<(), StoreError> {
+        self.noting(self.blank(deleted, kept))
     }
 
-    fn blank(&self, texts: &[InboxEntry]) -> Result<(), StoreError> {
-        let gist = |at: Time, text: &Text| (at, text.sender, text.recipient, text.body.clone());
-        let texts: BTreeSet<_> = texts.iter().map(|entry| gist(entry.stored_at, &entry.text)).collect();
+    /// A backup can change the time at which a text counts as stored, so that only tells apart texts that are alike.
+    fn blank(&self, deleted: &[InboxEntry], kept: &[InboxEntry]) -> Result<(), StoreError> {
+        let gist = |text: &Text| (text.sender, text.recipient, text.body.clone());
+        let gists = |texts: &[InboxEntry]| BTreeSet::from_iter(texts.iter().map(|entry| gist(&entry.text)));
+        let gone = &gists(deleted) - &gists(kept);
+        let dated = BTreeSet::from_iter(deleted.iter().map(|entry| (entry.stored_at, gist(&entry.text))));
         let transaction = begin(&self.database)?;
         let mut feed = transaction.open_table(FEED)?;
         for Dated { number, at, notice } in self.notices_after(0, usize::MAX)? {
             if let Notice::Stored(text) = notice
-                && texts.contains(&gist(at, &text))
+                && (gone.contains(&gist(&text)) || dated.contains(&(at, gist(&text))))
             {
                 let blank = Notice::Stored(Text { body: String::new(), ..text });
                 feed.insert(number, encode(at, &blank).as_slice())?;
@@ -266,8 +269,8 @@ fn encode(at: Time, notice: &Notice) -> Vec<u8> {
     postcard::to_allocvec(&(at, notice)).expect("a notice is plain data")
 }
 
-/// All in one transaction, so a power cut leaves the old format or the new. The feed is emptied and not upgraded,
-/// since nothing rests on it.
+/// All in one transaction, so a power cut leaves the old format or the new. The feed stays as it is, since notices are
+/// the same in every format.
 fn upgrade(transaction: &WriteTransaction, steps: &[Step]) -> Result<(), StoreError> {
     let (mut stamp, latest) = (transaction.open_table(FORMAT)?, 1 + steps.len() as u32);
     let found = stamp.get(())?.map_or(1, |number| number.value());
@@ -286,7 +289,6 @@ fn upgrade(transaction: &WriteTransaction, steps: &[Step]) -> Result<(), StoreEr
         for (key, value) in &new {
             rows.insert(key.as_slice(), value.as_slice())?;
         }
-        transaction.delete_table(FEED)?;
         stamp.insert((), latest)?;
     }
     Ok(())

@@ -160,7 +160,7 @@ fn a_flipped_bit_loses_nothing_and_never_takes_the_last_promise_back() {
             Ok(disk) => assert!(disk == rows, "at {place}, it opens as sound with {} rows", disk.len()),
             Err(StoreError::Damaged(_)) => {
                 let remains = Remains::of(&rotten.0);
-                assert!(remains.is_whole && remains.rows == rows, "at {place}");
+                assert!(remains.is_whole && remains.rows == rows && remains.feed.len() == 30, "at {place}");
                 assert_eq!(
                     (remains.format, remains.exchange),
                     (Some(harrow_daemon::format::FORMAT), Some([7; 16]))
@@ -169,6 +169,23 @@ fn a_flipped_bit_loses_nothing_and_never_takes_the_last_promise_back() {
             Err(error) => panic!("at {place}: {error}"),
         }
     }
+}
+
+#[test]
+fn the_feed_keeps_its_newest_twenty_thousand_notices_and_a_repair_finds_them_or_knows_that_it_has_not() {
+    let drive = Drive::default();
+    let mut store = Store::open_on(drive.clone()).unwrap();
+    promise(&mut store, 1).unwrap();
+    store.save(&Writes::default(), Time::ZERO, &vec![Notice::Acked(RequestId(u64::MAX)); 20_009]).unwrap();
+    assert_eq!(contents(&store), (1, 20_000));
+    let mut file = drive.0.lock().unwrap().synced.clone();
+    let remains = Remains::of(&file);
+    assert!(remains.is_whole && remains.feed.iter().map(|(number, _)| *number).eq(11..=20_010));
+
+    let key = file.windows(8).position(|bytes| bytes == 10_001_u64.to_le_bytes()).unwrap();
+    file[key..key + 8].fill(0x55);
+    let remains = Remains::of(&file);
+    assert!(!remains.is_whole && remains.feed.last().unwrap().0 == 20_010);
 }
 
 #[test]

@@ -95,14 +95,17 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the feed begins again")]
 async fn an_upgrade_keeps_the_feed() {
-    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-    let payee = start(folder(&valley, "payee"), run_handset).await;
-    assert!(
-        get(&payee, "/v1/feed").await["notices"].to_string().contains("Any cheddar left?"),
-        "the feed begins again"
-    );
+    for valley in archives() {
+        assert_the_payees_feed_is_kept(&start(folder(&valley, "payee"), run_handset).await).await;
+    }
+}
+
+async fn assert_the_payees_feed_is_kept(payee: &Client) {
+    let feed = get(payee, "/v1/feed").await;
+    let has =
+        |field: &str, value: Value| feed["notices"].as_array().unwrap().iter().any(|it| it[field] == value);
+    assert!(has("body", "Any cheddar left?".into()) && has("amount", 320.into()), "{feed}");
 }
 
 /// Even one in whose ward nothing was ever paid.
@@ -307,6 +310,7 @@ async fn assert_it_is_salvaged(unusable: Writes) {
     assert!(client.status().await.unwrap().troubles.concat().contains("may be lost"));
     assert_eq!(get(&client, "/v1/inbox").await[0]["body"], "Any cheddar left?");
     assert_eq!(get(&client, "/v1/takings").await[0]["amount"], 320);
+    assert_the_payees_feed_is_kept(&client).await;
 }
 
 #[tokio::test]

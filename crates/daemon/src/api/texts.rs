@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
-use harrow_node::{Handset, OutboxEntry, Request, Text, TextFolder};
+use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, Text, TextFolder};
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
@@ -82,17 +82,22 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     let Json(form) = form?;
     let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
     let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
-    if caller.charter().has_left(text.recipient) {
-        let name = form.recipient;
-        return Err(Problem::invalid(format!(
-            "recipient: {name} has left the exchange: reach them some other way"
-        )));
-    }
     let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
 }
 
 pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {
+    // A repeat is answered as it stands, whatever would now stop a new text.
+    if let Some(entry) = turn.node.written(id, &text) {
+        return Ok(entry);
+    }
+    let charter = turn.node.charter();
+    if charter.has_left(text.recipient) {
+        let name = &charter.member(text.recipient).name;
+        return Err(Problem::invalid(format!(
+            "recipient: {name} has left the exchange: reach them some other way"
+        )));
+    }
     let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
     made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))
@@ -104,15 +109,15 @@ async fn move_texts(caller: Caller, form: Result<Json<Move>, JsonRejection>) -> 
 }
 
 fn move_seen(turn: Turn<Handset>, form: &Move, sees: impl Fn(MemberId) -> bool) -> Result<Moved, Problem> {
-    let (mut received, mut sent) = (turn.node.inbox(), turn.node.outbox());
-    received.retain(|entry| form.received.contains(&entry.number) && sees(entry.text.recipient));
+    let is_named = |entry: &InboxEntry| form.received.contains(&entry.number) && sees(entry.text.recipient);
+    let (received, others): (Vec<_>, Vec<_>) = turn.node.inbox().into_iter().partition(is_named);
+    let mut sent = turn.node.outbox();
     sent.retain(|entry| form.sent.contains(&entry.request.0) && sees(entry.text.sender));
     if form.to == TextFolder::Deleted {
-        turn.store.blank_texts(&received)?;
+        turn.store.blank_texts(&received, &others)?;
     }
     let numbers = received.iter().map(|entry| entry.number).collect();
     turn.node.move_texts(turn.now, form.to, &numbers, &sent.iter().map(|entry| entry.request).collect());
-    let undelivered =
-        sent.iter().filter(|entry| !entry.delivered && !entry.overtaken && !entry.recipient_left).count();
+    let undelivered = sent.iter().filter(|entry| !entry.delivered && !entry.overtaken).count();
     Ok(Moved { moved: received.len() + sent.len() - undelivered, undelivered })
 }

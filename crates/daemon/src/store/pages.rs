@@ -16,6 +16,8 @@ const SLOTS: [usize; 2] = [64, 192];
 const SLOT_BYTES: usize = 128;
 const PAGE_BYTES: usize = 4096;
 const LEAF: u8 = 1;
+/// The feed's keys are numbers of this length. Those of the other trees are of any length.
+const NOTICE_KEY_BYTES: usize = 8;
 /// Finding a flipped bit takes a checksum for every bit, so no more than this much of a file is searched.
 const MENDED_BYTES_MAX: usize = 16 * PAGE_BYTES;
 
@@ -25,6 +27,8 @@ pub struct Remains {
     pub rows: Disk,
     /// The first bytes of the keys that may be missing.
     pub broken: BTreeSet<u8>,
+    /// The notices of the feed, each with its number.
+    pub feed: Vec<(u64, Vec<u8>)>,
     /// Nothing of the latest commit is missing.
     pub is_whole: bool,
     pub format: Option<u32>,
@@ -83,10 +87,15 @@ struct Reader<'a> {
 impl Reader<'_> {
     fn commit(&mut self, offset: usize) -> Option<Remains> {
         let slot = self.mend(offset, SLOT_BYTES, is_sound_slot)?;
-        let tables: Disk = self.entries(Link::at(&slot, 8)?).into_iter().flatten().collect();
+        let tables: Disk = self.entries(Link::at(&slot, 8)?, None).into_iter().flatten().collect();
         // A table's definition says at byte 9 whether it has a root, and the link follows.
         let root = |name: &str| tables.get(name.as_bytes()).map(|it| Link::at(it, 10).filter(|_| it[9] != 0));
-        let entries = root("rows")?.map_or(Vec::new(), |link| self.entries(link));
+        let entries = root("rows")?.map_or(Vec::new(), |link| self.entries(link, None));
+        let format = root("format").flatten().and_then(|link| self.sole_value(link)).map(u32::from_le_bytes);
+        let exchange = root("exchange").flatten().and_then(|link| self.sole_value(link));
+        let feed =
+            root("feed").flatten().map_or(Vec::new(), |link| self.entries(link, Some(NOTICE_KEY_BYTES)));
+        let numbered = |(key, notice): (Vec<u8>, _)| Some((u64::from_le_bytes(key.try_into().ok()?), notice));
 
         let (mut broken, mut last, mut is_after_gap) = (BTreeSet::new(), 0, false);
         for entry in entries.iter().chain([&Some((vec![u8::MAX], Vec::new()))]) {
@@ -98,25 +107,30 @@ impl Reader<'_> {
         }
         Some(Remains {
             rows: entries.into_iter().flatten().collect(),
-            is_whole: broken.is_empty(),
+            is_whole: broken.is_empty() && feed.iter().all(Option::is_some),
             broken,
-            format: root("format").flatten().and_then(|link| self.sole_value(link)).map(u32::from_le_bytes),
-            exchange: root("exchange").flatten().and_then(|link| self.sole_value(link)),
+            feed: feed.into_iter().flatten().filter_map(numbered).collect(),
+            format,
+            exchange,
         })
     }
 
-    /// In the order of their keys, from a tree whose keys and values are of any length.
-    fn entries(&mut self, link: Link) -> Vec<Entry> {
-        let Some((page, count)) =
-            self.page(link, used_bytes).and_then(|page| Some((page.clone(), count(&page)?)))
-        else {
+    /// In the order of their keys, from a tree whose values are of any length, as are its keys unless they have a `width`.
+    fn entries(&mut self, link: Link, width: Option<usize>) -> Vec<Entry> {
+        let page = self.page(link, |page| used_bytes(page, width));
+        let Some((count, page)) = page.and_then(|page| Some((count(&page)?, page))) else {
             return vec![None];
         };
         if page[0] == LEAF {
-            // The ends of the keys come first, then those of the values, and then all that they are the ends of.
-            let end = |place: usize| number::<4>(&page, 4 + 4 * place).map(|end| end as usize);
+            // The ends of the keys come first, unless they have a width. Then come those of the values, the keys and the values.
+            let implied = if width.is_some() { count } else { 0 };
+            let first = 4 + 4 * (2 * count - implied);
+            let end = |place: usize| match place.checked_sub(implied) {
+                Some(listed) => number::<4>(&page, 4 + 4 * listed).map(|end| end as usize),
+                None => Some(first + width? * (place + 1)),
+            };
             let part = |place: usize| {
-                let start = place.checked_sub(1).map_or(Some(4 + 8 * count), end)?;
+                let start = place.checked_sub(1).map_or(Some(first), end)?;
                 Some(page.get(start..end(place)?)?.to_vec())
             };
             return (0..count).map(|place| part(place).zip(part(count + place))).collect();
@@ -128,7 +142,9 @@ impl Reader<'_> {
                 number::<16>(&page, 8 + 16 * place)?,
             ))
         };
-        (0..=count).flat_map(|place| child(place).map_or(vec![None], |link| self.entries(link))).collect()
+        (0..=count)
+            .flat_map(|place| child(place).map_or(vec![None], |link| self.entries(link, width)))
+            .collect()
     }
 
     /// From a table with no key, and a value of fixed length.
@@ -169,9 +185,15 @@ fn count(page: &[u8]) -> Option<usize> {
 }
 
 /// A checksum covers a page as far as the end of its last value or, in a branch, its last key.
-fn used_bytes(page: &[u8]) -> Option<usize> {
+fn used_bytes(page: &[u8], width: Option<usize>) -> Option<usize> {
     let count = count(page)?;
-    let last_end = if page[0] == LEAF { 8 * count } else { 4 + 24 * (count + 1) + 4 * count };
+    let links_end = 8 + 24 * (count + 1);
+    let last_end = match (page[0], width) {
+        (LEAF, None) => 8 * count,
+        (LEAF, Some(_)) => 4 * count,
+        (_, None) => links_end + 4 * count - 4,
+        (_, Some(width)) => return Some(links_end + width * count),
+    };
     number::<4>(page, last_end).map(|end| end as usize)
 }
 

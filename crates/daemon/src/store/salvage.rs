@@ -6,7 +6,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_node::Node;
 
 use super::pages::Remains;
-use super::{Store, StoreError};
+use super::{FEED, Store, StoreError, begin};
 use crate::driver::say;
 use crate::format::{self, FORMAT};
 use crate::{Folder, sync_parent};
@@ -33,7 +33,7 @@ impl Store {
             Err(error @ StoreError::Damaged(_)) => error,
             opened => return opened,
         };
-        let Remains { rows, mut broken, mut is_whole, format, exchange: own } =
+        let Remains { rows, mut broken, feed, mut is_whole, format, exchange: own } =
             Remains::of(&fs::read(&path)?);
         if own.is_some_and(|own| own != exchange) {
             return Err(StoreError::Foreign);
@@ -58,11 +58,21 @@ impl Store {
         // Until the last step the damaged file is in place, so after a power cut all this is done again.
         let draft = path.with_added_extension("new");
         fs::File::create(&draft)?;
-        open(&draft)?.change(&Disk::new(), &kept)?;
+        open(&draft)?.fill(&kept, &feed)?;
         folder.note_loss(&notice)?;
         Self::keep_copy(&path, "damaged")?;
         fs::rename(&draft, &path).and_then(|()| sync_parent(&path))?;
         say(&format!("{}: {error}; it is set aside, and {} rows are kept", path.display(), kept.len()));
         open(&path)
+    }
+
+    /// The notices keep their numbers, so that a client goes on from where it had read to.
+    fn fill(self, rows: &Disk, feed: &[(u64, Vec<u8>)]) -> Result<(), StoreError> {
+        self.change(&Disk::new(), rows)?;
+        let transaction = begin(&self.database)?;
+        let mut table = transaction.open_table(FEED)?;
+        feed.iter().try_for_each(|(number, notice)| table.insert(number, notice.as_slice()).map(drop))?;
+        drop(table);
+        Ok(transaction.commit()?)
     }
 }
