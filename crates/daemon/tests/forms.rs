@@ -16,7 +16,14 @@ fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
         note: String::new(),
         paid_for: PaidFor::Anything,
     };
-    let payment = Payment { request: RequestId(1), purchase, keyed_at: Time::ZERO, outcome, waiting };
+    let payment = Payment {
+        request: RequestId(1),
+        purchase,
+        keyed_at: Time::ZERO,
+        outcome,
+        waiting,
+        is_overtaken: false,
+    };
     serde_json::to_string(&State::of(&payment)).unwrap()
 }
 

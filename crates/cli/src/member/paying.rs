@@ -156,7 +156,13 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Steward => " (the account is deadlocked until the steward replaces a relay)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });
-    let why = if payment.said_unpaid { " (their handset says that it was not)" } else { why };
+    let why = match payment {
+        Payment { said_unpaid: true, .. } => " (their handset says that it was not)",
+        Payment { taken_over: true, .. } => {
+            " (another handset of yours was used meanwhile: pay again if it is still owed)"
+        }
+        _ => why,
+    };
     format!("payment {id}: {} from {payer} to {payee}: {}{why}", money::show(*amount), state(payment.state))
 }
 

@@ -192,6 +192,9 @@ pub struct Payment {
     /// It has lapsed, and its payee says that it was not paid.
     #[serde(default)]
     pub said_unpaid: bool,
+    /// It was released unasked, since the member may have made it again on another handset.
+    #[serde(default)]
+    pub taken_over: bool,
 }
 
 impl Payment {
@@ -209,6 +212,7 @@ impl Payment {
             state,
             waiting: payment.waiting.filter(|_| state == State::Pending),
             said_unpaid: payment.waiting == Some(Waiting::LapsedUnpaid),
+            taken_over: payment.is_overtaken,
         }
     }
 }

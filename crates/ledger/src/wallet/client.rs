@@ -92,7 +92,8 @@ pub enum Waiting {
     PayeeLeft,
     /// The payee's word on whether it was paid, since the witnesses' records do not go back so far.
     Payee,
-    /// Nothing. It has lapsed, and the payee says that it was not paid. Nobody knows any more if it was refused or released.
+    /// Nothing. It has lapsed, and the payee says that it was not paid. Nothing bears that out, or nobody knows any more
+    /// if it was refused or released.
     LapsedUnpaid,
 }
 
@@ -106,6 +107,8 @@ pub struct Payment {
     pub outcome: Option<Outcome>,
     /// `None` once it has an outcome.
     pub waiting: Option<Waiting>,
+    /// It was released unasked, since the member may have made it again on another handset.
+    pub is_overtaken: bool,
 }
 
 /// A payment that the payee has verified and stored.

@@ -17,6 +17,8 @@ pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 const MEANS: Table<RequestId, Means> = Table::new(0x2a);
 /// The request of each member's that last went out of turn.
 const OUT_OF_TURN: Table<MemberId, RequestId> = Table::new(0x2d);
+/// The requests that the handset has set out to release by itself, since the member may have made them again on another.
+const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -69,6 +71,7 @@ pub struct Means {
 pub struct Payments {
     all: BTreeMap<RequestId, Keyed>,
     pub means: BTreeMap<RequestId, Means>,
+    pub overtaken: BTreeMap<RequestId, ()>,
     line: VecDeque<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
@@ -78,7 +81,8 @@ impl Payments {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
-        let mut payments = Self { loaded: all.len(), all, means: MEANS.load(disk)?, line: VecDeque::new() };
+        let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
+        let mut payments = Self { loaded: all.len(), all, means, overtaken, line: VecDeque::new() };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         let first = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member);
@@ -123,12 +127,21 @@ impl Payments {
 
     /// Notes the wish, and says whether it comes in time to be tried.
     pub fn ask_release(&mut self, turn: &mut Turn, request: RequestId) -> bool {
-        let in_line =
-            self.all.get_mut(&request).filter(|keyed| keyed.stage == Stage::InLine && !keyed.wants_release);
-        let Some(keyed) = in_line else { return false };
+        // One that has lapsed may yet rejoin the line.
+        let is_open =
+            |keyed: &Keyed| matches!(keyed.stage, Stage::InLine | Stage::Lapsed) && !keyed.wants_release;
+        let Some(keyed) = self.all.get_mut(&request).filter(|keyed| is_open(keyed)) else { return false };
         keyed.wants_release = true;
         PAYMENTS.put(turn.writes(), &request, keyed);
         true
+    }
+
+    /// A release that nobody has asked for.
+    pub fn overtake(&mut self, turn: &mut Turn, request: RequestId) {
+        if self.ask_release(turn, request) {
+            OVERTAKEN.put(turn.writes(), &request, &());
+            self.overtaken.insert(request, ());
+        }
     }
 
     pub fn move_to(&mut self, turn: &mut Turn, request: RequestId, stage: Stage) {
@@ -136,7 +149,9 @@ impl Payments {
         keyed.stage = stage;
         PAYMENTS.put(turn.writes(), &request, keyed);
         self.line.retain(|other| *other != request);
-        if stage != Stage::Lapsed && self.means.remove(&request).is_some() {
+        if stage == Stage::InLine {
+            self.line.push_back(request);
+        } else if stage != Stage::Lapsed && self.means.remove(&request).is_some() {
             MEANS.remove(turn.writes(), &request);
         }
         if let Stage::Done(outcome) = stage {
@@ -159,6 +174,14 @@ impl Payments {
 
     pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().next()
+    }
+
+    /// The sum of those that are known to have been paid.
+    pub fn paid(&self) -> i128 {
+        let is_paid = |keyed: &&Keyed| {
+            matches!(keyed.stage, Stage::Certified | Stage::PayeeLeft | Stage::Done(Outcome::Completed))
+        };
+        self.all.values().filter(is_paid).map(|keyed| i128::from(keyed.purchase.amount)).sum()
     }
 
     pub fn count(&self) -> usize {

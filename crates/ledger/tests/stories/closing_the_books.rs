@@ -438,9 +438,22 @@ fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
         exchange.wait_s(WEEK_S);
 
         restore_and_settle(&mut exchange, backup);
-        assert_eq!(outcomes(&exchange), [Completed, Completed, Released].map(Some), "marked: {is_marked}");
+        assert_eq!(outcomes(&exchange), [Some(Completed), Some(Completed), None], "marked: {is_marked}");
+        // The fourth payment could be it, for all that Ann's handset can prove.
+        assert_eq!(exchange.payments(ANN)[2].waiting, Some(Waiting::LapsedUnpaid));
         assert_eq!(exchange.balance(CAT), 1500);
     }
+}
+
+#[test]
+fn a_request_in_an_old_backup_is_released_where_the_sums_show_that_it_was_not_paid() {
+    let mut exchange = Exchange::new();
+    let (requests, backup) = pay_and_back_up(&mut exchange, 2);
+    exchange.release(ANN, requests[1]);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    restore_and_settle(&mut exchange, backup);
+    assert_eq!([0, 1].map(|it| exchange.outcome(requests[it])), [Completed, Released].map(Some));
 }
 
 /// The payee knows only that it was not paid, and the void that ended it is in closed books.
@@ -518,7 +531,6 @@ fn an_answer_to_an_earlier_question_does_not_release_a_request() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid")]
 fn a_payee_cannot_have_a_paid_request_shown_as_released() {
     let (mut exchange, request) = lapse();
     let lie = answer(&exchange, CAT, true);
@@ -642,6 +654,51 @@ fn a_new_payment_on_a_backup_older_than_the_books_goes_ahead_though_its_payee_on
     exchange.wait_s(3600);
     assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Traced { is_unpaid: false, .. })));
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 1000));
+}
+
+#[test]
+fn a_new_payment_on_a_backup_older_than_the_books_waits_for_a_silent_payee_and_holds_up_no_other() {
+    for (is_released, outcome, paid) in [(false, Completed, 500), (true, Released, 0)] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let backup = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        exchange.switch_off(handset(CAT));
+        exchange.restart_from(handset(ANN), backup);
+        let request = exchange.pay(ANN, CAT, 500);
+        exchange.wait_s(3600);
+        let next = exchange.pay(ANN, DAN, 5);
+        let aside = exchange.disks[&handset(ANN)].clone();
+        exchange.wait_s(600);
+        assert_eq!([request, next].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+        if is_released {
+            exchange.release(ANN, request);
+        }
+        exchange.switch_on(handset(CAT));
+        exchange.settle();
+        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(outcome), paid));
+
+        restore_and_settle(&mut exchange, aside);
+        assert_eq!(
+            (exchange.outcome(request), exchange.balance(CAT), exchange.balance(DAN)),
+            (Some(outcome), paid, 6)
+        );
+    }
+}
+
+/// The handset cannot tell a restart from a restore, after which a forgotten life may have shown it as released.
+#[test]
+#[should_panic(expected = "it was not made")]
+fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_ward_has_answered() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let (requests, disk) = pay_and_back_up(&mut exchange, 1);
+    restore_and_settle(&mut exchange, disk);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
 }
 
 /// The payee has started blank since it was paid.

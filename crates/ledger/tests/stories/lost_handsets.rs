@@ -473,7 +473,6 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
 }
 
 #[test]
-#[should_panic(expected = "the sale is shown as unpaid")]
 fn a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind() {
     let mut exchange = Exchange::new();
     exchange.wait_s(7200);
@@ -508,7 +507,6 @@ fn lost_with_a_marked_payment(exchange: &mut Exchange) -> (RequestId, Disk) {
 }
 
 #[test]
-#[should_panic(expected = "it is shown as if she had cancelled it")]
 fn a_payment_that_a_takeover_has_ended_is_told_from_one_that_was_cancelled() {
     let [taken_over, cancelled] = [false, true].map(|cancels| {
         let mut exchange = Exchange::new();
@@ -607,6 +605,41 @@ fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again
     exchange.restart_from(handset(ANN), its_disk);
     exchange.settle();
     assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+}
+
+/// To the first replacement it looks like an old backup's forgotten life, after which a new payment must go ahead.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn what_was_pending_on_a_replacement_that_was_lost_before_it_had_caught_up_is_released_too() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, BEN, 800);
+    let its_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    exchange.restart_from(handset(ANN), its_disk);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+}
+
+/// The disk is then just what it would be had the payment been pending when the handset was lost.
+#[test]
+#[should_panic(expected = "it was released unasked")]
+fn a_new_payment_on_a_handset_that_was_replaced_outlives_a_restart() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let its_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), its_disk);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
 }
 
 #[test]

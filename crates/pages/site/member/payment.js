@@ -21,13 +21,14 @@ const VERDICTS = {
   pending: ["waiting", "Pending, not paid yet"],
   completed: ["good", "Paid", "They have confirmed it."],
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
-  released: ["quiet", "Released, not paid", "It was cancelled in time, by you or because another handset of yours took over while it was pending. No money has moved."],
+  released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
   lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
   unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
 
 const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";
-const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either.";
+const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either, but nothing else can show that: look at your balance before you pay again.";
+const TAKEN_OVER = "Another handset of yours was used while this was pending, and you may have paid from that. So this handset stopped it, and no money has moved. Pay again if it is still owed.";
 const REFUND_RELEASED = "It was cancelled, by you or because the handset found that it may have made this refund before. No money has moved.";
 
 /** Past this, and past a few times the usual wait, something is probably in the way. */
@@ -58,9 +59,9 @@ export function payment({ id }) {
     isReleasing = true;
     wake();
   };
-  const drawSign = ({ payee, amount, note, state, waiting, refund_of, said_unpaid }) => {
+  const drawSign = ({ payee, amount, note, state, waiting, refund_of, said_unpaid, taken_over }) => {
     const [tone, heading, usual = WHY[waiting]] = VERDICTS[state];
-    const why = state === "refused" ? obstacle(amount) ?? usual : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
+    const why = state === "refused" ? obstacle(amount) ?? usual : taken_over ? TAKEN_OVER : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
   const drawChoices = ([mayRelease]) => [

@@ -5,8 +5,9 @@
 //! knows it never sent, and *traces* the others: books are closed only on payments that were receipted, so it asks the payee.
 //!
 //! A request from before the start is never signed again, since a forgotten life may have shown it as refused or released.
-//! It is pending until the payee answers. If it was not paid it is released, unless it may have been refused. Then, or if
-//! the payee cannot tell, it *lapses*. A young one from since the start waits in line for a while, and goes ahead if it was not paid.
+//! It is pending until the payee answers. A payee can lie, so it is released only if the account's sums also show that it
+//! was not paid, and nothing can have refused it. Otherwise it *lapses*. A young one from since the start goes ahead if it
+//! was not paid. It holds up the line only for a while, and then steps aside until the payee answers.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -27,7 +28,7 @@ use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::client::Outcome;
 use crate::wallet::deliveries::LONG_GONE;
-use crate::wallet::payments::Stage;
+use crate::wallet::payments::{Keyed, Stage};
 
 const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
 
@@ -86,11 +87,16 @@ impl Purse {
             let trace = Trace { sought, behind, challenge: turn.dice.random(), tries: 0, due: turn.now };
             TRACES.put(turn.writes(), &(payer, *request), &trace);
             self.traces.insert(*request, trace);
-            // A payee that lies would be paid again. Books are closed on nothing so young, unless the date has leapt.
-            if !is_fresh || !keyed.must_mark || turn.now.since(keyed.keyed_at) > DAY {
+            if !self.is_young(turn, keyed) {
                 self.lapse(turn, *request);
             }
         }
+    }
+
+    /// No other is signed again, since a payee that lies would be paid twice. Books are closed on nothing so young,
+    /// unless the date has leapt.
+    fn is_young(&self, turn: &Turn, keyed: &Keyed) -> bool {
+        self.payments.is_fresh(keyed) && keyed.must_mark && turn.now.since(keyed.keyed_at) <= DAY
     }
 
     /// After a start, any of them may have ended in a life that is forgotten.
@@ -204,15 +210,24 @@ impl Purse {
         };
         let Some((request, trace)) = self.ripe_traces().find(|(_, trace)| is_answered(trace)) else { return };
         let may_learn_more = trace.behind.is_some_and(|before| self.traces.contains_key(&before));
+        let Some(keyed) = self.payments.get(request) else { return };
+        let (is_young, is_in_line) = (self.is_young(turn, keyed), keyed.stage == Stage::InLine);
         // Books are closed only on what was receipted, and a till holds all that it has receipted since it started.
-        let is_too_young = self.payments.get(request).is_some_and(|keyed| {
-            keyed.stage == Stage::InLine && turn.now.since(keyed.keyed_at).as_secs() / 60 < sure_min.into()
-        });
-        match (is_unpaid || is_too_young, self.is_in_line(request)) {
+        let is_too_young = is_young && turn.now.since(keyed.keyed_at).as_secs() / 60 < sure_min.into();
+        // All that the account has spent, less what this disk accounts for, would not cover it.
+        let is_borne_out = i128::from(keyed.purchase.amount) > self.account.spent - self.payments.paid();
+        match (is_unpaid || is_too_young, is_in_line) {
             (true, true) => self.end_trace(turn, request),
+            // It rejoins only an empty line, since a backup knows an unmarked order by its turn.
+            (true, false) if is_young && self.payments.first_in_line().is_some() => {}
             (true, false) => {
-                let is_released = self.was_never_refused(turn, request);
-                let stage = if is_released { Stage::Done(Outcome::Released) } else { Stage::LapsedUnpaid };
+                let stage = if is_young {
+                    Stage::InLine
+                } else if is_borne_out && self.was_never_refused(turn, request) {
+                    Stage::Done(Outcome::Released)
+                } else {
+                    Stage::LapsedUnpaid
+                };
                 self.payments.move_to(turn, request, stage);
                 self.end_trace(turn, request);
             }

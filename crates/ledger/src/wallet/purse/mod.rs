@@ -438,7 +438,10 @@ impl Purse {
                 Stage::InLine if self.attempt.is_some() => (None, Some(Waiting::Witnesses)),
                 Stage::InLine => (None, Some(Waiting::Funds)),
             };
-            Payment { request, purchase: keyed.purchase.clone(), keyed_at: keyed.keyed_at, outcome, waiting }
+            let is_overtaken =
+                outcome == Some(Outcome::Released) && self.payments.overtaken.contains_key(&request);
+            let (purchase, keyed_at) = (keyed.purchase.clone(), keyed.keyed_at);
+            Payment { request, purchase, keyed_at, outcome, waiting, is_overtaken }
         };
         self.payments.oldest_first().into_iter().map(describe).collect()
     }

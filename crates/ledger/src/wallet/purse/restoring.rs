@@ -52,7 +52,8 @@ pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
         TAKINGS.put(&mut writes, &key, &held);
         match links.remove(&key) {
             Some(linked) => {
-                LINKS.put(&mut writes, &key, &LinkedOrder { certified: Some(held.arrived), ..linked })
+                let (heard, certified) = (held.arrived, Some(held.arrived));
+                LINKS.put(&mut writes, &key, &LinkedOrder { heard, certified, ..linked })
             }
             // No receipt has covered a link that only the backup holds, so its payer sends it again.
             None => LINKS.remove(&mut writes, &key),

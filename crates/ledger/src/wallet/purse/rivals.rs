@@ -97,7 +97,7 @@ impl Purse {
         };
         let overtaken = self.payments.line().filter(|(_, keyed)| is_overtaken(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {
-            self.payments.ask_release(turn, request);
+            self.payments.overtake(turn, request);
         }
     }
 }
