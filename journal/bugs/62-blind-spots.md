@@ -15,7 +15,7 @@ A record did not say whether a balance was checked, and each check looked only a
 | An unchecked balance counts as a wrong one | Both runners record the figure and whether it is `checked`. An unchecked one gives status 3, and is a breach of its own kind if it has not caught up |
 | The swarm looks at a balance only at the end | It holds each checked balance against the certificates as of the moment when it was shown (`swarm/balances.rs`), and all must be checked in the end |
 | Wrong clocks are soon put right | `harrow swarm --wrong-clocks` |
-| The swarm has no till or refund | `harrow swarm --tills` (`swarm/tills.rs`), which found [bug 77](77-paid-sales-left-unpaid.md). Its customers are honest: the cheats at a till are in the ledger's stories |
+| The swarm has no till or refund | `harrow swarm --tills` (`swarm/tills.rs`), which found [bug 77](77-paid-sales-left-unpaid.md). A first draft also refunded refunds, some 900 in a storm of nine days, and 4 of 30 such seeds had not settled by the end. Its customers are honest: the cheats at a till are in the ledger's stories |
 | No long fault, and one forgetful relay at most | `harrow swarm --calamities` ([bug 1](01-forgetful-wards.md)) |
 | The test of a machine that dies lets a wrong balance pass | It lets no breach pass |
 | The ordeal lets a till that has lost a disk turn down or release any refund | Only that of a taking from before its balance was checked. The same goes for `tests/outside` |

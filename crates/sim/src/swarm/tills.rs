@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_node::pairing::{Sale, Till};
-use harrow_node::{Memory, Outcome, PaidFor, Request, Taking};
-use harrow_scenario::fates::Fates;
+use harrow_node::{Memory, Outcome, PaidFor, Purchase, Request, Taking};
+use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Action, Event, NodeId, Record, Scenario};
 use rand::Rng;
 
@@ -60,6 +60,13 @@ pub fn with_refunds(scenario: &Scenario, refunds: &[Event], record: &Record) -> 
 fn has_forgotten(scenario: &Scenario, node: NodeId, by: Time) -> bool {
     let is_loss = |it: &Event| [Action::Restore(node), Action::Destroy(node)].contains(&it.action);
     scenario.events.iter().any(|event| event.at <= by && is_loss(event))
+}
+
+/// The payment, and any that a record cannot tell from it: those of the same sum, if both were lost with no outcome.
+fn alike<'a>(payment: &'a Fate<Purchase>, fates: &'a Fates) -> impl Iterator<Item = &'a Fate<'a, Purchase>> {
+    let terms = |it: &Fate<Purchase>| (it.what.payer, it.what.payee, it.what.amount, it.told);
+    (fates.payments.iter())
+        .filter(move |it| it.request == payment.request || it.told.is_none() && terms(it) == terms(payment))
 }
 
 /// Whether the till went by stamps for this sale, and holds a payment for it that bears a date which it never heard.
@@ -141,16 +148,19 @@ impl Tills {
             let (till, sightings) =
                 (scenario.handset_of(sale.seller), self.sightings.get(&id).map_or(&[][..], Vec::as_slice));
             let payment = fates.payments.iter().find(|it| it.request == id && trade.purchases.contains(&id));
-            let payment = payment.filter(|it| it.arrived.is_some());
+            let alike = Vec::from_iter(payment.into_iter().flat_map(|payment| alike(payment, fates)));
             for (place, &(at, shown)) in sightings.iter().enumerate() {
                 let Shown::PaidBy(payer, seq) = shown else { continue };
-                let is_paid = payment.is_some_and(|it| it.what.payer == payer && it.arrived <= Some(at));
+                let is_paid =
+                    alike.iter().any(|it| it.what.payer == payer && it.arrived.is_some_and(|it| it <= at));
                 demand(is_paid, "a sale that was not paid is never shown as paid", id);
                 demand(*sales_paid.entry((payer, seq)).or_insert(id) == id, "one payment pays one sale", id);
                 let stays = sightings.get(place + 1).is_none_or(|&(by, _)| has_forgotten(scenario, till, by));
                 demand(stays, "a sale that is shown as paid stays so", id);
             }
-            let Some(payment) = payment else { continue };
+            let Some(payment) = payment.filter(|_| alike.iter().all(|it| it.arrived.is_some())) else {
+                continue;
+            };
             let last = self.last_shown(id);
             demand(last != Some(Shown::Unpaid), "a sale that was paid is not left as unpaid", id);
             // The link is on no other disks than these.
