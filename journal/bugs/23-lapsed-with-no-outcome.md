@@ -1,5 +1,5 @@
 # 23. A pending payment lapsed with no outcome, even while its payee held the certificate
-**State:** partly fixed. It ends whenever its payee can tell, and lapses when nobody can.
+**State:** partly fixed. No request is given a wrong outcome. One whose outcome nothing can prove any more lapses, and says so.
 
 ## How it showed
 A payment in a backup older than the closed books stayed "too old to trace" for ever. So did one on a spare device that had been off for four days, and was never signed.
@@ -9,13 +9,23 @@ Only the witnesses were asked, and they had dropped the records.
 
 ## Fix
 Books are closed only on payments that were receipted, so the payer asks the payee (`Trace`). It names the request by its mark, or if it may have had none, by the number that
-its place in the line gave it. The payee shows the certificate, and the payment is completed by a receipt as usual. Or it says, under the two members' shared key, that it was not paid,
-and the payment is released, unless it may have been refused ([65](65-refused-comes-back-released.md)). It says that only if it knows that it has forgotten less than the sum, and the payer asks only after a fence, when nothing old can still be certified.
+its place in the line gave it. The payee shows the certificate, and the payment is completed by a receipt as usual. Or it says, under the two members' shared key, that it was not paid.
+It says that only if it knows that it has forgotten less than the sum, and the payer asks only after a fence, when nothing old can still be certified.
+
+A payee can lie, so its word alone releases nothing. The request is released only if the sums bear that out: all that the account has spent, less the payments on this disk, would not cover it.
+Otherwise, or if it may have been refused ([65](65-refused-comes-back-released.md)), it lapses with `said_unpaid`, and the page gives that as the payee's word.
+
+A new payment on such a backup has been sent under an old number, so its payee is asked too. If they are silent for a quarter of an hour it steps out of the line, so as to hold up no other, and stays pending.
+When they answer within a day that it was not paid, it rejoins the line once that is empty, and is paid. It used to be released.
+
 The request is pending meanwhile, and is shown as lapsed only if the payee cannot tell, so no state but `pending` ever changes.
 
 ## Tests
 In `crates/ledger/tests/stories/closing_the_books.rs`: `each_request_in_an_old_backup_ends_as_it_did_marked_or_not`, `a_payment_on_a_spare_device…`, `only_its_payee_can_say…` and
-`a_payee_that_has_lost_its_disk…`. The first two are the first cases.
+`a_payee_that_has_lost_its_disk…`. The first two are the first cases. Also `a_payee_cannot_have_a_paid_request_shown_as_released`,
+`a_request_in_an_old_backup_is_released_where_the_sums…` and `a_new_payment_on_a_backup_older_than_the_books_waits…`.
+
+`each_request_in_an_old_backup…` demanded *released* on the payee's word alone. It now demands that this request lapses as said to be unpaid, and the same of the money as before.
 
 `a_request_in_a_backup_older_than_the_records…` demanded that the request stay lapsed. It now demands that it is completed, and not paid again.
 
@@ -23,13 +33,15 @@ The outside check's R8 demanded that such a request be shown as lapsed. A second
 
 ## Cost
 Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away. The airtime was not measured.
+Most requests that were truly released now end as `lapsed` with `said_unpaid`, since an account has usually spent more than the sum since its backup.
 
 ## What is left
-A request lapses, and is never paid again, if its payee has since lost or dropped takings that could hide it. So does an unmarked one that stood behind a request which was not paid,
-if the payee holds another payment of the same sum. The members must then settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
+A request lapses, and is never paid again, if its payee has since lost or dropped takings that could hide it, or says that it was not paid and the sums cannot show that. So does an unmarked one that stood behind a request which was not paid,
+if the payee holds another payment of the same sum. The closed books keep only sums, so a history in which the request was paid and one in which another payment of that sum was paid leave the same records.
+The members must settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
-The payer takes the payee's word for "not paid", as it did when it had to ask in person. The closed books keep only sums, so nothing can gainsay it. A payee with altered firmware
-can thus have a paid request shown as released, and the member should look at their balance before paying it again. `a_payee_cannot_have_a_paid_request_shown_as_released` is expected to fail.
+A new payment on a blank handset or a very old backup is not made if the handset restarts before its ward, or its payee, has answered. The disk is then just like a backup whose request a forgotten life has shown as released.
+It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `a_new_payment_on_a_blank_handset_is_made_though_the_power_fails…` is expected to fail.
 
 ## Review
 A second reader found four holes, and each now has a test in the same file.

@@ -8,11 +8,11 @@ The sale was shown as waiting, beside a taking that paid no sale. With a right c
 ## Cause
 A till's ticks keep up with its clock. `add_takings` moved a taking's `arrived` and its link's `certified` after the backup's last tick, and left the link's `heard` as it was. A link that was heard before a sale was opened cannot name it.
 
+## Fix
+The link's `heard` moves with the rest.
+
 ## Tests
-`a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind` in `crates/ledger/tests/stories/lost_handsets.rs` is expected to fail.
+`a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind` in `crates/ledger/tests/stories/lost_handsets.rs`. The outside check's story was run again.
 
 ## Cost
 None.
-
-## What is left
-All of it. The balance and the day's total are right, but the stallholder may ask to be paid again. After adding a backup, look among the day's payments before asking for a waiting sale.

@@ -4,7 +4,7 @@ use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
-use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, Stamp, Submission};
+use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission};
 use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_ledger::wallet::Waiting;
 
@@ -699,6 +699,30 @@ fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_wa
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
+}
+
+/// It never meets the takeover, and looks like an old backup with a new payment.
+#[test]
+#[should_panic(expected = "Cat was paid twice")]
+fn what_was_pending_on_a_lost_handset_that_stayed_on_until_the_closing_is_released() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.switch_on(handset(ANN));
+    // The last is too far back in the line to be sent.
+    (0..=SignedOrder::AHEAD_MAX).for_each(|_| _ = exchange.pay(ANN, DAN, 1));
+    exchange.pay(ANN, CAT, 500);
+    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.heal();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, CAT, 500);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(lost);
+    exchange.settle();
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
 }
 
 /// The payee has started blank since it was paid.
