@@ -1,5 +1,5 @@
 # 10. A client that repeated a payment's id after a restore paid twice
-**State:** partly fixed. The pages and the command line are safe, and so is any client that sends `start`.
+**State:** partly fixed. The pages and the command line are safe, and so is any client that sends `start`. For one that does not, no fix is possible that leaves it working.
 
 ## How it showed
 It was found by reading. The test of bug 9 shows it: with the disk from before the first try, the same id was keyed in as a new payment.
@@ -21,6 +21,14 @@ A new optional field. If the power fails before a first try is saved, the second
 ## What is left
 A client that sends no `start` is paid again, as is `harrow pay --id` with no `--start`. No rule on the handset can mend that. Take a payment under id 1, a restore from before it,
 and then the same sum to the same payee, under id 1 in one history and id 2 in the other. The first must not be paid and the second must, yet nothing that survived holds the first id.
+
+The handset could say that it cannot tell, and three ways to do so were worked through. None was built.
+
+- To refuse every unknown id that names no `start` stops such clients altogether, since any start may be from an old disk.
+- To refuse them only until the balance is checked changes nothing, since the client tries again afterwards.
+- To hold or release a request that matches a payment which the handset finds that it had forgotten stops the second history too, and a client that knows nothing of `start` knows nothing of confirming.
+  `a_restored_handset_pays_again_for_a_new_purchase_of_the_same_sum` and the swarm demand that this is paid. The same rule for a guest's payments was built for [bug 5](05-old-disk-pays-again.md), and undone for that reason.
+
 Whoever writes a client should send `start`, as `docs/api.md` says.
 `an_id_with_no_start_is_not_paid_again_on_an_old_disk` in `commands.rs` is expected to fail.
 

@@ -23,9 +23,7 @@ The request is pending meanwhile, and is shown as lapsed only if the payee canno
 ## Tests
 In `crates/ledger/tests/stories/closing_the_books.rs`: `each_request_in_an_old_backup_ends_as_it_did_marked_or_not`, `a_payment_on_a_spare_device…`, `only_its_payee_can_say…` and
 `a_payee_that_has_lost_its_disk…`. The first two are the first cases. Also `a_payee_cannot_have_a_paid_request_shown_as_released`,
-`a_request_in_an_old_backup_is_released_where_the_sums…` and `a_new_payment_on_a_backup_older_than_the_books_waits…`.
-
-`each_request_in_an_old_backup…` demanded *released* on the payee's word alone. It now demands that this request lapses as said to be unpaid, and the same of the money as before.
+`a_request_in_an_old_backup_is_released_only_where_the_sums…` and `a_new_payment_on_a_backup_older_than_the_books_waits…`.
 
 `a_request_in_a_backup_older_than_the_records…` demanded that the request stay lapsed. It now demands that it is completed, and not paid again.
 

@@ -438,22 +438,27 @@ fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
         exchange.wait_s(WEEK_S);
 
         restore_and_settle(&mut exchange, backup);
-        assert_eq!(outcomes(&exchange), [Some(Completed), Some(Completed), None], "marked: {is_marked}");
-        // The fourth payment could be it, for all that Ann's handset can prove.
-        assert_eq!(exchange.payments(ANN)[2].waiting, Some(Waiting::LapsedUnpaid));
+        assert_eq!(outcomes(&exchange), [Completed, Completed, Released].map(Some), "marked: {is_marked}");
         assert_eq!(exchange.balance(CAT), 1500);
     }
 }
 
 #[test]
-fn a_request_in_an_old_backup_is_released_where_the_sums_show_that_it_was_not_paid() {
-    let mut exchange = Exchange::new();
-    let (requests, backup) = pay_and_back_up(&mut exchange, 2);
-    exchange.release(ANN, requests[1]);
-    trade(&mut exchange, ANN, BEN);
-    exchange.wait_s(WEEK_S);
-    restore_and_settle(&mut exchange, backup);
-    assert_eq!([0, 1].map(|it| exchange.outcome(requests[it])), [Completed, Released].map(Some));
+fn a_request_in_an_old_backup_is_released_only_where_the_sums_show_that_it_was_not_paid() {
+    for (later_sum, ending) in [(1, (Some(Released), None)), (500, (None, Some(Waiting::LapsedUnpaid)))] {
+        let mut exchange = Exchange::new();
+        exchange.lose(|from, _, _| from == handset(ANN));
+        let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+        exchange.wait_s(60);
+        exchange.release(ANN, requests[0]);
+        exchange.wait_s(60);
+        exchange.settle();
+        exchange.pay(ANN, DAN, later_sum);
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        restore_and_settle(&mut exchange, backup);
+        assert_eq!((exchange.outcome(requests[0]), exchange.payments(ANN)[0].waiting), ending);
+    }
 }
 
 /// The payee knows only that it was not paid, and the void that ended it is in closed books.
