@@ -1,5 +1,5 @@
 # 20. A payer's abandoned payment left its payee unchecked for ever, and blocked the payee's own payments
-**State:** partly fixed. An abandoned payment blocks nothing, and gives no wrong answer, but can leave a balance unchecked. Two liars and two witnesses that lag can still pass an old backup as current.
+**State:** partly fixed. An abandoned payment blocks nothing, and gives no wrong answer, but can leave a balance unchecked. Three liars in two wards can still pass an old backup as current.
 ## How it showed
 A payment had three votes when its handset was lost. After the payee's next restart no statement was ever exact, and a payment between the two bounds waited for ever, with all those behind it.
 ## Cause
@@ -12,15 +12,27 @@ When two statements in a row have the same gap, the payee also asks two narrower
 
 Three earlier rules gave wrong answers. Taking a gap that had stood for a while to be empty let one liar understate a balance. Taking the word of four non-voters let two liars do so, with two witnesses that lagged.
 And refusing the payment that now waits was a guess: the member may have had the money.
+
+Four summaries had the same weakness as four non-voters: two liars and two witnesses that lagged could pass an old backup as current. It now takes five (`wallet/freshness.rs`).
 ## Tests
 `stories/spending_takings.rs`: `a_payees_balance_is_checked_though_a_payer_has_left_a_payment_half_done` and `a_payees_own_payments_do_not_wait_for…` (the first cases, with more counts of votes),
 `whichever_witness_lies…`, `…with_four_votes`, `a_forgotten_taking_that_only_a_dead_witness_holds…`, `two_liars_and_two_witnesses_that_lag…`, `a_payment_that_needs_an_undecided_taking_waits…` and `a_payment_that_goes_out_of_turn…`.
 The first two demanded the guesses. With three votes they now demand that the payment is finished, and the balance true by the audit. Where it cannot be finished they demand *pending*, not *refused*. Two votes took over the old case.
+`stories/restarting_handsets.rs`: `two_liars_and_two_witnesses_that_were_cut_off…`, and the control `a_balance_is_checked_with_two_of_its_witnesses_dead…`. Two tests that counted four summaries now count five, and a third was renamed.
 ## Cost
 The top two bits of a statement's challenge name its scope, so the challenge has 30 random bits. No more questions are sent than before.
 A half-done payment may be finished in its payer's absence, and its payee gets the certificate only when the payer's key is next used. With three votes, the payee's balance is checked only after that.
 Later payments pass one that waits after eight inexact statements, and that count begins again at each start. One table is new, with a row for the request that went out of turn.
 A payment that cannot be finished costs a tour at every third question, which is every three hours in the end.
+
+Every handset asks for a fifth summary after every start, and a check needs five of the ward's witnesses. With three dead in two wards, it can take a statement.
+
+| `market-day`, stopped at 07:00, one run each | relays' airtime | handsets' airtime | balances still unchecked |
+|---|---|---|---|
+| four summaries | 4,208 s | 15,230 s | 94 |
+| five | 4,674 s | 17,210 s | 298 |
+
+A cheaper cure, which was not built, would have a witness compare its log with four peers before it answers, once for all who ask. No honest witness could then lag, and three summaries would do.
 ## What is left
 The witnesses cannot finish a payment if it is from a later round, if its key has since opened one or been moved, or if a curb stops it. Unless five witnesses can deny having voted for it, the payee's balance is then unchecked
 after a restart until the payer's key settles that number. The rest of the balance can still be spent. The steward should have the payer recover their account on any handset.
@@ -29,14 +41,6 @@ after a restart until the payer's key settles that number. The rest of the balan
 since the payer may hold a clearance for another order. Only a new round could settle it, and only the key's holder can open one. Letting witnesses open rounds was not tried: it changes the rules that keep money safe, to mend no wrong answer.
 `a_payees_balance_is_checked_though_a_payment_with_four_votes_cannot_be_finished` is expected to fail.
 
-**Four summaries have the weakness that four non-voters had.** If an old disk is put back unannounced, and the four witnesses that answer it are two liars and two that missed a payment, it shows its old balance as checked until its scrub,
-and may refuse a payment that the member could afford. No money can be spent twice that way, and a handset that is restored with `harrow recover` fetches statements instead.
-Asking five (`OPINIONS` in `wallet/freshness.rs`) was built, and mends it for two liars in all. It was left out because every handset pays for it after every start:
-
-| `market-day`, stopped at 07:00, one run each | relays' airtime | handsets' airtime | balances still unchecked |
-|---|---|---|---|
-| four summaries | 4,208 s | 15,230 s | 94 |
-| five | 4,674 s | 17,210 s | 298 |
-
-The rest of that day was not measured. A cheaper cure, which was not built, would have a witness compare its log with four peers before it answers, once for all who ask. No honest witness could then lag, and three summaries would do.
-`two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current` in `stories/restarting_handsets.rs` is expected to fail.
+Summaries still have a limit. Each seat relays one seat of the other ward, so three liars in two wards, with two witnesses that missed a payment, can spoil all five. An old disk that was put back unannounced then shows its old balance
+as checked until its scrub, and may refuse a payment that the member could afford. Only a statement from every ward after every start would prevent that, which the relays cannot carry. Restore with `harrow recover`, which fetches them.
+`three_liars_in_two_wards…` in `stories/restarting_handsets.rs` is expected to fail.

@@ -16,7 +16,7 @@
 6. The questions of fix 4 were skipped without limit while the relays were busy, and a question that got no answer counted for as much as one that agreed.
 ## Fix
 1. Such a summary leaves the balance unchecked until a marked order is settled.
-2. It takes four summaries. Two dead relays in each of two wards can leave only three that cover both, so the handset then asks for that ward's statement.
+2. It takes four summaries, and five since [bug 20](20-abandoned-payments.md). Two dead relays in each of two wards can leave only three that cover both, so the handset then asks for that ward's statement.
 3. Bug 46's fix restarts a node on any step of its clock. Nothing was changed here.
 4. A handset that started blank or restored, or has met another's marked order, asks its witnesses in turn whether its open number is settled, for as long as its disk lasts. If it is, it proves its takings again too (`purse/lookout.rs`).
    It also asks for a summary with about every eighth question, and with every one for three days after it has met the other's order. Two in a row that differ from the till prompt a statement.

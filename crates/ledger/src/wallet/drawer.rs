@@ -42,7 +42,7 @@ pub struct Drawer {
     pub statement: Option<Statement>,
     /// The most that can have been forgotten. `None` until a statement has come since the start.
     pub ceiling: Option<i128>,
-    /// Four witnesses have said that nothing more was forgotten. It stands in for a ceiling while there is no question.
+    /// Five witnesses have said that nothing more was forgotten. It stands in for a ceiling while there is no question.
     pub seems_current: bool,
     pub question: Option<Question>,
     /// Statements that have come in a row without ending the doubt.

@@ -1,10 +1,10 @@
 //! Whether the disk that a handset started from is current. It may be an old backup, and cannot tell.
 //!
 //! Proof takes a fence and a statement from every ward, which is far too dear to fetch after every start. So the
-//! handset asks four of its witnesses for a short summary, and fetches proof at once only of what differs.
+//! handset asks five of its witnesses for a short summary, and fetches proof at once only of what differs.
 //!
 //! A summary is unsigned hearsay, and no rule of safety rests on it: orders stay marked until one is settled, and only
-//! proven takings are spent. Four that agree are enough to refuse a payment that the disk cannot cover, which moves no
+//! proven takings are spent. Five that agree are enough to refuse a payment that the disk cannot cover, which moves no
 //! money. A witness may lie, so proof is fetched in the end all the same, as a scrub reads a disk with no errors.
 //!
 //! This file only decides. `purse/checking.rs` says when.
@@ -16,8 +16,12 @@ use harrow_charter::{QUORUM, SEATS, WardId};
 use crate::message::Summary;
 use crate::papers::{Seat, Seats};
 
-/// Any so many include two signers of every certificate, so a liar and those that lag cannot pass an old disk as current.
-const OPINIONS: usize = SEATS - QUORUM + 2;
+/// Any so many include three signers of every certificate, so two liars and those that lag cannot pass an old disk as current.
+const OPINIONS: usize = QUORUM;
+/// A seat hears only from the one with its number, and two dead in each of two wards leave so many pairs.
+const PAIRS_MIN: usize = SEATS - 2 * (SEATS - QUORUM);
+/// A ward that they have covered, and that so many summaries have left out, is asked for a statement.
+const OMISSIONS_MAX: usize = 4;
 
 pub struct Freshness {
     /// For each ward, the seats whose summaries have covered it.
@@ -70,9 +74,8 @@ impl Freshness {
                 *heard = heard.with(seat);
                 takings.extend((own.paid.get(ward) != Some(paid)).then_some(WardId::at(ward)));
             } else if heard.count() < OPINIONS {
-                // A seat hears only from the one with its number. Two dead in each of two wards can leave three pairs.
                 self.omissions[ward] += 1;
-                if heard.count() == OPINIONS - 1 && self.omissions[ward] >= OPINIONS {
+                if heard.count() >= PAIRS_MIN && self.omissions[ward] >= OMISSIONS_MAX {
                     *heard = Seats::default().others();
                     takings.push(WardId::at(ward));
                 }

@@ -1,8 +1,8 @@
 //! Summaries for handsets that have started. `wallet/freshness.rs` says what they are for.
 //!
 //! Only the payers' wards know what a member has been paid. So a witness asks each other ward about all the members
-//! who are waiting, in one message. It asks the seat with its own number, so that a handset which asks four seats
-//! hears from four relays in every ward. That seat answers for the asker's whole ward if that is little longer, and
+//! who are waiting, in one message. It asks the seat with its own number, so that a handset which asks five seats
+//! hears from five relays in every ward. That seat answers for the asker's whole ward if that is little longer, and
 //! the answer is cached. It serves every handset that has neither started nor been paid since it was asked for, so
 //! when a whole valley starts at once, nearly every question is answered on the spot.
 //!

@@ -42,18 +42,18 @@ fn after_trade() -> Exchange {
 }
 
 #[test]
-fn a_restart_with_a_current_disk_costs_four_summaries_and_no_proof() {
+fn a_restart_with_a_current_disk_costs_five_summaries_and_no_proof() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
     exchange.wait_s(SUMMARIES_S);
     let questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskSummary { .. }));
-    assert_eq!((questions.count(), proofs(&exchange)), (4, 0));
+    assert_eq!((questions.count(), proofs(&exchange)), (5, 0));
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
 #[test]
-fn a_payment_beyond_the_disks_funds_is_refused_on_four_summaries_and_until_then_only_on_proof() {
+fn a_payment_beyond_the_disks_funds_is_refused_on_five_summaries_and_until_then_only_on_proof() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     exchange.wait_s(SUMMARIES_S);
@@ -88,7 +88,7 @@ fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_starte
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_on(handset(member)));
     exchange.wait_s(SUMMARIES_S);
     assert!([ANN, BEN].into_iter().all(|member| exchange.is_balance_checked(handset(member), member)));
-    assert_eq!(refreshes(&exchange), 4);
+    assert_eq!(refreshes(&exchange), 5);
 
     for (payer, payee) in [(CAT, VENDOR), (VENDOR, ANN)] {
         exchange.pay(payer, payee, 5);
@@ -353,7 +353,6 @@ fn one_liar_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cur
 
 /// So are two. Ann's handset reaches only them and the two that missed the payment.
 #[test]
-#[should_panic(expected = "the balance is 50")]
 fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     let witnesses = exchange.witnesses(ANN);
@@ -390,6 +389,53 @@ fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
     exchange.wait_s(6 * SUMMARIES_S);
     assert_eq!(checked_balance(&mut exchange), Some(0));
     assert!(batches(&exchange).is_empty(), "it took a scrub");
+}
+
+/// With two dead in its own ward it needs all the rest. With a third in the other, it needs that ward's statement.
+#[test]
+fn a_balance_is_checked_with_two_of_its_witnesses_dead_and_perhaps_one_more_in_the_other_ward() {
+    for (own, other) in [([0, 1], None), ([5, 6], None), ([0, 1], Some(2)), ([2, 4], Some(6))] {
+        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        for (member, seat) in own.map(|seat| (ANN, seat)).into_iter().chain(other.map(|seat| (VENDOR, seat)))
+        {
+            exchange.switch_off(Address::Relay(exchange.charter.witnesses(member)[seat]));
+        }
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.wait_s(6 * SUMMARIES_S);
+        assert_eq!(checked_balance(&mut exchange), Some(0), "{own:?} and {other:?}");
+        assert!(batches(&exchange).is_empty(), "it took a scrub");
+    }
+}
+
+/// A seat relays one seat of the other ward, so a liar in each ward and a second in either can spoil three summaries.
+#[test]
+#[should_panic(expected = "the balance is 700")]
+fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let [own, other] = [ANN, VENDOR].map(|it| exchange.charter.witnesses(it).map(Address::Relay));
+    exchange.pay(BEN, VENDOR, 700);
+    exchange.wait_s(300);
+    let is_cut = move |from, to| {
+        other[5..].contains(&to) && !own.contains(&from) || from == handset(ANN) && own[..2].contains(&to)
+    };
+    exchange.lose(move |from, to, _| other[5..].contains(&to) && !own.contains(&from));
+    let taking = exchange.pay(VENDOR, ANN, 700);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
+    // The third liar denies whatever the other ward tells it.
+    exchange.lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && to == own[2]);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(4 * SUMMARIES_S);
+    let asked = exchange.said.iter().rev().find_map(|(.., message)| match *message {
+        Message::AskSummary { nonce, .. } => Some(nonce),
+        _ => None,
+    });
+    let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
+    exchange.say(own[2], handset(ANN), Message::Summary { member: ANN, nonce: asked.unwrap(), summary });
+    exchange.wait_s(60);
+    assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
 }
 
 /// The daemon starts a node afresh on any step of its clock.

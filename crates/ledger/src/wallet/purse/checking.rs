@@ -63,7 +63,7 @@ impl Check {
         // A payment beyond the credit that is left needs the answer, so a member with less than most asks sooner.
         let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
         let leisure = (credit_left as f64 * members.len() as f64 / limits.max(1) as f64).clamp(0.0, 1.0);
-        // Any four will do, so the nearest are asked first.
+        // Any five will do, so the nearest are asked first.
         let (charter, mut turns) = (turn.charter, Vec::from_iter(0..SEATS));
         let home = charter.handset(charter.member(member).handset).home;
         let km = |seat: usize| charter.survey.km(home, charter.ward(ward).seats[seat].into());
