@@ -1,5 +1,5 @@
 # 13. A recovered desk signed a second amendment under a used number, and the charter forked
-**State:** fixed. No lost, recovered or second desk forks the charter. In one corner a desk from a backup waits for good, and must be started blank.
+**State:** fixed. No lost, recovered or second desk forks the charter. In two corners a desk waits for good, until the steward steps in.
 
 ## How it showed
 The steward froze an account beyond a cut, lost the handset, and changed a limit from a blank one at home. The two sides kept different
@@ -59,6 +59,9 @@ Two questions and two fields of the report are new on the air, so upgrade the de
 A desk does not take back the admission of someone whom its own handset has paid or written to, since that member's number may go to another. It takes a backup that was made in the
 minutes while the admission was withheld, and another desk that has used the amendment's number. No relay forks, but the desk never becomes ready and shows
 every relay as differing. Do not `proceed`: start it blank again, without that backup. `a_desk_from_a_backup_signs_again_though_it_has_written…` shows it.
+
+A desk that is lost in the seconds between a reservation and the amendment's leaving keeps its successor waiting too. No fix is possible: the seats would say the same if the amendment had gone out in a file,
+and then its number must not be used. Check the log, and `proceed`. `a_blank_desk_signs_though_the_last_one_was_lost…` shows it.
 
 The rule also assumes that at most one seat of a ward hides a reservation or a promise, or has lost its disk (none, with three dead), and that `proceed` is used truthfully.
 

@@ -210,3 +210,16 @@ fn a_desk_carries_on_by_itself_after_a_lost_one_has_been_switched_on_for_a_while
     wires.connect(lost, &wires.everyone());
     assert!(wires.releases(own, &[freeze(BEN)], &wires.everyone()));
 }
+
+/// The seats would say the same if the amendment had gone out in a file, so it takes the steward's word to go on.
+#[test]
+#[should_panic(expected = "the desk cannot sign")]
+fn a_blank_desk_signs_though_the_last_one_was_lost_just_after_it_reserved_a_number() {
+    let scenario = scenario([]);
+    let mut wires = Wires::new(&scenario);
+    let lost = &mut wires.start(Start::Founding);
+    assert!(wires.releases(lost, &[limit(1)], &wires.everyone()));
+    let blank = &mut wires.start(Start::Restart);
+    wires.connect(blank, &wires.everyone());
+    assert!(blank.desk.is_ready(&blank.charter), "the desk cannot sign");
+}
