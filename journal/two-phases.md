@@ -36,7 +36,8 @@ when both pay one sale whose number is in the mark. It also fails for a copy of 
 | Does a real witness act at each number of a chain as one ordinary lock, prevotes included? | Three numbers, two rounds | Yes |
 
 The long check is `HARROW_LONG_MODEL=1 cargo test -p harrow-ledger --test model`, and took six minutes of one core. Three rounds in any order first ran unfinished for 15 minutes and 5 GB.
-They take under a minute now that the search ignores who signed a thing once enough have, or too few ever can. Beyond three rounds, safety rests on the search in order.
+They take under a minute now that the search ignores who signed a thing once enough have, or too few ever can. The third round matters: the planted bug *A clearance outweighs later votes* passes this search with two rounds, and fails it with three.
+Beyond three rounds, safety rests on the search in order.
 
 ## What a market can bear
 
