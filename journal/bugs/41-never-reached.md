@@ -26,7 +26,8 @@ In `crates/sim/tests/swarm.rs`: `a_payer_who_hears_only_the_keeper_of_its_spot_g
 
 ## Cost
 A piece for a handset that is off may be tried by four relays or more, and not one, except while a market is on. A label can hold a longer list, which old nodes cannot read, and 35 relays at most.
-Old nodes cannot put halves together with uncut pieces. See 40 for the market days.
+Old nodes cannot put halves together with uncut pieces.
+With the halves, 49's proofs and 40's arbiters, `market-day --seed 901` kept every promise: payments' p50 and p90 were 62 and 105 s, and texts' 29 and 11,800 s (one run). See 40 for the market days.
 
 ## Review
 A second reader read the first three fixes for a piece that circles, and for a forged list that no frame can hold, and found neither: such a piece is put off until it is stale. No new attack was run.

@@ -29,7 +29,7 @@ The hourly tries have no test of their own.
 
 ## Cost
 A restart lengthens a wait, by a day at most. The recovery words still end it at once. `POST /v1/pin` needs `words` in one more case.
-For the shorter hold, see [69](69-one-channel.md). `market-day-double`, where a wide band has real lines, was not measured.
+For the shorter hold, see [69](69-one-channel.md). What that costs on `market-day-double`, where a wide band has real lines, was not measured.
 
 ## What is left
 **A copy of a retired key** can sign a rival to the handover, and a node that has not heard of the handover takes it. That node holds
@@ -48,6 +48,9 @@ the page's own script is served over the same link. Keep the Wi-Fi's password wi
 `whoever has the Wi-Fi’s password cannot read…` in `tests/browser/phones.test.js` is expected to fail.
 
 **A forged line,** while the relays at home are truly pressed, holds a payment until they ease, as a true line does, for two days at most. The member can release it, or restart the handset.
+The handset hears the same frames after a true line as after a forged one, since nobody keeps the line and every member can speak in any name. After a true one the payment must wait, and after a forged one it should go.
+So the hold can only be ended for both, or kept for both. Ending it on a wide band was built, with the hourly tries, and undone. On `market-day-double --seed 901` it left 4,115 payments and 8,091 texts at 36 hours,
+against 2,391 and 6,522, and the payments' p90 went from 13,240 s to 75,716 s (one run each). On one channel it is worse, as above. A line that clerks must sign was not built: it would lengthen the square's commonest frames, and a member can be a clerk.
 `overload::a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are_pressed` is expected to fail.
 
 ## Review
