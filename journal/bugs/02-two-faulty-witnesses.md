@@ -17,7 +17,7 @@ So an honest key cannot split the votes, and five votes are still final. [two-ph
 - `harrow swarm --liars`, and `the_promises_hold_though_two_witnesses_lie`. Before, 14 of the first 40 seeds could certify two orders at one number. Now the first 100 pass.
 
 On this change applied to `5be531f`, `--growth` seed 39 failed: a newly admitted handset took 3.6 hours over its first payment, and its two texts had not arrived at the end.
-Its frames went in small pieces at SF10, which points to the mesh, but the cause was not traced. The seed passes on later commits, perhaps only because they draw differently.
+[45](45-failing-swarm-seeds.md) has the trace.
 
 These demanded the old rule, and were replaced or changed:
 

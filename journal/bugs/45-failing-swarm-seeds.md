@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. One cause is mended, and two seeds were not traced.
+**State:** partly fixed. Every seed is traced. `--growth` 20825 still fails, in a jam.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
@@ -28,4 +28,13 @@ Passing seeds prove little, so a second reader gave the two known classes tests 
 The payee's answer now says for how long its till has been running, which is two spans and no date: `a_new_payment_on_a_backup_older_than_the_books_goes_ahead…` in `stories/closing_the_books.rs`.
 All 14 seeds then passed. Such a payment still lapses if its payee does not answer within about ten minutes.
 
-`--growth` 20825 (a leaver who stayed) and 22199 (a settler's text) were not traced.
+Three `--growth` seeds were played again on the code on which they had failed. All three are delays in a small valley, which the end of the run cut short.
+
+| seed | what happened |
+|---|---|
+| 20825 | On one channel, some fifteen payments kept seven relays sending for over four hours after the storm. Two payments to the leaver were still in flight when the swarm took their balance for zero, so the desk was right not to let them leave |
+| 22199, on c985e28 | On one channel, a replaced handset's payments and retries kept its relays busy until 20,000 s. The settler's text, sent at about 2,500 s, was stored nine minutes before the end, and its ack had not come back. It passes now |
+| 39, on the first form of [2](02-two-faulty-witnesses.md)'s fix | The settler's texts were lost in the storm, and its probes were acked by the relays and not carried on. That fits an errand that is parked for three hours because its reader is at the market (`relay/by_hand.rs`), which was inferred from the frames. A probe that went as a text crossed in 36 s, a minute before the end. It passes now |
+
+## What is left
+`--growth` 20825 is a jam of the kind in [58](58-jams.md): its last payment arrives five and a half hours after the storm. `a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm` in `sim/tests/growth.rs` is expected to fail.

@@ -7,6 +7,7 @@ use harrow_charter::{HandsetId, MemberId};
 use harrow_node::{Handset, Node, Outcome, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
+use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Business, Trial, replay_command};
@@ -301,4 +302,18 @@ impl Watcher for Names {
         assert!(!is_nameless, "a taking is listed with no payer's name");
         assert!(handset.inbox().iter().all(|it| handset.charter().is_member(it.text.sender)));
     }
+}
+
+/// Seventeen relays stand in a row on one channel, a witness lies, and all lose power twice. The storm is over at 1,100 s.
+#[test]
+#[should_panic(expected = "the jam outlasts the storm")]
+fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm() {
+    let trial = Trial::draw_for(20825, Business::Growing, None);
+    let verdict = trial.play(());
+    let run = verdict.run.expect("nothing panicked");
+    let fates = Fates::of(&trial.scenario, &run.record);
+    let of_the_storm = fates.payments.iter().filter(|it| it.asked < Time::from_secs(1100));
+    let last = of_the_storm.filter_map(|it| it.arrived).max();
+    assert!(last < Some(Time::from_secs(1100 + 7200)), "the jam outlasts the storm until {last:?}");
+    assert_eq!(verdict.failures, [""; 0], "the jam outlasts the storm");
 }
