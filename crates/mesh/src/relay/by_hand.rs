@@ -17,7 +17,8 @@ use crate::wire::{End, Entry, Manifest, Piece};
 const TRAVEL_GAP_MAX: Duration = Duration::from_secs(3600);
 /// How long a mark is not passed on again.
 const LISTED_MEMORY: Duration = Duration::from_secs(900);
-/// An errand is not handed out. It waits for its reader to come home, as most do within this.
+/// An errand is not handed out. At a large market it waits for its reader to come home, as most do within this. A small
+/// one gives the relays no rush to be spared, so there it waits only as long as a text would.
 const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 
 /// The last word of each journey, and how busy the relays were that it came by. Two entries a village at most.
@@ -93,7 +94,8 @@ impl Relay {
             (held.piece.to, held.piece.as_of) = (End::Pocket(pocket, home), None);
         }
         if held.urgency == Urgency::Errand {
-            held.parked = Some(Parked { until: now + ERRAND_PARKING, ..parked });
+            let until = if atlas.has_travellers() { now + ERRAND_PARKING } else { parked.until };
+            held.parked = Some(Parked { until, ..parked });
         } else {
             (held.piece.is_handed_out, held.parked) = (true, Some(parked));
             held.handicap = self.handicap(&held.piece);

@@ -12,15 +12,22 @@ const VILLAGERS: std::ops::Range<usize> = RELAYS..RELAYS + 10;
 const STAYER: usize = VILLAGERS.start;
 const SHOPPER: usize = STAYER + 1;
 const WALKER: usize = STAYER + 2;
+const LARGE_VALLEY: usize = 720;
 const LETTER: &[u8] = &[7; 40];
 
 /// The shopper is at the market.
 fn market_day(seed: u64) -> Valley {
+    market_day_among(VILLAGERS.len(), seed)
+}
+
+/// All but the first few of these handsets are switched off.
+fn market_day_among(handsets: usize, seed: u64) -> Valley {
     let mut survey = survey();
     for (site, x_km) in [(EAST, 9.0), (MARKET, 2.0)] {
         survey.sites[site.index()].x_km = x_km;
     }
-    let mut valley = Valley::of(atlas_of(BAND, survey, &[EAST; VILLAGERS.end - RELAYS]), seed);
+    let mut valley = Valley::of(atlas_of(BAND, survey, &vec![EAST; handsets]), seed);
+    (VILLAGERS.end..RELAYS + handsets).for_each(|node| valley.switch_off(node));
     bustle(&mut valley, 1200);
     walk(&mut valley, SHOPPER, MARKET);
     valley
@@ -154,8 +161,16 @@ fn nothing_waits_for_a_traveller_while_the_relays_are_idle() {
 }
 
 #[test]
-fn an_errand_that_is_sent_again_after_the_market_does_not_wait_behind_its_parked_twin() {
+fn an_errand_for_a_small_market_waits_no_longer_than_a_text() {
     let mut valley = market_day(0);
+    valley.send(STAYER, address(SHOPPER), Errand, LETTER);
+    valley.run(4500);
+    assert!(valley.has(SHOPPER, LETTER));
+}
+
+#[test]
+fn an_errand_that_is_sent_again_after_the_market_does_not_wait_behind_its_parked_twin() {
+    let mut valley = market_day_among(LARGE_VALLEY, 0);
     valley.send(STAYER, address(SHOPPER), Errand, LETTER);
     valley.run(4500);
     assert!(!valley.has(SHOPPER, LETTER));
