@@ -81,6 +81,8 @@ struct Delivery {
     first_search_at: Option<Time>,
     /// When a try last went as a text. Relays keep such a one until its turn comes.
     queued_at: Option<Time>,
+    /// Until when the last try is taken to be in a backlog, unless that clears sooner.
+    backlogged_until: Time,
     /// Whether a try has met queues. Those in another ward can last for hours after the relays in earshot have come to rest.
     may_queue_afar: bool,
     /// How often a try was put off for want of airtime.
@@ -104,7 +106,9 @@ impl Delivery {
     }
 
     fn is_in_queue(&self, turn: &Turn) -> bool {
+        let is_at_rest = turn.carrier.scarcity() < AT_REST && !turn.is_any_jam_on();
         turn.carrier.is_jammed() && self.queued_at.is_some_and(|at| turn.now.since(at) < JAM_WAIT)
+            || (turn.is_queueing() || self.may_queue_afar && !is_at_rest) && turn.now < self.backlogged_until
     }
 
     fn silence(&self, now: Time) -> Duration {
@@ -219,9 +223,10 @@ impl Delivery {
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);
         self.send(turn, to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        let wait = if is_overdue && (turn.is_backlogged() || self.may_queue_afar) {
-            (self.silence(turn.now) / 2).clamp(SLOW_AGAIN, BACKLOG_AGAIN_MAX)
-        } else if is_overdue {
+        if is_overdue && (turn.is_backlogged() || self.may_queue_afar) {
+            self.backlogged_until = turn.after_about((self.silence(turn.now) / 2).min(BACKLOG_AGAIN_MAX));
+        }
+        let wait = if is_overdue {
             SLOW_AGAIN
         } else if narrow::is_throng(turn) {
             narrow::ASK_GAP
@@ -310,6 +315,7 @@ impl Deliveries {
                     searches: 0,
                     first_search_at: None,
                     queued_at: None,
+                    backlogged_until: Time::ZERO,
                     may_queue_afar: false,
                     put_offs: 0,
                     link_put_offs: 0,

@@ -71,6 +71,23 @@ fn behind_queues_a_payer_shows_the_certificate_once_and_then_asks() {
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
 }
 
+#[test]
+fn a_payer_who_has_waited_out_a_backlog_tries_again_soon_after_it_clears() {
+    let mut exchange = Exchange::new();
+    exchange.scarcity_at_home = 1.1;
+    exchange.lose(|_, to, _| to.handset() == handset(BEN).handset());
+    let request = exchange.pay(ANN, BEN, 20);
+    exchange.wait_s(6 * HOUR);
+    let since = exchange.said.len();
+    while count_said(&exchange, since, |it| matches!(it, Message::WantReceipt { .. })) == 0 {
+        exchange.wait_s(60);
+    }
+    exchange.heal();
+    exchange.scarcity_at_home = 0.0;
+    exchange.wait_s(HOUR / 2);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
 fn count_seals(exchange: &Exchange) -> usize {
     exchange
         .said
