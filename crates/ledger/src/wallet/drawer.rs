@@ -67,6 +67,8 @@ pub struct Question {
     pub tries: u32,
     pub put_offs: u32,
     pub is_urgent: bool,
+    /// It is a scrub's, and nothing has given cause for it or gone amiss with it.
+    pub is_routine: bool,
 }
 
 impl Drawer {
@@ -107,10 +109,12 @@ impl Drawer {
     }
 
     pub fn doubt(&mut self, turn: &mut Turn, wait: Duration) -> &mut Question {
-        self.question.get_or_insert_with(|| Question {
+        let question = self.question.get_or_insert_with(|| Question {
             challenge: Scope::Votes.put_in(turn.dice.random()),
             due: turn.after_about(wait),
             ..Question::default()
-        })
+        });
+        question.is_routine = false;
+        question
     }
 }

@@ -152,7 +152,8 @@ impl Till {
     }
 
     pub fn is_certain(&self) -> bool {
-        self.is_guest || self.drawers.iter().all(|drawer| drawer.question.is_none())
+        self.is_guest
+            || self.drawers.iter().all(|drawer| drawer.question.as_ref().is_none_or(|it| it.is_routine))
     }
 
     pub fn is_trading(&self, now: Time) -> bool {
@@ -179,6 +180,13 @@ impl Till {
 
     pub fn prove_all(&mut self, turn: &mut Turn) {
         (0..self.drawers.len()).for_each(|ward| self.prove(turn, WardId::at(ward)));
+    }
+
+    /// The same with no cause. If it `is_routine`, a till that was certain stays so meanwhile.
+    pub fn scrub(&mut self, turn: &mut Turn, is_routine: bool) {
+        for drawer in self.drawers.iter_mut().filter(|it| it.ceiling.is_none() && it.question.is_none()) {
+            drawer.doubt(turn, FIRST_ASK).is_routine = is_routine;
+        }
     }
 
     /// A payment is waiting for this ward's statement.
@@ -447,7 +455,8 @@ impl Till {
             let longest = if is_urgent { ASK_AGAIN_URGENTLY.longest } else { ASK_AGAIN.longest };
             let wait = again.after(tries).min(longest).max(queued);
             let due = turn.after_about(wait);
-            drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, ..question });
+            let is_routine = question.is_routine && tries == 0;
+            drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, is_routine, ..question });
         }
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             drawer.tend_detours(turn, ward, self.member);

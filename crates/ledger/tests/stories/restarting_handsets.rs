@@ -460,6 +460,26 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
 }
 
 /// A run that ends in those minutes finds the handset unsettled.
+/// Ann's handset restarts, and is watched from when summaries have borne its disk out until it has scrubbed it.
+fn is_at_rest_throughout_a_scrub(is_statement_lost: bool) -> bool {
+    let mut exchange = after_trade();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!(proofs(&exchange), 0);
+    exchange.lose(move |_, _, it| is_statement_lost && matches!(it, Message::AskStatement { .. }));
+    let is_at_rest = (0..SCRUB_S / 60).all(|_| {
+        exchange.wait_s(60);
+        exchange.wallet(ANN).is_settled() && checked_balance(&mut exchange) == Some(730)
+    });
+    assert!(proofs(&exchange) > 0);
+    is_at_rest
+}
+
+#[test]
+fn a_routine_scrub_puts_nothing_in_doubt_unless_it_goes_unanswered() {
+    assert_eq!([false, true].map(is_at_rest_throughout_a_scrub), [true, false]);
+}
+
 #[test]
 fn a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes() {
     let mut exchange = Exchange::new();

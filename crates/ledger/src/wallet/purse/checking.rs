@@ -159,9 +159,11 @@ impl Purse {
             check.ask_at = within(turn, spread);
             check.scrub_at = check.scrub_at.max(check.ask_at);
         } else if check.scrub_at <= turn.now {
+            let is_routine = check.freshness.has_heard_enough();
+            let fence_at = if is_routine { &mut self.scrub_fence_at } else { &mut self.fence_at };
+            *fence_at = fence_at.or(self.is_unfenced.then_some(turn.now));
             self.check = None;
-            self.fence_at = self.fence_at.or(self.is_unfenced.then_some(turn.now));
-            self.till.prove_all(turn);
+            self.till.scrub(turn, is_routine);
         } else {
             check.ask_at = turn.after_about(ANSWER_WAIT + spread / 4);
             self.ask_summaries(turn, false);

@@ -49,7 +49,7 @@ use super::payments::{Keyed, Means, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, Statement};
+use crate::papers::{Certificate, Deed, Order, Reason, Record, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
@@ -120,6 +120,8 @@ pub struct Purse {
     check: Option<Check>,
     /// When to put up a fence, if there is cause for one.
     fence_at: Option<Time>,
+    /// The same for a scrub of a disk that summaries have borne out, which puts nothing in doubt.
+    scrub_fence_at: Option<Time>,
     /// The next chance to share one with the neighbours, until a marked order is settled.
     pub(super) appointment: Option<Appointment>,
     fence_mark: u32,
@@ -189,6 +191,7 @@ impl Purse {
             check: (is_restart && !is_guest && !is_known_stale)
                 .then(|| Check::new(turn, member, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
+            scrub_fence_at: None,
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
             fence_mark: turn.dice.random(),
@@ -284,7 +287,7 @@ impl Purse {
             || !self.is_blank && self.account.signed.is_none() && self.payments.first_in_line().is_none();
         let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
         earliest([
-            self.fence_at.filter(|_| is_free()),
+            self.fence_at.or(self.scrub_fence_at).filter(|_| is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.check.as_ref().map(Check::due),
             self.lookout.due,
@@ -305,8 +308,13 @@ impl Purse {
         self.awaits_summaries() || self.fence_at.is_some() || !self.till.is_certain()
     }
 
+    /// A fence that nothing gave cause for is upkeep, and counts only once it has had to be tried again.
     pub fn is_settled(&self) -> bool {
-        let is_idle = self.payments.first_in_line().is_none() && self.account.signed.is_none();
+        let is_upkeep = |order: Order| {
+            order.deed == Deed::Void(Reason::Fence)
+                && !self.attempt.as_ref().is_some_and(Attempt::is_repeated)
+        };
+        let is_idle = self.payments.first_in_line().is_none() && self.account.signed.is_none_or(is_upkeep);
         is_idle && self.deliveries.is_empty() && self.traces.is_empty() && !self.is_in_doubt()
     }
 

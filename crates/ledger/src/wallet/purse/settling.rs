@@ -70,7 +70,8 @@ impl Purse {
         if last_was_foreign && !self.is_guest {
             self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
         } else if is_fresh && order.mark.is_some() {
-            (self.fence_at, self.appointment, self.is_unfenced) = (None, None, false);
+            (self.fence_at, self.scrub_fence_at) = (None, None);
+            (self.appointment, self.is_unfenced) = (None, false);
             self.note_caught_up(turn);
         }
 

@@ -25,7 +25,9 @@ impl Purse {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
             (deed, (!is_payment || keyed.must_mark || !self.is_sole_signer).then_some(keyed.mark))
-        } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn) {
+        } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
+            || self.keeps_appointment(turn)
+        {
             self.fence_mark = self.draw_mark(turn);
             (Deed::Void(Reason::Fence), Some(self.fence_mark))
         } else if let Some(deed) = self.deed_to_heed(turn) {
