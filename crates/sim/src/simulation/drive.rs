@@ -17,11 +17,9 @@ impl<W: Watcher> Simulation<'_, W> {
     pub(super) fn poll_medium(&mut self) {
         match self.medium.poll(self.now) {
             Some((at, Event::Began { sender, mut frame })) => {
-                if frame
-                    .purposes
-                    .iter()
-                    .any(|it| it.is_repeat || !matches!(it.purpose, Purpose::Upkeep | Purpose::Routing))
-                {
+                // Upkeep never ends, and nor do its acks.
+                let upkeep = [Purpose::Upkeep, Purpose::Routing, Purpose::HopAcks];
+                if frame.purposes.iter().any(|it| it.is_repeat || !upkeep.contains(&it.purpose)) {
                     self.last_business = at;
                 }
                 frame.purposes.iter_mut().for_each(|portion| self.attribution.complete(portion));
