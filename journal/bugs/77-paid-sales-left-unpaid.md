@@ -16,6 +16,8 @@ An unpaid sale has a flag, `may_be_paid` (`wallet/pairing.rs`). The page then sa
 
 The pairing moved from the daemon to the ledger, so that the simulator and the stories run the code that the pages do.
 
+That tick is a second write, and on a full disk its error hid the first, so the till said that the disk had failed. The driver now stops at the first (`a_handset_carries_on_when_its_full_disk…`).
+
 ## Tests
 `a_sale_that_was_paid_after_the_backup…` and `a_sale_whose_link_was_lost_with_its_payers_handset…` in `crates/ledger/tests/stories/sale_links.rs`, `tills_tell_the_truth…` in `crates/sim/tests/swarm.rs`,
 and "a sale that a payment by name may have paid…" in `tests/browser/till.test.js`. The first seeds were run again.

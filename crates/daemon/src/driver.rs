@@ -266,13 +266,16 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                 None => self.radio.handle_timeout(now + self.set_back),
             }
             let is_stirred = self.stir(&mut node) || asker.is_some();
-            let saved = if is_stirred { self.carry_out(&mut node, &mut store) } else { Ok(()) };
+            // After one write has failed, the database says of any other only that one has failed.
+            let mut saved = store.check();
+            if is_stirred && saved.is_ok() {
+                saved = self.carry_out(&mut node, &mut store);
+            }
             if let Some(asker) = asker {
                 let told = saved.as_ref().map_err(|error| Halted(error.to_string())).copied();
                 let _ = asker.send(told);
             }
             saved?;
-            store.check()?;
             if node.must_restart() {
                 say(
                     "another desk has used the number of an amendment that had yet to leave this one, so it is taken back: check the log",
