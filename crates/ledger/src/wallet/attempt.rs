@@ -168,7 +168,8 @@ impl Purse {
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let Some(order) = self.account.signed else { return };
         // A marked order needs a clearance, so it splits no votes, and draws an objection if the ward is locked on another.
-        let reads_first = self.account.must_read_first && rivals::is_takeover(&order);
+        let reads_first =
+            self.account.must_read_first && rivals::is_takeover(&order) && !self.has_taken_over();
         let must_unlock = self.account.round > 0 || self.wish() != Some(order) || reads_first;
         let is_walking = self.is_walking();
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));

@@ -140,6 +140,18 @@ fn a_guest_and_the_members_own_handset_take_turns_without_an_inquiry() {
 }
 
 #[test]
+fn a_replacement_that_restarts_with_a_queue_reads_first_only_once() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), harrow_base::disk::Disk::new());
+    let requests = queue_up(&mut exchange, [1, 2, 3, 4]);
+    exchange.switch_on(handset(ANN));
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Outcome::Completed); 4]);
+    assert_eq!(count_said(&exchange, 0, |it| matches!(it, Message::Open { opening } if opening.seq > 0)), 0);
+}
+
+#[test]
 fn a_ballot_that_is_kept_waiting_is_mostly_sent_again_without_an_inquiry() {
     let mut exchange = Exchange::new();
     exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));

@@ -63,6 +63,13 @@ impl Purse {
         if self.rivals.behind_from.is_some() { random | TAKES_OVER } else { random & !TAKES_OVER }
     }
 
+    /// Whether the number before was settled by a takeover of this device's own. A lost handset meets that one first.
+    pub(in crate::wallet) fn has_taken_over(&self) -> bool {
+        let last = self.account.last.as_ref().filter(|_| !self.account.last_was_foreign);
+        let order = last.and_then(|it| it.order_of(self.member, self.account.next.checked_sub(1)?));
+        self.has_ordered && order.is_some_and(|(_, order)| is_takeover(order))
+    }
+
     /// An order that was marked since the start has been settled.
     pub(super) fn note_caught_up(&mut self, turn: &mut Turn) {
         if self.rivals.behind_from.take().is_some() {
