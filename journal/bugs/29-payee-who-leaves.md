@@ -1,5 +1,5 @@
 # 29. A payment or a text to a member who then left stayed pending for ever
-**State:** fixed as far as it can be. A payment to a member who is gone, and whom the steward has not let leave, stays pending, but blocks nothing.
+**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending and the payer's books open. Nothing is lost, and nothing false is shown.
 ## How it showed
 It was found by reading, and then shown in the simulator: the payee switches off, is paid and written to, and leaves. The payer's handset tried both for ever.
 None of its later orders could say that all before were receipted, so its witnesses could drop none of its certificates.
@@ -10,18 +10,19 @@ Once the payee has left they are tried for most of a day more, by a count of tri
 - The payment then ends as `unreceipted`, "Paid, not confirmed". It is not called *completed*, which promises that the payee holds the certificate. A member leaves only at zero, and that sum counted the payment.
 - A text shows `recipient_left` at once, and is no longer counted as waiting. Its probes stop, and begin again if the steward undoes the leaving.
 
-A payee who has not left may only be away. After 40 days of their silence the payer's orders to anyone else say all the same that nothing is owed a receipt, so the books close (`may_be_closed` in `wallet/deliveries.rs`).
-The payer's handset keeps the certificate and goes on showing it. A till that is asked about a request in closed books no longer denies it on a statement older than that.
+A payee who has not left may only be away. It was tried to have the payer say, after 40 days of their silence, that nothing is owed a receipt. The books then closed, but the payer's handset held the only copy of that certificate.
+If it was lost, the payee never got one, and showed a checked balance without the payment until their next start. That is worse than one account's log growing, so it was undone.
 ## Tests
 `a_payment_and_a_text_to_a_member_who_has_left_do_not_stay_pending` in `crates/sim/tests/growth.rs`, and `once_a_silent_payee_has_left_the_payers_orders_say_again…` in `stories/stewards_word.rs`.
-`a_payee_who_is_long_gone_does_not_keep_the_payers_books_open…` and `such_a_payee_does_not_tell_an_old_backup…` in `stories/closing_the_books.rs`.
+`a_payee_who_was_long_away_gets_the_certificate…` in `stories/closing_the_books.rs` fails with the rule that was undone.
 ## Cost
 The API has one more state of a payment, and one more field of a text. The count of tries begins again at each start. A member who is brought back after that gets the money by a statement, and no certificate.
-So does one who comes back after more than 45 days, if the payer has since lost their handset with no backup. Their balance has that payment once their handset has been started and checked, and their list has no line for it.
 ## What is left
 Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So *pending* is the true word, and the payment stays so.
+The payer's witnesses keep all that payer's later certificates too, and a replacement handset walks through them.
+They could keep just the one if an order could name it. That takes a new kind of order, a list of such numbers in the signed totals, and a way for a blank handset to fetch them. It was not built, since it changes what closings sign, to save only space.
 The steward should let such a member leave, which takes a balance of zero. A handset that missed that amendment goes on trying until it fetches the charter.
-`a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` is expected to fail.
+`a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` and `a_payee_who_is_long_gone_does_not_keep_the_payers_books_open` are expected to fail.
 ## Review
 A second reader followed the new state through the API, the command line, the CSV, the pages and the run records. The till's total of refunds left out an `unreceipted` one that its page showed as refunded,
 and the warning against paying one sale twice ignored the state. Both are mended, with tests in `crates/daemon/tests/forms.rs` and `tests/browser/paying.test.js`.

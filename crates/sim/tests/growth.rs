@@ -259,7 +259,7 @@ fn a_payment_and_a_text_to_a_member_who_has_left_do_not_stay_pending() {
     assert!(text.recipient_left && !text.delivered);
 }
 
-/// Nothing tells them from a member who is away, so its payer keeps the certificate for them.
+/// Its payer must keep the certificate for them, and so must the witnesses, with all that payer's later ones.
 #[test]
 #[should_panic(expected = "Cat still waits for Ben")]
 fn a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending() {

@@ -15,7 +15,7 @@ use super::narrow;
 use super::reading::Attendance;
 use super::receipts::{ReceiptTags, urgency_of_answer};
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Deed, Memo, Order, Record, SaleLink};
+use crate::papers::{Certificate, Memo, Order, Record, SaleLink};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, rest_after};
 
@@ -61,8 +61,6 @@ const LINK_PUT_OFFS_MAX: u32 = 6;
 const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 /// A payee who has left the exchange is tried so many times more, which is most of a day, in case their handset is still on.
 const PARTING_TRIES: u32 = 48;
-/// A payee who has been silent for this long may be gone for good, and no longer keeps the payer's books open.
-pub const LONG_GONE: Duration = Duration::from_secs(40 * 86_400);
 
 struct Delivery {
     order: Order,
@@ -401,18 +399,6 @@ impl Deliveries {
     /// Whether every payee holds their certificate, though some may lack the link.
     pub fn are_receipted(&self) -> bool {
         self.open.values().all(|delivery| delivery.owed_link().is_some())
-    }
-
-    /// Whether the witnesses may drop every certificate so far. This handset goes on keeping and showing those of payees
-    /// who are long gone. The tries guard against a false date. It never says so in a payment to such a payee, whose till
-    /// would then take the missing certificate for one that it had counted (`archive.rs`).
-    pub fn may_be_closed(&self, turn: &Turn, deed: Deed) -> bool {
-        let is_long_gone = |it: &Delivery| {
-            !matches!(deed, Deed::Pay { payee, .. } if payee == it.payee)
-                && it.tries >= PROMPT_TRIES
-                && turn.date().since(it.certificate.batch.stamp.time()) > LONG_GONE
-        };
-        self.open.values().all(|delivery| delivery.owed_link().is_some() || is_long_gone(delivery))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -27,7 +27,6 @@ use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::client::Outcome;
-use crate::wallet::deliveries::LONG_GONE;
 use crate::wallet::payments::{Keyed, Stage};
 
 const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
@@ -277,11 +276,6 @@ impl Purse {
             return self.till.prove(turn, ward);
         };
         let is_unpaid = !is_in_doubt && amount > unseen;
-        // The payer may have given up waiting for a receipt since the ward last said what the till lacks.
-        if is_unpaid && turn.now.since(drawer.compared_at.max(self.till.started_at)) > LONG_GONE {
-            self.till.prove_again(turn, ward);
-            return self.till.hurry(turn, ward);
-        }
         let sure_min = (turn.now.since(self.till.started_at).as_secs() / 60) as u32;
         let tag = sought.tag(challenge, (is_unpaid, sure_min), &self.secret, payer, turn.charter);
         turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, sure_min, tag });

@@ -36,7 +36,7 @@ impl Purse {
         } else {
             return;
         };
-        let all_receipted = !self.is_guest && self.deliveries.may_be_closed(turn, deed);
+        let all_receipted = !self.is_guest && self.deliveries.are_receipted();
         let mark = mark.map(|random| Mark { random, is_guest: self.is_guest });
         let order = Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted };
         self.account.signed = Some(order);
