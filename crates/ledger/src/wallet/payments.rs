@@ -15,8 +15,8 @@ use crate::turn::Turn;
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// Of the requests that may yet be traced.
 const MEANS: Table<RequestId, Means> = Table::new(0x2a);
-/// The request of each member's that last went out of turn.
-const OUT_OF_TURN: Table<MemberId, RequestId> = Table::new(0x2d);
+/// The request of each member's that last went out of turn, and how many they had keyed in by then.
+const OUT_OF_TURN: Table<MemberId, (RequestId, usize)> = Table::new(0x2d);
 /// The requests that the handset has set out to release by itself, since the member may have made them again on another.
 const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
 
@@ -75,6 +75,8 @@ pub struct Payments {
     line: VecDeque<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
+    /// How many were keyed in before the last one went out of turn.
+    reordered: usize,
 }
 
 impl Payments {
@@ -82,10 +84,11 @@ impl Payments {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
         let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
-        let mut payments = Self { loaded: all.len(), all, means, overtaken, line: VecDeque::new() };
+        let (first, reordered) = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member).unzip();
+        let (loaded, reordered) = (all.len(), reordered.unwrap_or_default());
+        let mut payments = Self { all, means, overtaken, line: VecDeque::new(), loaded, reordered };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
-        let first = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member);
         payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
         Ok(payments)
     }
@@ -111,18 +114,18 @@ impl Payments {
         self.line.push_back(request);
     }
 
-    /// Puts the request at this place in the line, if there is one, before all others. It and those that it passes are
-    /// marked from now on, since a backup knows an unmarked order only by its turn.
+    /// Puts the request at this place in the line, if there is one, before all others.
     pub fn move_to_front(&mut self, turn: &mut Turn, place: usize) {
         let Some(&first) = self.line.get(place) else { return };
-        for request in self.line.range(..=place) {
-            if let Some(keyed) = self.all.get_mut(request).filter(|keyed| !keyed.must_mark) {
-                keyed.must_mark = true;
-                PAYMENTS.put(turn.writes(), request, keyed);
-            }
-        }
-        OUT_OF_TURN.put(turn.writes(), &self.all[&first].purchase.payer, &first);
+        self.reordered = self.count();
+        OUT_OF_TURN.put(turn.writes(), &self.all[&first].purchase.payer, &(first, self.reordered));
         self.line.make_contiguous().sort_by_key(|request| (*request != first, self.all[request].place));
+    }
+
+    /// A backup knows an unmarked order only by its turn, so all that were in a line that has been reordered are marked.
+    /// `must_mark` stays as it was, since another copy of the disk may have signed them in turn, with no mark.
+    pub fn needs_mark(&self, keyed: &Keyed) -> bool {
+        keyed.must_mark || keyed.place < self.reordered
     }
 
     /// Notes the wish, and says whether it comes in time to be tried.
@@ -174,6 +177,11 @@ impl Payments {
 
     pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().next()
+    }
+
+    /// The only one that an unmarked order at the open number can stand for.
+    pub fn oldest_in_line(&self) -> Option<(RequestId, &Keyed)> {
+        self.line().min_by_key(|(_, keyed)| keyed.place)
     }
 
     /// The sum of those that are known to have been paid.

@@ -7,6 +7,7 @@ use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::{Message, Trip};
 use harrow_ledger::papers::{Figures, Scope, Seats, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::exchange::*;
@@ -271,6 +272,70 @@ fn a_payment_that_goes_out_of_turn_is_made_once_though_the_handset_restarts_or_i
         exchange.settle();
         assert_eq!([stuck, behind].map(|it| exchange.outcome(it)), [Released, Completed].map(Some));
         assert_eq!((exchange.balance(CAT), exchange.balance(DAN)), (0, 100));
+    }
+}
+
+/// The first disk is paid more, and makes the payment in its turn, with no mark. The copy knows of neither.
+#[test]
+fn a_payment_that_has_been_passed_is_still_known_by_its_turn_when_another_copy_has_made_it() {
+    let mut exchange = stall(4, false);
+    abandon_a_later_round(&mut exchange);
+    exchange.wait_s(DAY_S);
+    let stuck = exchange.pay(VENDOR, CAT, 500);
+    let first = exchange.pause(handset(VENDOR));
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(DAY_S / 2);
+    let copy = exchange.pause(handset(VENDOR));
+    exchange.resume(first);
+    exchange.pay(BEN, VENDOR, 200);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(stuck), Some(Completed));
+
+    exchange.resume(copy);
+    let behind = exchange.pay(VENDOR, DAN, 100);
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(DAY_S);
+    assert_eq!([stuck, behind].map(|it| exchange.outcome(it)), [Some(Completed); 2]);
+    assert_eq!((exchange.balance(CAT), exchange.balance(DAN)), (500, 100));
+}
+
+/// Each request has a sum of its own. Some pass others, in chains with refusals and releases.
+#[test]
+fn payments_that_pass_each_other_are_made_once_whatever_befalls_the_handset() {
+    for seed in 0..6 {
+        let (mut exchange, mut dice) = (stall(4, false), Dice::seed_from_u64(seed));
+        abandon_a_later_round(&mut exchange);
+        exchange.wait_s(DAY_S / 2);
+        let (mut requests, mut backup) = (Vec::new(), exchange.disks[&handset(VENDOR)].clone());
+        for step in 0..30 {
+            match dice.random_range(0..12) {
+                0..5 => {
+                    let sum = [1, 31, 61, 450, 1200][dice.random_range(0..5)] + step;
+                    requests.push((exchange.pay(VENDOR, CAT, sum), sum));
+                }
+                5 => requests.choose(&mut dice).iter().for_each(|it| exchange.release(VENDOR, it.0)),
+                6 => backup = exchange.disks[&handset(VENDOR)].clone(),
+                7 => exchange.restart_from(handset(VENDOR), backup.clone()),
+                8 => exchange.switch_on(handset(VENDOR)),
+                9 => exchange.lose(|_, _, it| matches!(it, Message::Submit { .. })),
+                10 => _ = exchange.pay(BEN, VENDOR, 300),
+                _ => exchange.heal(),
+            }
+            exchange.wait_s([0, 0, 100, DAY_S / 6][dice.random_range(0..4)]);
+        }
+        exchange.heal();
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(DAY_S / 2);
+        exchange.settle();
+        for (request, sum) in requests {
+            let paid = exchange.takings(CAT).iter().filter(|it| it.amount == amount(sum)).count();
+            let is_sound = match exchange.outcome(request) {
+                Some(outcome) => paid == usize::from(outcome == Completed),
+                None => paid <= 1,
+            };
+            assert!(is_sound, "seed {seed}: {request:?} was paid {paid} times");
+        }
     }
 }
 

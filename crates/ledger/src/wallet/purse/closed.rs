@@ -68,10 +68,13 @@ impl Purse {
         let (payer, seq, signed) = (self.member, self.account.next, self.account.signed);
         let sent = if self.has_ordered { signed.iter().chain(&self.account.ahead).count() } else { 0 };
         let is_next = !self.account.last_was_foreign && signed.is_none_or(|order| order.payment().is_some());
-        let line = Vec::from_iter(self.payments.line().map(|(request, keyed)| (request, keyed.clone())));
+        let mut line = Vec::from_iter(self.payments.line().map(|(request, keyed)| (request, keyed.clone())));
+        let sent = Vec::from_iter(line.iter().take(sent).map(|(request, _)| *request));
+        // One may have gone out of turn here, but none that was left unmarked.
+        line.sort_by_key(|(_, keyed)| keyed.place);
         for (place, (request, keyed)) in line.iter().enumerate() {
             let is_fresh = self.payments.is_fresh(keyed);
-            if is_fresh && keyed.must_mark && place >= sent || self.traces.contains_key(request) {
+            if is_fresh && keyed.must_mark && !sent.contains(request) || self.traces.contains_key(request) {
                 continue;
             }
             let deed = Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount };

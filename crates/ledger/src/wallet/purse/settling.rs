@@ -46,7 +46,7 @@ impl Purse {
                 self.payments.line().find(|(_, keyed)| keyed.mark == mark.random && is_same_sum(keyed))
             }
             // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
-            None => self.payments.first_in_line().filter(|(_, keyed)| {
+            None => self.payments.oldest_in_line().filter(|(_, keyed)| {
                 order.payment().is_some()
                     && is_same_sum(keyed)
                     && !keyed.must_mark

@@ -24,7 +24,8 @@ impl Purse {
             if is_payment {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
-            (deed, (!is_payment || keyed.must_mark || !self.is_sole_signer).then_some(keyed.mark))
+            let is_marked = !is_payment || self.payments.needs_mark(&keyed) || !self.is_sole_signer;
+            (deed, is_marked.then_some(keyed.mark))
         } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
             || self.keeps_appointment(turn)
         {
@@ -102,7 +103,7 @@ impl Purse {
                 break;
             };
             let is_payment = matches!(deed, Deed::Pay { .. });
-            let mark = (!is_payment || keyed.must_mark || first.mark.is_some())
+            let mark = (!is_payment || self.payments.needs_mark(keyed) || first.mark.is_some())
                 .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
             let seq = first.seq + place as Seq;
             let order = Order { seq, deed, mark, all_receipted: false, ..first };
