@@ -129,10 +129,10 @@ messages! {
     50 AskSummary Upkeep { member: MemberId, nonce: Nonce, unchanged_min: u32, is_urgent: bool }
     /// That witness to the seat with the same number in another ward: what have you paid these members?
     51 AskPaid Upkeep { ward: WardId, asker: WardId, nonce: Nonce, is_urgent: bool, members: Vec<MemberId> }
-    /// The answer to `AskPaid`: the totals that are not zero, of those members or of their whole ward.
-    52 Paid Upkeep { ward: WardId, payer: WardId, nonce: Nonce, is_whole: bool, paid: Vec<(MemberId, Checksum)> }
-    /// The answer to `AskSummary`.
-    53 Summary Upkeep { member: MemberId, nonce: Nonce, summary: Summary }
+    /// The answer to `AskPaid`: the totals that are not zero, of those members or of their whole ward. The tag covers the question too.
+    52 Paid Upkeep { ward: WardId, payer: WardId, tag: Nonce, is_whole: bool, paid: Vec<(MemberId, Checksum)> }
+    /// The answer to `AskSummary`. The tag is [`Summary::tag`].
+    53 Summary Upkeep { member: MemberId, tag: Nonce, summary: Summary }
 
     // Statements.
 

@@ -3,8 +3,10 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::{Charter, Urgency};
+use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::{Charter, MemberId, Urgency};
 
+use super::{Message, Nonce};
 use crate::papers::Wire;
 use crate::rules::Seq;
 
@@ -20,6 +22,24 @@ impl Summary {
     /// How the questions and answers that make a summary travel. It is urgent if a payment waits for it.
     pub fn urgency(is_urgent: bool) -> Urgency {
         if is_urgent { Urgency::Payment } else { Urgency::Errand }
+    }
+
+    /// What a member and a witness tag summaries with. The secret is either's, and the public key the other's.
+    pub fn key(secret: &Secret, other: &PublicKey) -> [u8; 32] {
+        secret.shared_with(other, "harrow 2027 summary")
+    }
+
+    /// What authenticates it as the answer to one question, since a parcel's sender is only a claim.
+    pub fn tag(
+        &self,
+        key: &[u8; 32],
+        member: MemberId,
+        (nonce, unchanged_min): (Nonce, u32),
+        charter: &Charter,
+    ) -> Nonce {
+        let question = Message::AskSummary { member, nonce, unchanged_min, is_urgent: false };
+        let said = [question.to_bytes(charter), self.to_bytes(charter)].concat();
+        Nonce::tag(key, &said)
     }
 }
 

@@ -17,6 +17,7 @@ use rand::Rng;
 
 use super::Witness;
 use crate::message::{Checksum, Message, Nonce, Summary};
+use crate::papers::Wire;
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 
@@ -48,7 +49,8 @@ pub struct Summaries {
 
 struct Asker {
     address: Address,
-    nonce: Nonce,
+    /// Its nonce, and for how long it said that its till was unchanged.
+    question: (Nonce, u32),
     is_urgent: bool,
     /// Totals that were asked for before this are of no use to it.
     since: Time,
@@ -103,7 +105,8 @@ impl Witness {
         is_urgent: bool,
     ) {
         let since = turn.now - Duration::from_secs(60) * unchanged_min;
-        let asker = Asker { address, nonce, is_urgent, since, until: Time::NEVER, is_asked_for: false };
+        let question = (nonce, unchanged_min);
+        let asker = Asker { address, question, is_urgent, since, until: Time::NEVER, is_asked_for: false };
         if self.is_awake() && !self.answer_summary(turn, member, &asker) {
             let askers = &mut self.summaries.askers;
             if askers.len() < ASKERS_MAX || askers.contains_key(&member) {
@@ -175,15 +178,18 @@ impl Witness {
                 let mut paid = self.totals(&turn.charter.ward(asker).members);
                 let is_whole = paid.len() <= TOTALS_IN_FRAME.max(READ_AHEAD * members.len());
                 paid.retain(|(member, _)| is_whole || members.contains(member));
-                let answer = Message::Paid { ward: asker, payer: self.ward, nonce, is_whole, paid };
+                let tag = self.paid_tag(turn, asker, self.ward, (nonce, members), (is_whole, &paid));
+                let answer = Message::Paid { ward: asker, payer: self.ward, tag, is_whole, paid };
                 turn.send(from, Summary::urgency(is_urgent), &answer);
             }
-            Message::Paid { payer, nonce, is_whole, ref paid, .. }
-                if from == self.counterpart(turn, payer) =>
-            {
-                let is_answered = |_: &_, it: &mut Unanswered| it.question.nonce == nonce;
-                let answered = self.summaries.unanswered.extract_if(payer..=payer, is_answered).next();
-                if let Some((_, Unanswered { question: to, .. })) = answered {
+            Message::Paid { payer, tag, is_whole, ref paid, .. } if from == self.counterpart(turn, payer) => {
+                let is_answered = |Unanswered { question, .. }: &Unanswered| {
+                    let question = (question.nonce, &question.members[..]);
+                    tag == self.paid_tag(turn, self.ward, payer, question, (is_whole, paid))
+                };
+                if self.summaries.unanswered.get(&payer).is_some_and(is_answered)
+                    && let Some(Unanswered { question: to, .. }) = self.summaries.unanswered.remove(&payer)
+                {
                     let answer = Cached { to, is_whole, paid: paid.iter().copied().collect() };
                     // The question may be older than some who wait. They need another.
                     for (&member, asker) in &mut self.summaries.askers {
@@ -195,6 +201,25 @@ impl Witness {
             }
             _ => {}
         }
+    }
+
+    /// What authenticates one ward's answer to another's question, since a sender is only a claim.
+    fn paid_tag(
+        &self,
+        turn: &Turn,
+        asker: WardId,
+        payer: WardId,
+        (nonce, members): (Nonce, &[MemberId]),
+        (is_whole, paid): (bool, &[(MemberId, Checksum)]),
+    ) -> Nonce {
+        let charter = turn.charter;
+        let other = charter.ward(if asker == self.ward { payer } else { asker }).seats[self.seat];
+        let said = [
+            Message::AskPaid { ward: payer, asker, nonce, is_urgent: false, members: members.into() },
+            Message::Paid { ward: asker, payer, tag: nonce, is_whole, paid: paid.into() },
+        ];
+        let key = self.secret.shared_with(&charter.relay(other).key, "harrow 2027 totals");
+        Nonce::tag(&key, &said.map(|it| it.to_bytes(charter)).concat())
     }
 
     fn counterpart(&self, turn: &Turn, ward: WardId) -> Address {
@@ -223,10 +248,12 @@ impl Witness {
         }
         let used = self.books.account(member).next.saturating_add(Seq::from(self.locks.is_open(member)));
         let summary = Summary { used: if self.is_lying() { 0 } else { used }, paid };
+        let key = Summary::key(&self.secret, &turn.charter.member(member).key);
+        let tag = summary.tag(&key, member, asker.question, turn.charter);
         turn.send(
             asker.address,
             Summary::urgency(asker.is_urgent),
-            &Message::Summary { member, nonce: asker.nonce, summary },
+            &Message::Summary { member, tag, summary },
         );
         true
     }

@@ -2,7 +2,7 @@
 
 use harrow_base::disk::{Disk, Writes};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::message::{Checksum, Message, Summary};
+use harrow_ledger::message::{Checksum, Message, Nonce, Summary};
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::open_account;
@@ -27,6 +27,19 @@ fn proofs(exchange: &Exchange) -> usize {
         *from == handset(ANN) && matches!(message, Message::AskStatement { .. } | Message::Submit { .. })
     };
     exchange.said.iter().filter(is_proof).count()
+}
+
+/// A witness answers Ann's last question by saying that she has neither paid nor been paid.
+fn deny_all(exchange: &mut Exchange, liar: Address) {
+    let asked = exchange.said.iter().rev().find_map(|(.., message)| match *message {
+        Message::AskSummary { nonce, unchanged_min, .. } => Some((nonce, unchanged_min)),
+        _ => None,
+    });
+    let Address::Relay(relay) = liar else { panic!("not a relay") };
+    let key = Summary::key(&relay_secret(relay), &exchange.charter.member(ANN).key);
+    let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
+    let tag = summary.tag(&key, ANN, asked.unwrap(), &exchange.charter);
+    exchange.say(liar, handset(ANN), Message::Summary { member: ANN, tag, summary });
 }
 
 /// Ann is paid 700 from the other ward, and 50 from her own. She pays 20.
@@ -157,15 +170,7 @@ fn false_summaries_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
     exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. }));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(SUMMARIES_S);
-    let asked = exchange.said.iter().find_map(|(.., message)| match *message {
-        Message::AskSummary { nonce, .. } => Some(nonce),
-        _ => None,
-    });
-    let nothing = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
-    for witness in witnesses {
-        let forgery = Message::Summary { member: ANN, nonce: asked.unwrap(), summary: nothing.clone() };
-        exchange.say(witness, handset(ANN), forgery);
-    }
+    witnesses.into_iter().for_each(|liar| deny_all(&mut exchange, liar));
     exchange.wait_s(60);
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 0);
 
@@ -377,6 +382,51 @@ fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cu
     assert_eq!(exchange.outcome(affordable), Some(Completed));
 }
 
+/// Past the first relay a sender is only a claim. One liar swallows every question. It answers in the name of whoever was
+/// asked, or else passes the question on altered, so that the totals which were fetched for Ben will do.
+#[test]
+fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
+    type Forgery = fn(Address, Address, Message) -> Option<(Address, Address, Message)>;
+    let summaries: Forgery = |from, to, message| {
+        let Message::AskSummary { member, nonce, .. } = message else { return None };
+        let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
+        Some((to, from, Message::Summary { member, tag: nonce, summary }))
+    };
+    let totals: Forgery = |from, to, message| {
+        let Message::AskPaid { ward, asker, nonce, .. } = message else { return None };
+        Some((to, from, Message::Paid { ward: asker, payer: ward, tag: nonce, is_whole: true, paid: vec![] }))
+    };
+    let older_totals: Forgery = |from, to, message| {
+        let Message::AskSummary { member, nonce, is_urgent, .. } = message else { return None };
+        Some((from, to, Message::AskSummary { member, nonce, unchanged_min: 1000, is_urgent }))
+    };
+    let shown = [summaries, totals, older_totals].map(|forge| {
+        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        for witness in exchange.witnesses(BEN) {
+            let question =
+                Message::AskSummary { member: BEN, nonce: Nonce(1), unchanged_min: 0, is_urgent: false };
+            exchange.say(handset(BEN), witness, question);
+        }
+        exchange.wait_s(60);
+        for (payer, payee) in [(BEN, VENDOR), (VENDOR, ANN)] {
+            exchange.pay(payer, payee, 700);
+            exchange.wait_s(300);
+        }
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        for _ in 0..SUMMARIES_S / 60 {
+            exchange.said.clear();
+            exchange.lose(move |from, to, message| forge(from, to, message.clone()).is_some());
+            exchange.wait_s(60);
+            exchange.heal();
+            let forged = exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it));
+            forged.for_each(|(from, to, it)| exchange.say(from, to, it));
+            exchange.wait_s(0);
+        }
+        checked_balance(&mut exchange).filter(|&balance| balance != 700)
+    });
+    assert_eq!(shown, [None; 3], "the balance is 700");
+}
+
 /// A seat asks only the seat with its own number in the other ward, and just three such pairs are left.
 #[test]
 fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
@@ -428,12 +478,7 @@ fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_o
     exchange.lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && to == own[2]);
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(4 * SUMMARIES_S);
-    let asked = exchange.said.iter().rev().find_map(|(.., message)| match *message {
-        Message::AskSummary { nonce, .. } => Some(nonce),
-        _ => None,
-    });
-    let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
-    exchange.say(own[2], handset(ANN), Message::Summary { member: ANN, nonce: asked.unwrap(), summary });
+    deny_all(&mut exchange, own[2]);
     exchange.wait_s(60);
     assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
 }

@@ -2,6 +2,7 @@
 //!
 //! Each wait grows with the ward, so that the load on the witnesses is bounded however many handsets start at once.
 
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
@@ -10,6 +11,7 @@ use rand::Rng;
 
 use super::{FENCE_DELAY, Purse};
 use crate::message::{Checksum, Message, Nonce, Summary};
+use crate::papers::Seat;
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::freshness::Freshness;
@@ -30,11 +32,12 @@ const ANSWER_WAIT: Duration = Duration::from_secs(1200);
 const IDLE_SCARCITY_MAX: f32 = 0.5;
 /// But some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
 const PUT_OFFS_MAX: u32 = 30;
+/// An answer counts if it is to one of the last so many repeats, which is days of them in a large ward.
+const REPEATS_KEPT: usize = 64;
 
 pub(super) struct Check {
     freshness: Freshness,
-    /// What each ward had paid the member when the witnesses were last asked, and the nonce of that question.
-    asked: Option<(Vec<Option<Checksum>>, Nonce)>,
+    asked: Option<Asked>,
     ask_at: Time,
     scrub_at: Time,
     put_offs: u32,
@@ -42,6 +45,15 @@ pub(super) struct Check {
     urgent_asks: u32,
     /// Once a payment has waited for them, when it turns to statements even though the relays are busy.
     statements_at: Option<Time>,
+}
+
+/// One question, however often it is repeated.
+struct Asked {
+    /// What each ward had paid the member.
+    paid: Vec<Option<Checksum>>,
+    nonce: Nonce,
+    /// What the repeats said of how long the till had been unchanged, the latest first.
+    unchanged_mins: VecDeque<u32>,
 }
 
 pub(in crate::wallet) fn is_idle(turn: &Turn) -> bool {
@@ -86,7 +98,7 @@ impl Check {
 
 impl Purse {
     pub(super) fn awaits_summaries(&self) -> bool {
-        self.check.as_ref().is_some_and(|check| !check.freshness.has_heard_enough())
+        !self.is_retired && self.check.as_ref().is_some_and(|check| !check.freshness.has_heard_enough())
     }
 
     /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
@@ -138,8 +150,12 @@ impl Purse {
         let Some(check) = &mut self.check else { return };
         let paid: Vec<_> = self.till.drawers.iter().map(|it| Some(Checksum::of(it.at_least()))).collect();
         // An answer to an earlier question may be older than a taking that has come since.
-        check.asked.take_if(|(earlier, _)| *earlier != paid);
-        let nonce = check.asked.get_or_insert_with(|| (paid, Nonce(turn.dice.random()))).1;
+        check.asked.take_if(|earlier| earlier.paid != paid);
+        let first = || Asked { paid, nonce: Nonce(turn.dice.random()), unchanged_mins: VecDeque::new() };
+        let asked = check.asked.get_or_insert_with(first);
+        asked.unchanged_mins.truncate(REPEATS_KEPT - 1);
+        asked.unchanged_mins.push_front(unchanged_min);
+        let nonce = asked.nonce;
         let question = Message::AskSummary { member: self.member, nonce, unchanged_min, is_urgent };
         for seat in check.freshness.next_to_ask() {
             turn.send(
@@ -154,7 +170,9 @@ impl Purse {
         let Some(check) = self.check.as_mut().filter(|check| check.due() <= turn.now) else { return };
         let spread = spread(turn, self.ward, ASK_SPREAD);
         let is_in_crowd = turn.carrier.is_in_crowd();
-        if (!is_idle(turn) || turn.is_any_jam_on()) && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
+        let is_busy = !is_idle(turn) || turn.is_any_jam_on();
+        // Summaries are tagged for the account's present key.
+        if self.is_retired || is_busy && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
             check.put_offs += u32::from(!is_in_crowd);
             check.ask_at = within(turn, spread);
             check.scrub_at = check.scrub_at.max(check.ask_at);
@@ -170,11 +188,25 @@ impl Purse {
         }
     }
 
-    pub(super) fn hear_summary(&mut self, turn: &mut Turn, from: Address, nonce: Nonce, summary: &Summary) {
-        let Some(check) = &mut self.check else { return };
-        let Some((paid, _)) = check.asked.clone().filter(|asked| asked.1 == nonce) else { return };
-        let seats = turn.charter.ward(self.ward).seats;
-        let Some(seat) = seats.iter().position(|&relay| from == Address::Relay(relay)) else { return };
+    /// The seat that a summary claims to be from, if its tag shows that that witness has answered one of these questions.
+    pub(super) fn summarys_seat(
+        &self,
+        turn: &Turn,
+        from: Address,
+        (tag, summary): (Nonce, &Summary),
+        mut questions: impl Iterator<Item = (Nonce, u32)>,
+    ) -> Option<Seat> {
+        let (charter, seats) = (turn.charter, turn.charter.ward(self.ward).seats);
+        let seat = seats.iter().position(|&relay| from == Address::Relay(relay))?;
+        let key = Summary::key(&self.secret, &charter.relay(seats[seat]).key);
+        questions.any(|question| tag == summary.tag(&key, self.member, question, charter)).then_some(seat)
+    }
+
+    pub(super) fn hear_summary(&mut self, turn: &mut Turn, from: Address, tag: Nonce, summary: &Summary) {
+        let Some(asked) = self.check.as_ref().and_then(|check| check.asked.as_ref()) else { return };
+        let questions = asked.unchanged_mins.iter().map(|&minutes| (asked.nonce, minutes));
+        let (seat, paid) = (self.summarys_seat(turn, from, (tag, summary), questions), asked.paid.clone());
+        let (Some(seat), Some(check)) = (seat, &mut self.check) else { return };
         let signed = self.account.signed.iter().chain(&self.account.ahead).count() as Seq;
         let own = Summary { used: self.account.next.saturating_add(signed), paid };
         let doubts = check.freshness.weigh(seat, summary, &own);

@@ -11,6 +11,7 @@ use rand::Rng;
 use super::Purse;
 use super::checking::{ASK_SPREAD, is_idle, spread};
 use crate::message::{Checksum, Message, Nonce, Summary};
+use crate::papers::Seat;
 use crate::turn::Turn;
 use crate::wallet::drawer::Drawer;
 
@@ -27,8 +28,8 @@ const ALERT_SPELL: Duration = Duration::from_secs(3 * 86_400);
 pub(super) struct Lookout {
     pub due: Option<Time>,
     asks: usize,
-    /// Of the summary that is awaited.
-    nonce: Option<Nonce>,
+    /// For the summary that is awaited: who was asked, the nonce, and for how long the till was said to be unchanged.
+    question: Option<(Seat, (Nonce, u32))>,
     /// The wards whose totals in the last summary were not the till's.
     odd: Vec<WardId>,
     alert_until: Time,
@@ -67,17 +68,19 @@ impl Purse {
             return;
         }
         let (member, lookout) = (self.member, &mut self.lookout);
-        let seat = Address::Relay(turn.charter.ward(self.ward).seats[lookout.asks % SEATS]);
+        let seat = lookout.asks % SEATS;
+        let witness = Address::Relay(turn.charter.ward(self.ward).seats[seat]);
         lookout.asks += 1;
-        turn.send(seat, Urgency::Errand, &Message::Missed { payer: member, seq: self.account.next });
+        turn.send(witness, Urgency::Errand, &Message::Missed { payer: member, seq: self.account.next });
         let wants_summary = now < lookout.alert_until
             || !lookout.odd.is_empty()
             || self.till.drawers.iter().any(|drawer| age(drawer) >= gap * GAPS_PER_SUMMARY);
         if wants_summary && !has_lapsed && is_idle(turn) && !turn.is_any_jam_on() {
-            let nonce = *lookout.nonce.insert(Nonce(turn.dice.random()));
+            let nonce = Nonce(turn.dice.random());
             let unchanged_min = self.unchanged_min(turn).min((gap.as_secs() / 60) as u32);
+            self.lookout.question = Some((seat, (nonce, unchanged_min)));
             turn.send(
-                seat,
+                witness,
                 Urgency::Errand,
                 &Message::AskSummary { member, nonce, unchanged_min, is_urgent: false },
             );
@@ -85,10 +88,19 @@ impl Purse {
     }
 
     /// One witness may lie or lag, or count a payment that is on its way. It takes two in a row to prompt a statement.
-    pub(super) fn hear_lookouts_summary(&mut self, turn: &mut Turn, nonce: Nonce, summary: &Summary) {
-        if self.lookout.nonce.take_if(|asked| *asked == nonce).is_none() {
+    pub(super) fn hear_lookouts_summary(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        tag: Nonce,
+        summary: &Summary,
+    ) {
+        // Only the seat that was asked, or one liar could answer every question, and renew the lease for ever.
+        let Some((seat, question)) = self.lookout.question else { return };
+        if self.summarys_seat(turn, from, (tag, summary), [question].into_iter()) != Some(seat) {
             return;
         }
+        self.lookout.question = None;
         let before = core::mem::take(&mut self.lookout.odd);
         for (ward, &paid) in (0..self.till.drawers.len()).map(WardId::at).zip(&summary.paid) {
             let (drawer, Some(paid)) = (&mut self.till.drawers[ward.index()], paid) else { continue };

@@ -347,9 +347,9 @@ impl Purse {
             }
             Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
             Message::Paper { submission } => return self.hear_paper(turn, submission),
-            Message::Summary { member, nonce, summary } if *member == self.member => {
-                self.hear_summary(turn, from, *nonce, summary);
-                self.hear_lookouts_summary(turn, *nonce, summary);
+            Message::Summary { member, tag, summary } if *member == self.member => {
+                self.hear_summary(turn, from, *tag, summary);
+                self.hear_lookouts_summary(turn, from, *tag, summary);
             }
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
             Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
