@@ -8,7 +8,7 @@ A statement's upper bound counts open votes, and only the payer can close them.
 When two statements in a row have the same gap, the payee also asks two narrower questions (`wallet/open_votes.rs`, `papers::Scope`).
 - Five witnesses that have not voted state the bounds. Three signers of any certificate are among any five, so two liars cannot hide a taking. The balance is then checked.
 - Five witnesses state what they hold certificates for, and the voters among them send the abandoned batch round again (`finish_abandoned` in `witness/statements.rs`). That usually finishes it, and needs nothing that a clerk who repeats a batch could not already do.
-- If it does not, a payment that needs more than they or the till can prove waits, and later ones go before it (`give_way` in `purse/signing.rs`). All of those are marked, so that a backup knows them out of turn.
+- If it does not, a payment that needs more than they or the till can prove waits, and later ones go before it (`give_way` in `purse/signing.rs`). All that were in line are marked, so that a backup knows them out of turn.
 
 Three earlier rules gave wrong answers. Taking a gap that had stood for a while to be empty let one liar understate a balance. Taking the word of four non-voters let two liars do so, with two witnesses that lagged.
 And refusing the payment that now waits was a guess: the member may have had the money.
@@ -44,3 +44,11 @@ since the payer may hold a clearance for another order. Only a new round could s
 Summaries still have a limit. Each seat relays one seat of the other ward, so three liars in two wards, with two witnesses that missed a payment, can spoil all five. An old disk that was put back unannounced then shows its old balance
 as checked until its scrub, and may refuse a payment that the member could afford. Only a statement from every ward after every start would prevent that, which the relays cannot carry. Restore with `harrow recover`, which fetches them.
 `three_liars_in_two_wards…` in `stories/restarting_handsets.rs` is expected to fail.
+
+Two cures are left to try, and both add airtime to every start. A witness could ask three seats of each other ward, so that any three honest witnesses hear from five. Or the seat that is asked could first compare its log and its open votes with four peers.
+Then none lags, and four liars cannot spoil five summaries.
+## Review
+A second reader broke this fix twice. A payment that had been passed could be [paid twice](91-passed-payment-paid-twice.md), and one liar could [forge all five summaries](90-forged-summaries.md). Both are mended.
+Giving way was played beside chained refusals and releases, restarts and old backups. It happens only while nothing is signed, so it never replaces an order.
+A payment that passes can use up what the waiting one needed, which is then refused, and rightly so by then. `docs/protocol.md` now says so.
+The changed tests are as strict as before about what is promised. Where they no longer demand a refusal, they demand the audit's balance, and that the payment behind is made.

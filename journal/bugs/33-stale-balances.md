@@ -45,3 +45,6 @@ No rule can do better than a bound. A replacement hears exactly the same, which 
 Nor can the taking be steered to the newer handset: a payer knows a payee only by their key, and both hold it. And a lost handset that was never switched off, and signs nothing, has no sign that it was replaced, and asks nothing.
 Moving the account to a new key tells the two apart, so the steward should do that for any lost handset.
 `a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_paid` is expected to fail.
+## Review
+A second reader found that anyone who overheard a question could answer it, and so renew the lease or pass an old backup as current. That is [bug 90](90-forged-summaries.md), and is mended.
+The tests of the moved key and of the quicker questions were each seen to fail without their fix.

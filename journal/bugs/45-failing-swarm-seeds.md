@@ -28,6 +28,9 @@ Passing seeds prove little, so a second reader gave the two known classes tests 
 The payee's answer now says for how long its till has been running, which is two spans and no date: `a_new_payment_on_a_backup_older_than_the_books_goes_ahead…` in `stories/closing_the_books.rs`.
 All 14 seeds then passed. Such a payment still lapses if its payee does not answer within about ten minutes.
 
+A later reader tried the detours, by reading. A liar that also forges senders, and overhears a detour's challenge, can spoil it as it can any tour. That only keeps a balance unchecked, and `docs/threats.md` now lists it.
+`a_till_asks_each_seat_in_turn…` is as strict as before: it still demands that seven ordinary questions go to seven seats.
+
 Three `--growth` seeds were played again on the code on which they had failed. All three are delays in a small valley, which the end of the run cut short.
 
 | seed | what happened |

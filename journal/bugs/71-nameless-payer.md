@@ -15,3 +15,6 @@ A payment or a pay code to an unknown name is turned down with advice to ask the
 `backups_across_charters` was played twice more on real processes, and every promise was kept. It did not show the bug every time before, so that proves less than the tests do.
 ## Cost
 The payee sees such a payment only once the amendment has come. The payer waits no longer, since a receipt needed the amendment already.
+## Review
+A second reader looked for a certificate that waits for ever, and found none. Only one that five witnesses signed is kept, nobody holds a vacancy's key, and a handset that keeps one is unsettled, and so goes on asking for amendments.
+At most 16 are kept. One that is pushed out is shown again by its payer. This was read, and not played.
