@@ -32,6 +32,8 @@ Every handset asks for a fifth summary after every start, and a check needs five
 | four summaries | 4,208 s | 15,230 s | 94 |
 | five | 4,674 s | 17,210 s | 298 |
 
+A whole `market-day` with five, seed 1, kept every promise and left nothing pending. Payments took 58 s at p50 and 210 s at p99, texts 26 s at p50, and the relays sent for 34,645 s.
+
 A cheaper cure, which was not built, would have a witness compare its log with four peers before it answers, once for all who ask. No honest witness could then lag, and three summaries would do.
 ## What is left
 The witnesses cannot finish a payment if it is from a later round, if its key has since opened one or been moved, or if a curb stops it. Unless five witnesses can deny having voted for it, the payee's balance is then unchecked

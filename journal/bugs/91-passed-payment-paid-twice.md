@@ -9,6 +9,6 @@ How this handset will sign a request is now kept apart from how another copy may
 `must_mark` never changes, and an unmarked order stands for the oldest request, here and in closed books. Every request that was in a line when it was reordered is signed with a mark.
 ## Tests
 `a_payment_that_has_been_passed_is_still_known_by_its_turn…` in `stories/spending_takings.rs` is the first case.
-`payments_that_pass_each_other_are_made_once…` mixes such payments with chained refusals and releases, restarts and old backups, by chance.
+`payments_that_pass_each_other_are_made_once…` mixes such payments with chained refusals and releases, restarts and old backups, by chance. It runs 6 seeds, and passed 120 once.
 ## Cost
 None measured.

@@ -7,6 +7,7 @@ use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::{Message, Trip};
 use harrow_ledger::papers::{Figures, Scope, Seats, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
+use harrow_ledger::wallet::Waiting;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -260,8 +261,9 @@ fn a_payment_that_goes_out_of_turn_is_made_once_though_the_handset_restarts_or_i
         let backup = exchange.disks[&handset(VENDOR)].clone();
         exchange.lose(|_, _, it| matches!(it, Message::Submit { submission } if submission.batch.orders[0].amount() == 100));
         exchange.wait_s(DAY_S / 2);
-        exchange.heal();
         exchange.switch_on(handset(VENDOR));
+        assert_eq!(exchange.payments(VENDOR)[0].waiting, Some(Waiting::InLine), "the line is as it was");
+        exchange.heal();
         exchange.wait_s(600);
         assert_eq!([stuck, behind].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
         if is_put_back {
