@@ -22,3 +22,4 @@ A "Please pay" that names no sale, which no till sends, is now a plain text with
 
 ## Review
 A second reader checked that a merged backup renumbers `written_after` together with the inbox. Nothing was changed.
+Another found by running that it did not always: see [bug 88](88-two-backups-out-of-order.md).

@@ -121,6 +121,11 @@ impl Reached {
             || is_old && lineage.runs().all(|run| run.life != latest.life)
     }
 
+    /// Where a text stands in the order of writing, if it has been stored at some time.
+    pub fn rank(&self, Origin { author, position }: Origin) -> Option<(usize, u64)> {
+        Some((self.0.iter().position(|run| run.life == author && position < run.end)?, position))
+    }
+
     /// Notes all that `other` has stored, too. What only `other` knows is taken to be the later.
     pub fn add(&mut self, other: &Self) {
         other.0.iter().for_each(|&run| self.add_run(run));

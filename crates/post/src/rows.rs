@@ -2,8 +2,10 @@
 //! a backup, adds a backup's to them, and trims those that are left of a damaged disk.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::string::String;
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::MemberId;
 use serde::Serialize;
@@ -11,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Folder;
 use crate::inbox::Inbox;
-use crate::lineage::Reached;
+use crate::lineage::{Origin, Reached};
 use crate::store::{ACKED, ARRIVED, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written};
 
 /// The rows that hold this member's texts.
@@ -92,29 +94,79 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     Ok(backed_up.keys().all(fits))
 }
 
-/// The backup's texts come first. All get new numbers, so that one which a client holds names no other text.
+/// Merges the inboxes. If that adds a text then all get new numbers, so that one which a client holds names no other text.
 fn add_inbox(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<(), Damaged> {
-    let (own, earlier) = (INBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(backup)?);
-    let gist = |(_, stored): &(u64, Stored)| {
-        (stored.pair, stored.origin.ok_or_else(|| (stored.at, stored.body.clone())))
-    };
-    let (own_gists, backed_up) =
-        (BTreeSet::from_iter(own.iter().map(gist)), BTreeSet::from_iter(earlier.iter().map(gist)));
-    if backed_up.is_subset(&own_gists) {
-        let placed = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
-        return copy(&WRITTEN_AFTER, backup, writes, |request, _| !placed.contains_key(request));
+    let (own, backed_up) = (INBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(backup)?);
+    let own_numbers = BTreeMap::from_iter(own.iter().map(|(number, stored)| (gist(stored), *number)));
+    let shared = backed_up.iter().map(|(number, stored)| Some((*number, *own_numbers.get(&gist(stored))?)));
+    let mut places = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
+    let (own_count, backup_count) = (arrived(disk)?, arrived(backup)?);
+
+    // Each map gives the new numbers of one side's texts, and last that of whatever follows them.
+    let (mut of_own, mut of_backup) = (BTreeMap::new(), BTreeMap::new());
+    if let Some(shared) = shared.collect::<Option<BTreeMap<_, _>>>() {
+        of_own.extend(places.values().map(|&count| (count, count)));
+        of_backup.insert(u64::MAX, shared.values().max().map_or(0, |last| last + 1));
+        of_backup.extend(shared);
+    } else {
+        own.iter().for_each(|(number, _)| INBOX.remove(writes, number));
+        let mut lacked = lacked_by(&backed_up, &REACHED.load(backup)?, own);
+        lacked.sort_by_key(|(before, ..)| *before);
+        let new_number = |number: u64, put_before: usize| own_count + number + put_before as u64;
+        for (place, (before, number, stored)) in lacked.iter().enumerate() {
+            of_own.insert(*number, new_number(backup_count.min(*before), place));
+            INBOX.put(writes, &of_own[number], stored);
+        }
+        let moved = |number| new_number(number, lacked.partition_point(|(before, ..)| *before <= number));
+        for (number, stored) in &backed_up {
+            of_backup.insert(*number, moved(*number));
+            INBOX.put(writes, &of_backup[number], stored);
+        }
+        of_backup.insert(u64::MAX, moved(backup_count));
+        of_own.insert(u64::MAX, new_number(backup_count, lacked.len()));
+        ARRIVED.put(writes, &(), &of_own[&u64::MAX]);
     }
-    let (own_count, earlier_count) = (arrived(disk)?, arrived(backup)?);
-    own.iter().for_each(|(number, _)| INBOX.remove(writes, number));
-    let later = Vec::from_iter(own.into_iter().filter(|it| !backed_up.contains(&gist(it))));
-    for (rows, texts, first) in [(disk, later, own_count + earlier_count), (backup, earlier, own_count)] {
-        texts.iter().for_each(|(number, stored)| INBOX.put(writes, &(first + number), stored));
-        for (request, count) in WRITTEN_AFTER.load::<Vec<_>>(rows)? {
-            WRITTEN_AFTER.put(writes, &request, &(first + count));
+    // A text that was written here stays before each that came after it, on either side.
+    let next = |new: &BTreeMap<u64, u64>, count| new.range(count..).next().map_or(0, |(_, &number)| number);
+    places.values_mut().for_each(|count| *count = next(&of_own, *count));
+    for (request, count) in WRITTEN_AFTER.load::<Vec<_>>(backup)? {
+        let place = next(&of_backup, count);
+        places.entry(request).and_modify(|own| *own = place.min(*own)).or_insert(place);
+    }
+    places.iter().for_each(|(request, place)| WRITTEN_AFTER.put(writes, request, place));
+    Ok(())
+}
+
+/// The `own` texts that a backup lacks, each with the number in the backup that it goes before, and its own number.
+/// One that the backup's disk had heard of is old, and goes where its sender put it. Any other came later than them all.
+fn lacked_by(
+    backed_up: &[(u64, Stored)],
+    reached: &BTreeMap<Pair, Reached>,
+    own: Vec<(u64, Stored)>,
+) -> Vec<(u64, u64, Stored)> {
+    let numbers = BTreeMap::from_iter(backed_up.iter().map(|(number, stored)| (gist(stored), *number)));
+    let rank = |stored: &Stored| reached.get(&stored.pair)?.rank(stored.origin?);
+    let ranks = Vec::from_iter(backed_up.iter().map(|(number, it)| (it.pair, rank(it), *number)));
+    let (mut lacked, mut previous) = (Vec::new(), 0);
+    for (number, stored) in own {
+        if let Some(shared) = numbers.get(&gist(&stored)) {
+            previous = shared + 1;
+        } else if let own_rank @ Some(_) = rank(&stored) {
+            let mut peers = ranks.iter().filter(|(pair, ..)| *pair == stored.pair);
+            let later = peers.clone().find(|(_, rank, _)| *rank > own_rank).map_or(u64::MAX, |it| it.2);
+            let earlier = peers.rfind(|(.., number)| *number < later).map_or(0, |it| it.2 + 1);
+            previous = previous.clamp(earlier, later);
+            lacked.push((previous, number, stored));
+        } else {
+            lacked.push((u64::MAX, number, stored));
         }
     }
-    ARRIVED.put(writes, &(), &(2 * own_count + earlier_count));
-    Ok(())
+    lacked
+}
+
+/// What is the same in two copies of a text.
+fn gist(stored: &Stored) -> (Pair, Result<Origin, (Time, String)>) {
+    (stored.pair, stored.origin.ok_or_else(|| (stored.at, stored.body.clone())))
 }
 
 /// A number above that of every text that has arrived.

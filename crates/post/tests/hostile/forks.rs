@@ -10,7 +10,7 @@ use harrow_post::{Folder, Load, Notice, Post, Text, mark_as_restored, rows};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::valley::{HOUSEHOLDS, start};
+use crate::valley::{ANN, BOB, HOUSEHOLDS, start};
 
 const PIECES: [&str; 8] = ["", "\0", " see you", "e\u{301}", "山", "🧀", "\u{10ffff}", "\r\n"];
 
@@ -47,6 +47,24 @@ struct World {
 }
 
 impl World {
+    fn new(seed: u64, households: usize) -> Self {
+        let mut world = Self {
+            now: Time::from_secs(86_400),
+            dice: Dice::seed_from_u64(seed),
+            devices: Vec::new(),
+            backups: Vec::new(),
+            written: Vec::new(),
+            by_body: BTreeMap::new(),
+            air: Vec::new(),
+            cuts_next_write: false,
+        };
+        for household in 0..households {
+            let device = world.boot(household, Saved::default());
+            world.devices.push(device);
+        }
+        world
+    }
+
     fn boot(&mut self, household: usize, saved: Saved) -> Device {
         let ahead = Duration::from_secs(self.dice.random_range(0..864_000));
         let post = start(household, &saved.disk, Start::Restart, &mut self.dice, self.now + ahead);
@@ -197,24 +215,74 @@ impl World {
     }
 }
 
+impl World {
+    /// Ann and Bob take these turns at writing. Returns Bob's backup.
+    fn chat(&mut self, writers: &[MemberId]) -> Saved {
+        for &writer in writers {
+            self.write(writer.index(), if writer == ANN { BOB } else { ANN });
+            self.run(3600, true);
+        }
+        self.devices[BOB.index()].saved.clone()
+    }
+
+    /// The conversation as his page shows it, once a blank handset has been given these backups.
+    fn bobs_page(&mut self, backups: [&Saved; 2]) -> Vec<usize> {
+        self.reboot(BOB.index(), Saved::default());
+        backups.into_iter().for_each(|backup| self.add_backup(BOB.index(), backup.clone()));
+        self.page(BOB.index())
+    }
+
+    fn page(&self, device: usize) -> Vec<usize> {
+        let post = &self.devices[device].post;
+        let sent = post.outbox().into_iter().map(|entry| ((entry.written_after, false), entry.text));
+        let received = post.inbox().into_iter().map(|entry| ((entry.number, true), entry.text));
+        let mut texts = Vec::from_iter(sent.chain(received));
+        texts.sort_by_key(|(place, _)| *place);
+        texts.iter().map(|(_, text)| self.by_body[&text.body]).collect()
+    }
+}
+
+#[test]
+fn two_backups_give_a_conversation_in_order_though_texts_were_deleted_between_them() {
+    for deleted in 0..8 {
+        let mut world = World::new(0, 2);
+        let older = world.chat(&[ANN, BOB, ANN, ANN, BOB]);
+        world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
+        world.chat(&[BOB, ANN, ANN, BOB]);
+        let numbers = (0..3).filter(|number| deleted >> number & 1 == 1).collect();
+        world.act(BOB.index(), |post, _| post.move_texts(Folder::Deleted, &numbers, &BTreeSet::new()));
+        let newer = world.chat(&[]);
+        assert_eq!(world.bobs_page([&older, &newer]), Vec::from_iter(0..9), "{numbers:?}");
+        assert_eq!(world.bobs_page([&newer, &older]), Vec::from_iter(0..9), "{numbers:?}");
+    }
+}
+
+#[test]
+fn backups_of_one_handset_and_its_replacement_give_the_inbox_in_order() {
+    let mut world = World::new(0, 2);
+    let older = world.chat(&[ANN, ANN]);
+    world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
+    world.reboot(BOB.index(), Saved::default());
+    let newer = world.chat(&[ANN, ANN]);
+    assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
+    assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_newer_backup_that_adds_only_a_reply_puts_it_in_its_place() {
+    let mut world = World::new(0, 2);
+    let (older, newer) = (world.chat(&[ANN, ANN]), world.chat(&[BOB]));
+    world.reboot(BOB.index(), Saved::default());
+    world.chat(&[ANN, ANN]);
+    [older, newer].into_iter().for_each(|backup| world.add_backup(BOB.index(), backup));
+    assert_eq!(world.page(BOB.index()), [0, 1, 2, 3, 4]);
+}
+
 /// With `edits_rows`, backups are also added to disks that are in use, and damaged disks are salvaged.
 fn play(seed: u64, edits_rows: bool) {
     let mut dice = Dice::seed_from_u64(!seed);
-    let mut world = World {
-        now: Time::from_secs(86_400),
-        dice: Dice::seed_from_u64(seed),
-        devices: Vec::new(),
-        backups: Vec::new(),
-        written: Vec::new(),
-        by_body: BTreeMap::new(),
-        air: Vec::new(),
-        cuts_next_write: false,
-    };
     let households = *[2, 2, 3].choose(&mut dice).unwrap();
-    for household in 0..households {
-        let device = world.boot(household, Saved::default());
-        world.devices.push(device);
-    }
+    let mut world = World::new(seed, households);
     let most = [30, 2, 20, 10, 200, 30, 5, 40, 30, 3, 10, 8, 4, 2, 2, 3, 3, 2];
     let weigh = |(step, most): (usize, u32)| {
         (

@@ -1,0 +1,19 @@
+# 88. Restoring an older backup and then a newer one misordered the inbox
+**State:** fixed, wherever the backup shows which text came first.
+
+## How it showed
+The older backup's texts were listed after the newer one's, if the newer lacked them: they had been deleted, or it was from a replacement. A reply that only the newer backup held could be shown before the text that it answered.
+
+## Cause
+`add_inbox` in `crates/post/src/rows.rs` took every text that the backup lacked to be later than the backup. And when a backup added no received text, its sent ones kept their places in the backup's own numbering.
+
+## Fix
+A backup records how far it had got in each life of each sender, deleted texts included. A text that it lacks but had got past is old, and goes where its sender put it. Any other is later than the backup, as before.
+The places of sent texts are always carried over to the new numbers. No clock is read.
+
+## Tests
+In `crates/post/tests/hostile/forks.rs`: `two_backups_give_a_conversation_in_order…`, `backups_of_one_handset_and_its_replacement…` and `a_newer_backup_that_adds_only_a_reply…`.
+
+## Cost
+None on the disk or the air. Where the backup knows nothing of a text, its own still come first, since that is right for a backup that is given late to a replacement.
+That is so if sender and recipient both began again from blank handsets, and for texts stored before texts kept their origin. Restore the newest backup first to have those in order too.
