@@ -54,6 +54,39 @@ fn after_trade() -> Exchange {
     exchange
 }
 
+/// The disk is then just what it would be had this been the first handset, and been lost with the payment pending.
+#[test]
+#[should_panic(expected = "it was released unasked")]
+fn a_payment_on_a_handset_that_is_falsely_called_the_first_outlives_a_restart() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
+}
+
+/// The other history, which that disk cannot tell from the one above.
+#[test]
+fn what_was_pending_on_a_true_first_handset_is_not_paid_once_another_has_taken_over() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(60);
+    let its_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    exchange.restart_from(handset(ANN), its_disk);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800);
+}
+
 #[test]
 fn a_restart_with_a_current_disk_costs_five_summaries_and_no_proof() {
     let mut exchange = after_trade();
