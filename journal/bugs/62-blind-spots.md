@@ -40,6 +40,8 @@ Three of its checks had been replaced, and five false alarms removed. A reader w
 | A6 excuses the steward's repeat of the same terms | Sound, but it excused any status | Only a 422 |
 | A2 passes over a 507. A1 lets a cancelled sale leave the list, and a deleted text stay deleted when its request is repeated | As strict: each is what the API says | Unchanged |
 
+A further reader held these changes, and a new way of finding when a payment was first seen in M7, against the promises, and found none weaker. M9 still counts a release after a takeover as a breach, though the handset now gives its cause.
+
 The eleven promises that it left out are now checked, but for C7, which the browser tests hold, and C8, which needs altered firmware. [The list](../../tests/outside/PROMISES.md) says how.
 
 ## Tests

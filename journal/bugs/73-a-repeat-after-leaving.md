@@ -15,3 +15,6 @@ In the outside check's `requests_about_one_who_has_left`, which breaks A2. The r
 
 ## Cost
 None.
+
+## Review
+A second reader followed a repeat of a deleted text, of a sale, and of another text under the same id, by reading, and found nothing.

@@ -15,3 +15,7 @@ A body leaves the feed with the last text that has it. The time only tells apart
 
 ## Cost
 None.
+
+## Review
+A second reader found nothing in the fix, by reading. The test had demanded one blank notice, and now allows a second, since the sender's backup may repeat the first text too.
+It is as strict about what is promised, which is that no body is left. A limit of two notices was added.

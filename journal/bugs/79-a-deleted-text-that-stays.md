@@ -15,3 +15,6 @@ The answer counts it as undelivered, as the page always did. It cannot go, since
 
 ## Cost
 None.
+
+## Review
+A second reader held the count against `Outgoing::move_to` for delivered, overtaken and unconfirmed texts, and they agree.

@@ -170,6 +170,7 @@ test("a text that came both to a blank handset and with a late backup leaves the
   const stored = notices.filter(({ saw }) => saw === "stored");
   // The first text comes again too, if Ines had no ack for it when she made her backup.
   expect(new Set(stored.map(({ body }) => body))).toEqual(new Set([""]));
+  expect(stored.length).toBeLessThanOrEqual(2);
 });
 
 test("a damaged handset keeps what can be read, says so until it is dismissed, and takes a backup", async ({ valley }) => {

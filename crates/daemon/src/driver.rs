@@ -218,16 +218,16 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     }
 
     fn start(&mut self) -> Result<(N, Store), StoreError> {
-        let (start, loss) = (self.folder.take_start()?, self.folder.loss());
+        let start = self.folder.take_start()?;
         let try_out = |rows: &Disk| (self.boot)(rows, Start::Restart, self.now).map(drop);
         let store = Store::open_or_salvage::<N>(&self.folder, self.exchange, try_out)?;
-        let (start, now) = (if self.folder.loss() == loss { start } else { Start::Restart }, self.tick());
+        let (start, now) = (if store.is_salvaged { Start::Restart } else { start }, self.tick());
         Ok(((self.boot)(&store.disk()?, start, now).map_err(StoreError::Unusable)?, store))
     }
 
     fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
-        // Each signing is in the feed, so a disk that comes back with its whole feed has forgotten none.
-        if self.last_notice.send_replace(store.last_notice()) > store.last_notice() {
+        // Each signing is in the feed, so a sound disk that comes back with its whole feed has forgotten none.
+        if self.last_notice.send_replace(store.last_notice()) > store.last_notice() || store.is_salvaged {
             (self.start, self.started_at) = (Client::fresh_id(), self.now);
         }
         node.note_running_since(self.started_at);

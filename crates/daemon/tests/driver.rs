@@ -10,7 +10,7 @@ use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::duty::Duty;
 use harrow_base::radio::{Answer, Band, Command, Frame, Heard, SpreadingFactor, Tuning};
 use harrow_base::{RequestId, Start, Time};
-use harrow_daemon::driver::{Driver, Handle};
+use harrow_daemon::driver::{Driver, Handle, Turn};
 use harrow_daemon::settings::Settings;
 use harrow_daemon::timekeeper::{Reading, Timekeeper};
 use harrow_daemon::{Clock, Folder, Keys, Snapshot, Store};
@@ -296,6 +296,27 @@ async fn a_machine_that_is_built_afresh_is_told_for_how_long_its_disk_has_forgot
     };
     handle.restart_after(move |turn| put_back(&turn.folder.database(), old)).await.unwrap();
     assert_eq!(running_s().await, Ok(0));
+}
+
+/// The feed is whole, and the promise is gone. A client that repeats a payment must be told that it may be forgotten.
+#[tokio::test]
+async fn a_repair_under_a_running_node_counts_as_a_new_start() {
+    let wound = Wound::start().await;
+    let look = async || wound.node.handle.ask(|turn| (turn.start, turn.node.promises.len())).await.unwrap();
+    let damage = |turn: Turn<Toy>| {
+        let mut bytes = Snapshot::take(&turn.folder.database()).unwrap().0;
+        bytes[0] ^= 1;
+        fs::remove_file(turn.folder.database()).unwrap();
+        fs::write(turn.folder.database(), bytes).unwrap();
+    };
+    // The second leaves the same notice of loss as the first.
+    for _ in 0..2 {
+        wound.node.promise(1).await;
+        let (before, _) = look().await;
+        wound.node.handle.restart_after(damage).await.unwrap();
+        let (after, promises) = look().await;
+        assert!(promises == 0 && after != before, "it claims to have forgotten nothing");
+    }
 }
 
 /// What a radio that sends whenever it may has sent in its busiest true hour of three. At each true second, the

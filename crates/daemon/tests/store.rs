@@ -9,6 +9,7 @@ use harrow_daemon::format::{FormatError, Step};
 use harrow_daemon::{Remains, Snapshot, Store, StoreError};
 use harrow_node::Notice;
 use redb::{BackendError, StorageBackend};
+use twox_hash::XxHash3_128;
 
 #[derive(Debug, Default)]
 struct Platter {
@@ -204,4 +205,30 @@ fn a_ruined_page_loses_only_its_own_rows_and_each_loss_is_known() {
         partial += usize::from((1..=4).contains(&lost.len()));
     }
     assert!(partial >= 7);
+}
+
+/// Every checksum is right, so only a file that was made on purpose is like this.
+#[test]
+fn a_file_whose_links_lead_to_one_page_again_and_again_is_not_read_for_ever() {
+    for (children, depth) in [(100_usize, 8), (2, 10_000)] {
+        let mut file = vec![0; 4096];
+        let mut add_page = |used: Vec<u8>| {
+            let link = ((file.len() / 4096 - 1) as u64, XxHash3_128::oneshot(&used));
+            file.extend(used.into_iter().chain([0; 4096]).take(4096));
+            link
+        };
+        let mut link = add_page([1, 0, 1, 0, 12, 0, 0, 0, 12, 0, 0, 0].into());
+        for _ in 0..depth {
+            let (keys, links_end) = (children - 1, 8 + 24 * children);
+            let mut branch = vec![2, 0, keys as u8, 0, 0, 0, 0, 0];
+            branch.extend(link.1.to_le_bytes().repeat(children));
+            branch.extend(link.0.to_le_bytes().repeat(children));
+            branch.extend(((links_end + 4 * keys) as u32).to_le_bytes().repeat(keys));
+            link = add_page(branch);
+        }
+        file[72..96].copy_from_slice(&[&link.0.to_le_bytes()[..], &link.1.to_le_bytes()].concat());
+        let sum = XxHash3_128::oneshot(&file[64..176]);
+        file[176..192].copy_from_slice(&sum.to_le_bytes());
+        assert!(!Remains::of(&file).is_whole);
+    }
 }

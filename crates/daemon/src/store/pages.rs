@@ -20,6 +20,8 @@ const LEAF: u8 = 1;
 const NOTICE_KEY_BYTES: usize = 8;
 /// Finding a flipped bit takes a checksum for every bit, so no more than this much of a file is searched.
 const MENDED_BYTES_MAX: usize = 16 * PAGE_BYTES;
+/// Each level of a tree at least doubles it.
+const DEPTH_MAX: usize = 32;
 
 /// What is left of a database.
 #[derive(Default)]
@@ -38,7 +40,8 @@ pub struct Remains {
 impl Remains {
     /// Of the latest commit or, if none of its rows can be reached, of the one before.
     pub fn of(file: &[u8]) -> Self {
-        let (mut reader, primary) = (Reader { file, mendable: MENDED_BYTES_MAX }, primary(file));
+        let (mut reader, primary) =
+            (Reader { file, mendable: MENDED_BYTES_MAX, readable: 0, depth: 0 }, primary(file));
         let mut read =
             |slot: usize| reader.commit(SLOTS[slot]).filter(|it| it.is_whole || !it.rows.is_empty());
         read(primary).or_else(|| Some(Self { is_whole: false, ..read(1 - primary)? })).unwrap_or_default()
@@ -82,10 +85,14 @@ type Entry = Option<(Vec<u8>, Vec<u8>)>;
 struct Reader<'a> {
     file: &'a [u8],
     mendable: usize,
+    /// A commit has each page once, so more than the file's length can be reached only by forged links.
+    readable: usize,
+    depth: usize,
 }
 
 impl Reader<'_> {
     fn commit(&mut self, offset: usize) -> Option<Remains> {
+        self.readable = self.file.len();
         let slot = self.mend(offset, SLOT_BYTES, is_sound_slot)?;
         let tables: Disk = self.entries(Link::at(&slot, 8)?, None).into_iter().flatten().collect();
         // A table's definition says at byte 9 whether it has a root, and the link follows.
@@ -117,7 +124,7 @@ impl Reader<'_> {
 
     /// In the order of their keys, from a tree whose values are of any length, as are its keys unless they have a `width`.
     fn entries(&mut self, link: Link, width: Option<usize>) -> Vec<Entry> {
-        let page = self.page(link, |page| used_bytes(page, width));
+        let page = self.page(link, |page| used_bytes(page, width)).filter(|_| self.depth < DEPTH_MAX);
         let Some((count, page)) = page.and_then(|page| Some((count(&page)?, page))) else {
             return vec![None];
         };
@@ -129,6 +136,10 @@ impl Reader<'_> {
                 Some(listed) => number::<4>(&page, 4 + 4 * listed).map(|end| end as usize),
                 None => Some(first + width? * (place + 1)),
             };
+            // Parts that overlap could add up to far more than the page.
+            if !(0..2 * count).map(end).is_sorted_by(|one, next| one.is_some() && one <= next) {
+                return vec![None];
+            }
             let part = |place: usize| {
                 let start = place.checked_sub(1).map_or(Some(first), end)?;
                 Some(page.get(start..end(place)?)?.to_vec())
@@ -142,9 +153,11 @@ impl Reader<'_> {
                 number::<16>(&page, 8 + 16 * place)?,
             ))
         };
-        (0..=count)
-            .flat_map(|place| child(place).map_or(vec![None], |link| self.entries(link, width)))
-            .collect()
+        self.depth += 1;
+        let below = |place| child(place).map_or(vec![None], |link| self.entries(link, width));
+        let entries = (0..=count).flat_map(below).collect();
+        self.depth -= 1;
+        entries
     }
 
     /// From a table with no key, and a value of fixed length.
@@ -158,12 +171,14 @@ impl Reader<'_> {
         let (length, index) = (PAGE_BYTES.checked_mul(1 << order)?, page as usize & (0xf_ffff >> order));
         let is_sound =
             |page: &[u8]| used(page).and_then(|end| page.get(..end)).map(XxHash3_128::oneshot) == Some(sum);
-        self.mend(PAGE_BYTES + index * length, length, is_sound)
+        self.mend((index * length).checked_add(PAGE_BYTES)?, length, is_sound)
     }
 
     /// These bytes of the file if they are sound, or can be made so by flipping one bit.
     fn mend(&mut self, offset: usize, length: usize, is_sound: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
-        let mut bytes = self.file.get(offset..)?.get(..length)?.to_vec();
+        let bytes = self.file.get(offset..)?.get(..length)?;
+        self.readable = self.readable.checked_sub(length)?;
+        let mut bytes = bytes.to_vec();
         if is_sound(&bytes) {
             return Some(bytes);
         }

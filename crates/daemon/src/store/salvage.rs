@@ -63,7 +63,7 @@ impl Store {
         Self::keep_copy(&path, "damaged")?;
         fs::rename(&draft, &path).and_then(|()| sync_parent(&path))?;
         say(&format!("{}: {error}; it is set aside, and {} rows are kept", path.display(), kept.len()));
-        open(&path)
+        open(&path).map(|store| Self { is_salvaged: true, ..store })
     }
 
     /// The notices keep their numbers, so that a client goes on from where it had read to.
