@@ -106,6 +106,7 @@ test("a dead relay is replaced, and its successor's vote completes a payment", a
   ["keys.toml", "node.redb"].forEach((file) => rmSync(join(folder, file)));
   const { slip } = JSON.parse(await harrow(["keys", "relay", folder, "mill", "--json"]));
   await sam("replace", "mill", slip);
+  await expect(sam("charter", join(folder, "keys.toml"))).rejects.toThrow("is left as it is");
   await sam("charter", join(folder, "charter.bin"));
   const settings = join(folder, "settings.toml");
   writeFileSync(settings, readFileSync(settings, "utf8").replace(/^charter = .*/m, 'charter = "charter.bin"'));

@@ -3,6 +3,7 @@
 mod help;
 mod member;
 mod node;
+mod saving;
 mod steward;
 #[cfg(all(test, feature = "trials"))]
 mod suggestions;

@@ -90,6 +90,12 @@ impl Diary {
     }
 }
 
+/// Whether it begins with a whole line, or with the zeros that a power cut can leave.
+pub fn is_diary(file: &[u8]) -> bool {
+    let first = file.split_inclusive(|&byte| byte == 0).next().unwrap_or_default();
+    !parse(first).0.is_empty() || file.iter().all(|&byte| byte == 0)
+}
+
 /// The whole lines, and how many bytes they take.
 fn parse(bytes: &[u8]) -> (Vec<Line>, u64) {
     let (mut lines, mut length) = (Vec::new(), 0);

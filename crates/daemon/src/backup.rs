@@ -68,6 +68,11 @@ pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -
     Ok(postcard::to_extend(&Parts { exchange, members, rest }, heading).expect("parts are plain data"))
 }
 
+/// Whether it begins as a backup of any version does.
+pub fn is_backup(file: &[u8]) -> bool {
+    file.starts_with(OLD_HEADING.as_bytes())
+}
+
 /// `seeds` has a list for each member, of every seed that they may have had when it was made.
 pub fn open(file: &[u8], exchange: [u8; 16], seeds: &[Vec<Seed>]) -> Result<Opened, BackupError> {
     let heading = split_heading(file, HEADING);

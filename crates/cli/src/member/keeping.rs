@@ -8,10 +8,11 @@ use harrow_daemon::api::backups::Loss;
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
 use harrow_daemon::api::lodger::Lodged;
-use harrow_daemon::{FileError, write_durably};
+use harrow_daemon::{FileError, backup};
 use serde_json::{Value, json};
 
 use super::handset::{Handset, secret};
+use crate::saving::save;
 
 const START_POLLS: u32 = 300;
 const START_POLL_GAP: Duration = Duration::from_millis(100);
@@ -84,7 +85,8 @@ pub async fn run(command: Command) -> Result<()> {
             handset.print(&session, |session| format!("{} has a new PIN", session.member))
         }
         Command::Backup { file, handset } => {
-            write_durably(&file, &handset.visit(async |visit| visit.download("/v1/backup").await).await?)?;
+            let sealed = handset.visit(async |visit| visit.download("/v1/backup").await).await?;
+            save(&file, &sealed, "a backup", backup::is_backup)?;
             handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
         Command::Recover { backup, first, alone, charter, handset } => {

@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use harrow_daemon::api::forms::Code;
 use harrow_daemon::api::phones::{Invitation, NewInvitation, Phone};
-use harrow_daemon::write_durably;
 use maud::{DOCTYPE, Markup, html};
 
 use super::handset::Handset;
 use super::selling::{CODE_MARGIN, code};
+use crate::saving::save;
+
+const CARD_TITLE: &str = "Your Harrow handset";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,7 +42,8 @@ pub async fn run(command: Command) -> Result<()> {
             let invitation: Invitation =
                 handset.visit(async |visit| visit.post("/v1/phones/invitation", &form).await).await?;
             let Some(file) = card else { return handset.print(&invitation, on_screen) };
-            write_durably(&file, on_paper(&invitation).into_string().as_bytes())?;
+            let is_card = |old: &[u8]| str::from_utf8(old).is_ok_and(|old| old.contains(CARD_TITLE));
+            save(&file, on_paper(&invitation).into_string().as_bytes(), "a pairing card", is_card)?;
             handset.print(&invitation, |_| format!("print {}, and keep it with the handset", file.display()))
         }
         Command::Phones(handset) => {
@@ -65,9 +68,9 @@ fn on_paper(Invitation { network, join, pair, valid_s }: &Invitation) -> Markup 
         (DOCTYPE)
         html lang="en" {
             meta charset="utf-8";
-            title { "Your Harrow handset" }
+            title { (CARD_TITLE) }
             body style="max-width: 36rem; margin: 2rem auto; font-family: sans-serif" {
-                h1 { "Your Harrow handset" }
+                h1 { (CARD_TITLE) }
                 p { "Switch it on and wait a minute. Then scan these with your phone’s camera. Keep this card to yourself." }
                 h2 { "1. Join its Wi-Fi" }
                 (picture(join))

@@ -13,13 +13,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use harrow_charter::Charter;
 use harrow_daemon::api::steward::forms::{
     Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
 };
-use harrow_daemon::{ClientError, Visit, money, write_durably};
+use harrow_daemon::{ClientError, Visit, money};
 use serde_json::json;
 
 use crate::member::handset::{Handset, lines};
+use crate::saving::save;
 
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The status of a refusal to give out an amendment whose number is not reserved yet, and how long to bear with it.
@@ -167,7 +169,9 @@ async fn work(command: Command) -> Result<()> {
         }
         Command::Audit { journal, desk } => audit(&desk, journal.as_deref()).await,
         Command::Charter { file, desk } => {
-            write_durably(&file, &desk.visit(charter).await?)?;
+            let (todays, exchange) =
+                (desk.visit(charter).await?, |file: &[u8]| Charter::from_file(file).ok().map(|it| it.id));
+            save(&file, &todays, "a charter of this exchange", |old| exchange(old) == exchange(&todays))?;
             desk.print(&json!({ "file": file }), |_| format!("saved {}", file.display()))
         }
     }
@@ -193,7 +197,9 @@ async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {
             audit = visit.get("/v1/steward/audit").await?;
         }
         if let Some(file) = journal {
-            write_durably(file, &visit.download("/v1/steward/journal").await?)?;
+            let books = visit.download("/v1/steward/journal").await?;
+            let heading = books.split(|&byte| byte == b'\n').next().unwrap_or_default();
+            save(file, &books, "a journal of this exchange", |old| old.starts_with(heading))?;
         }
         audit.context("the handset restarted: begin again, and it will fetch only what it lacks")
     };

@@ -1,7 +1,9 @@
 use std::path::PathBuf;
 
-use harrow_cluster::Layout;
+use harrow_cluster::{Layout, diary};
 use harrow_scenario::Scenario;
+
+use crate::saving::check_kind;
 
 /// Play the radios and the hills between them, for relays and handsets that run as real processes
 #[derive(clap::Args)]
@@ -27,6 +29,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     harrow_cluster::process::follow_parent();
+    check_kind(&args.diary, "a diary", diary::is_diary)?;
     let layout = Layout {
         start_unix_s: args.start_at,
         speed: args.speed,

@@ -106,6 +106,37 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
 }
 
 #[test]
+fn a_command_that_saves_a_file_replaces_only_one_of_its_own_kind() {
+    let valley = Valley::start();
+    let path = |name: &str| valley.folder("h2").join(name).to_str().unwrap().to_owned();
+    // The second must not use the first for its draft.
+    for name in ["backup.new", "backup", "backup"] {
+        valley.at_last(&["backup", &path(name)]);
+    }
+    let scenario = valley.rehearsal.0.path().join("scenario");
+    let air = ["air", scenario.to_str().unwrap(), "--start-at", "0", "--port", "0", "--diary"];
+    for name in ["node.redb", "keys.toml", "../../charter.bin"] {
+        for command in [&["backup"][..], &air] {
+            let said = fails(valley.on("h1", command).arg(path(name)));
+            assert!(said.contains("is left as it is"), "{command:?} on {name}: {said}");
+        }
+    }
+    assert!(fs::read(path("node.redb")).unwrap().starts_with(b"redb"));
+    assert!(fs::read(path("backup.new")).unwrap().starts_with(b"harrow backup"));
+}
+
+#[test]
+fn a_refund_of_nothing_does_not_use_up_the_one_refund() {
+    let valley = Valley::start();
+    succeeds(&mut valley.on("h2", &["pay", "m1", "5", "--wait"]));
+    let takings = || serde_json::from_str::<Value>(&valley.at_last(&["takings", "--json"])).unwrap();
+    eventually("m1 has it", || takings()[0].is_object());
+    let refund = ["refund", "m2", &takings()[0]["seq"].to_string()];
+    assert!(fails(valley.on("h1", &refund).args(["--amount", "0"])).contains("refunded only once"));
+    assert!(succeeds(&mut valley.on("h1", &refund)).contains("5.00 from m1 to m2"));
+}
+
+#[test]
 fn with_a_full_disk_a_handset_promises_nothing_and_says_so_and_has_lost_nothing() {
     let mut valley = Valley::start();
     succeeds(&mut valley.on("h1", &["pay", "m2", "5", "--id", "1", "--wait"]));

@@ -237,6 +237,9 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
         match refund_of(&taking, &payments) {
             Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
             Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
+            Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
+                "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
+            )),
             Err(id) => {
                 let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
                 key_in_payment(turn, id, Purchase { payer, payee, amount, note: "Refund".into(), paid_for })
