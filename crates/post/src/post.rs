@@ -72,12 +72,12 @@ impl Post {
         let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
         let outbox = OUTBOX.load::<BTreeMap<_, _>>(disk)?.into_iter();
         for ((pair, position), written) in outbox.filter(|((pair, _), _)| is_kept(pair)) {
-            // A text from before that count was kept is placed by the clock, but never before an earlier one.
-            let after = written_after.get(&written.request).copied().unwrap_or_else(|| {
-                let earlier = self.conversations.get(&pair).and_then(|it| it.outgoing.outbox.last());
-                self.inbox.arrived_by(written.at).max(earlier.map_or(0, |it| self.requests[&it.request]))
-            });
-            self.requests.insert(written.request, after);
+            // A text from before that count was kept is placed by the clock. None is placed before an earlier one.
+            let counted = written_after.get(&written.request).copied();
+            let after = counted.unwrap_or_else(|| self.inbox.arrived_by(written.at));
+            let earlier = self.conversations.get(&pair).and_then(|it| it.outgoing.outbox.last());
+            self.requests
+                .insert(written.request, after.max(earlier.map_or(0, |it| self.requests[&it.request])));
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
             outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);

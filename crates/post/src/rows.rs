@@ -58,6 +58,8 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
         ACKED.put(&mut writes, pair, &acked.get(pair).copied().unwrap_or(0).clamp(at_least, length(*pair)));
     }
     RESTORED.load::<Vec<_>>(disk)?.iter().for_each(|(pair, _)| RESTORED.remove(&mut writes, pair));
+    // The next text must come after all that were written, though the last to arrive may be lost.
+    ARRIVED.put(&mut writes, &(), &arrived(disk)?);
     // No text that is kept may be stored again.
     let mut reached = REACHED.load::<BTreeMap<_, Reached>>(disk)?;
     for Stored { pair, origin, .. } in INBOX.load::<BTreeMap<_, _>>(disk)?.into_values() {

@@ -109,6 +109,11 @@ impl World {
         self.reboot(device, saved);
         let inbox = self.inbox(device);
         assert_eq!(inbox.len(), BTreeSet::from_iter(&inbox).len(), "a text is in the inbox twice");
+        let mut listed = BTreeSet::new();
+        for id in self.devices[device].post.outbox().iter().rev().map(|entry| entry.request.0 as usize) {
+            assert!(listed.is_disjoint(&self.written[id].elders), "{id} is listed before an earlier text");
+            listed.insert(id);
+        }
         let Device { post, saved, .. } = &mut self.devices[device];
         saved.outbox.retain(|&id| post.written(RequestId(id as u64), &self.written[id].text).is_some());
         for entry in post.outbox().into_iter().filter(|entry| entry.delivered) {
