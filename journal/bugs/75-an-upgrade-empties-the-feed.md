@@ -18,9 +18,10 @@ An upgrade leaves the feed alone, since notices are the same in every format. A 
 A later change to the form of a notice must bring its own upgrade of the feed.
 
 ## Review
-A second reader broke it twice.
+A second reader broke it three ways.
 
 - A running node took a whole feed for proof that its disk had forgotten nothing, and a repair now keeps the feed even when it drops the payments. So it kept its `start`, and would have taken a repeated id for a new payment ([bug 10](10-an-id-after-a-restore.md)).
   Every repair now counts as a new start: `a_repair_under_a_running_node_counts_as_a_new_start` in `crates/daemon/tests/driver.rs`.
 - A forged file with sound checksums, whose links all lead to one page, aborted the repair. It now reads no more than the file's length for a commit, goes 32 levels deep at most, and takes no leaf whose parts overlap:
   `a_file_whose_links_lead_to_one_page…` in `crates/daemon/tests/store.rs`.
+- A notice that named a member whose admission was lost in the damage made the request for the feed panic. It is left out until the amendment comes again. The two tests of damaged handsets in `upgrade.rs` now have one.

@@ -10,9 +10,10 @@ The older backup's texts were listed after the newer one's, if the newer lacked 
 ## Fix
 A backup records how far it had got in each life of each sender, deleted texts included. A text that it lacks but had got past is old, and goes where its sender put it. Any other is later than the backup, as before.
 The places of sent texts are always carried over to the new numbers. No clock is read.
+No sent text is placed before an earlier one to the same member, which a merge or a repair could also do.
 
 ## Tests
-In `crates/post/tests/hostile/forks.rs`: `two_backups_give_a_conversation_in_order…`, `backups_of_one_handset_and_its_replacement…` and `a_newer_backup_that_adds_only_a_reply…`.
+In `crates/post/tests/hostile/forks.rs`: `two_backups_give_a_conversation_in_order…`, `backups_of_one_handset_and_its_replacement…` and `a_newer_backup_that_adds_only_a_reply…`. The random test there now checks the order of sent texts.
 
 ## Cost
 None on the disk or the air. Where the backup knows nothing of a text, its own still come first, since that is right for a backup that is given late to a replacement.

@@ -293,10 +293,13 @@ async fn a_backup_of_one_part_with_no_certificate_is_refused_in_another_exchange
 }
 
 /// The payee keeps its text and its taking, though its disk is damaged and has these rows that cannot be used.
+/// Its feed names a member whom it no longer knows.
 async fn assert_it_is_salvaged(unusable: Writes) {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
     let folder = folder(&valley, "payee");
-    harrow_daemon::Store::open(&folder.database()).unwrap().keep(&unusable).unwrap();
+    let text = harrow_node::Text { sender: MemberId(900), recipient: MemberId(1), body: String::new() };
+    let notices = [harrow_node::Notice::Stored(text)];
+    Store::open(&folder.database()).unwrap().save(&unusable, harrow_base::Time::ZERO, &notices).unwrap();
     let mut file = fs::read(folder.database()).unwrap();
     file[0] ^= 1;
     fs::write(folder.database(), file).unwrap();

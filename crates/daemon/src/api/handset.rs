@@ -165,8 +165,15 @@ async fn feed(
         }
         Ok::<_, Problem>((turn.store.last_notice(), notices))
     };
-    let (last, notices) = caller.handle.ask(ask).await??;
-    let (page, charter) = (notices.into_iter().take(FEED_PAGE_NOTICES), caller.charter());
+    let ((last, notices), charter) = (caller.handle.ask(ask).await??, caller.charter());
+    // A repair can keep a notice, and lose the amendment that admitted the member whom it names.
+    let is_listed = |member: MemberId| member.index() < charter.members.len();
+    let can_be_shown = |dated: &Dated| match &dated.notice {
+        Notice::Stored(text) => is_listed(text.sender) && is_listed(text.recipient),
+        Notice::Received(taking) => is_listed(taking.payer) && is_listed(taking.payee),
+        _ => true,
+    };
+    let page = notices.into_iter().filter(can_be_shown).take(FEED_PAGE_NOTICES);
     Ok(Json(forms::Feed { last, notices: page.map(|dated| forms::Entry::new(&charter, dated)).collect() }))
 }
 
