@@ -222,6 +222,8 @@ test("a moved account that is recovered under an older charter is told so, and i
   await recover(valley, "Ada");
   expect(await ada("account")).not.toContain("has been moved");
   expect(await ada("pay", "Ines", "1", "--wait")).toContain("completed");
+  await recover(valley, "Ada", "--backup", file("ada.harrow"));
+  expect(await ada("inbox")).toContain("under the old key");
 
   await steward(valley, "charter", file("charter.bin"));
   await lose(valley, "Ada");

@@ -121,6 +121,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         handle,
         charter: charter.into(),
         members: household.into(),
+        past_seeds: Default::default(),
         is_guest: own.guest,
         folder: folder.clone(),
         clock,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::restore::restore;
-use crate::{StoreError, backup};
+use crate::{StoreError, backup, hold};
 
 /// Ten years at the busiest stall.
 pub(super) const BACKUP_BYTES_MAX: usize = 512 << 20;
@@ -43,7 +43,9 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
 async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Reply<Loss> {
     let charter = caller.charter();
     let seeds = caller.folder.keys()?.by_member(&charter);
-    let opened = backup::open(&file?, charter.id, &Vec::from_iter(seeds.values().map(|&seed| vec![seed])))?;
+    let past = hold(&caller.past_seeds).clone();
+    let sealers = seeds.iter().map(|(member, &seed)| past.get(member).cloned().unwrap_or(vec![seed]));
+    let opened = backup::open(&file?, charter.id, &Vec::from_iter(sealers))?;
     let add = move |turn: Turn<Handset>| {
         let disk = turn.store.disk()?;
         let restored = restore(&disk, opened, &charter, &seeds)?;

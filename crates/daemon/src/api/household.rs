@@ -1,5 +1,6 @@
 //! Who shares the handset, and which of them a request may read and spend for.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -23,6 +24,8 @@ pub struct Household {
     pub charter: Mutex<Arc<Charter>>,
     /// Those whose keys are on this handset.
     pub members: Mutex<Vec<MemberId>>,
+    /// Each key that a member has had, if they have entered their words since the start. A backup may be sealed with any.
+    pub past_seeds: Mutex<BTreeMap<MemberId, Vec<[u8; 32]>>>,
     pub is_guest: bool,
     pub folder: Folder,
     pub clock: Clock,

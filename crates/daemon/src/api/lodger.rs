@@ -87,6 +87,7 @@ async fn enter(
         home.folder.add_key(&name, seed)?;
         home.handle.restart_after(|_| ()).await?;
     }
+    hold(&home.past_seeds).insert(member, words::seeds(&words, member, &charter));
     *hold(&home.charter) = charter;
     let mut members = hold(&home.members);
     if !members.contains(&member) {
