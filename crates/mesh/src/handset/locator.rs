@@ -36,6 +36,9 @@ const LISTENING_CHANCE: f32 = 0.5;
 const SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// A keeper is out of earshot, or down, once its silence would otherwise have this chance.
 const KEEPER_SILENCE_CHANCE: f32 = 0.002;
+/// When a keeper is dead, two spots can each seem the likelier from the other, and every move is told by the relays that are
+/// left. So at home or at a market, each move that silence has prompted doubles the silence that the next one takes, so often.
+const WANDERINGS_MAX: u8 = 4;
 const HAILS: [SpreadingFactor; 5] = [Sf7, Sf7, Sf8, Sf9, Sf10];
 const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
 /// Long enough to be sure of the new place.
@@ -93,6 +96,8 @@ pub struct Locator {
     relays_heard: BTreeMap<SiteId, Time>,
     /// When the keeper of `place` was last heard, or could not have been.
     keeper_heard: Time,
+    /// How often a keeper's silence has made it move since it last heard its own at home.
+    wanderings: u8,
     /// When a hail was last answered.
     found: Time,
     misses: u8,
@@ -115,6 +120,7 @@ impl Locator {
             relay_heard: now,
             relays_heard: BTreeMap::new(),
             keeper_heard: now,
+            wanderings: 0,
             found: Time::ZERO,
             misses: 0,
             search: None,
@@ -185,6 +191,9 @@ impl Locator {
         }
         if atlas.keeper(self.place.spot).is_some_and(|keeper| site == keeper.into()) {
             self.keeper_heard = now;
+            if self.place.spot == self.home.spot {
+                self.wanderings = 0;
+            }
         }
         let is_unkept = is_relay && self.is_unkept(atlas, now);
         if was_lost || is_unkept || self.is_surprising(atlas, site, snr_db) {
@@ -204,6 +213,7 @@ impl Locator {
         }
         if self.place.spot != before.spot {
             self.note_move(atlas, now, before.spot, site, snr_db);
+            self.wanderings = (self.wanderings + u8::from(is_unkept)).min(WANDERINGS_MAX);
         }
         if self.place != before {
             self.keeper_heard = now;
@@ -215,12 +225,17 @@ impl Locator {
     /// Pieces for a spot end at its keeper. So a handset need not be right about its spot, but it must hear that
     /// relay, however well all the others that it hears may fit.
     fn is_unkept(&self, atlas: &Atlas, now: Time) -> bool {
-        let silence = now.since(self.keeper_heard);
+        let doublings = if self.is_haunt(atlas, self.place.spot) { self.wanderings } else { 0 };
+        let silence = now.since(self.keeper_heard) / (1 << doublings);
         silence >= SILENCE_MAX
             && atlas.keeper(self.place.spot).is_some_and(|keeper| {
                 let missed = 1.0 - atlas.chance(keeper, self.place.spot, self.place.sf).clamp(0.5, 0.9);
                 libm::powf(missed, 3.0 * silence.div_duration_f32(SILENCE_MAX)) < KEEPER_SILENCE_CHANCE
             })
+    }
+
+    fn is_haunt(&self, atlas: &Atlas, spot: SiteId) -> bool {
+        spot == self.home.spot || atlas.markets.contains(&spot)
     }
 
     /// With the relay of its spot gone, or far fainter than surveyed, a handset listens at whatever the one that answered needs.
@@ -256,7 +271,7 @@ impl Locator {
         // No piece would leave such a spot by the one relay that has answered.
         let is_cut_off = |spot: SiteId| was_lost && atlas.link(spot, latest).is_none();
         // The word of other handsets can only take it to one of these.
-        let is_haunt = |spot| spot == self.home.spot || atlas.markets.contains(&spot);
+        let is_haunt = |spot| self.is_haunt(atlas, spot);
         let odds = |spot: SiteId| {
             let fit = self.clues.iter().map(|clue| {
                 let off_db = self.off_db(atlas, clue.site, spot, clue.snr_db);

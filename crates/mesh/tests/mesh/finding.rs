@@ -83,6 +83,28 @@ fn a_visitor_to_the_next_village_is_reached_though_its_keeper_is_dead() {
     });
 }
 
+/// What Ann hears in the west would also fit the hollow, but for how seldom she hears its keeper.
+#[test]
+fn a_handset_whose_keeper_is_dead_does_not_go_to_and_fro_for_ever() {
+    let west = [(0, 6.0), (1, -3.0), (2, -10.0)];
+    let survey = survey_with(&[(WEST, &west), (HOLLOW, &[(1, -3.0), (2, -2.0)]), (EAST, &[(1, 14.0)])]);
+    let atlas = atlas_of(BAND, survey, &HOMES);
+    let words = |seed| {
+        let valley = &mut Valley::of(atlas.clone(), seed);
+        valley.switch_off(0);
+        valley.run(24 * HOUR_S);
+        valley.frames.clear();
+        valley.run(24 * HOUR_S);
+        let frames = valley.frames.iter().filter(|(_, node, _)| *node == ANN);
+        let portions = frames.flat_map(|(.., frame)| &frame.purposes);
+        let words = portions.filter(|it| it.packet.is_some() && !it.is_repeat).count();
+        assert!(valley.delivers(MAX, ANN, Text, HOUR_S, 8));
+        words
+    };
+    let words: Vec<_> = (0..5).map(words).collect();
+    assert!(words.iter().sum::<usize>() < 5 * 12, "on the second day she told of so many moves: {words:?}");
+}
+
 /// Ann asks a relay that is off, and then goes east.
 #[test]
 fn an_old_piece_that_is_still_being_tried_does_not_undo_word_of_a_move() {
