@@ -119,6 +119,11 @@ impl Bustle {
         self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory) || narrow::is_throng(turn)
     }
 
+    /// Whether the payees are in earshot too. A village that finishes a market's payments from home is thronged without them.
+    pub fn is_at_market(&self, turn: &Turn) -> bool {
+        self.is_thronged(turn) && (turn.carrier.is_in_square() || turn.carrier.is_in_crowd())
+    }
+
     /// Whether it has been at one lately, though it may have left.
     pub fn was_thronged(&self, now: Time) -> bool {
         self.market_batch_at.is_some_and(|at| now.since(at) < CROWD_MEMORY)

@@ -58,6 +58,8 @@ const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
 const LINK_CALLS: u32 = 3;
 /// Elsewhere it goes by relays. Some relays never stop queueing, so it is put off for them only so often.
 const LINK_PUT_OFFS_MAX: u32 = 6;
+/// A jam, in which it would take hours and hold up payments and texts, is waited out for about a day.
+const LINK_JAM_PUT_OFFS_MAX: u32 = 100;
 const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 /// A payee who has left the exchange is tried so many times more, which is most of a day, in case their handset is still on.
 const PARTING_TRIES: u32 = 48;
@@ -119,12 +121,12 @@ impl Delivery {
     }
 
     fn was_called(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        bustle.is_thronged(turn) || self.certificate.batch.is_from_market()
+        bustle.is_at_market(turn) || self.certificate.batch.is_from_market()
     }
 
     /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
     fn try_afar(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
-        if bustle.is_thronged(turn) && turn.is_queueing() {
+        if bustle.is_at_market(turn) && turn.is_queueing() {
             return FAR_HOLD_BACK;
         }
         let searches = self.searches;
@@ -132,7 +134,7 @@ impl Delivery {
         FAR_AGAIN.after(searches)
     }
 
-    /// After a market on a narrow band, thousands do this at once, and the relays queue for hours.
+    /// After a market that was overloaded, thousands do this at once, and the relays queue for hours.
     fn try_from_home(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
         let searches = self.searches;
         let is_likely_held = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
@@ -166,12 +168,14 @@ impl Delivery {
     /// No money waits for a link, but its sale shows as unpaid without it. In a throng it is only said in earshot.
     fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
         let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
-        if bustle.is_thronged(turn) {
+        if bustle.is_at_market(turn) {
             let message = Message::Link { order, link, wants_receipt: false };
             turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
             self.tries += 1;
             return if self.tries <= LINK_CALLS { AGAIN.after(self.tries) } else { SLOW_AGAIN };
-        } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX {
+        } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX
+            || turn.is_any_jam_on() && self.link_put_offs < LINK_JAM_PUT_OFFS_MAX
+        {
             self.link_put_offs += 1;
             return SLOW_AGAIN;
         }
@@ -181,31 +185,36 @@ impl Delivery {
             Urgency::Text,
             &Message::Link { order, link, wants_receipt: true },
         );
+        // All the links that have waited leave together, and so may queue for as long as one to a far market.
+        let may_queue = self.link_put_offs > 0 || self.was_called(turn, bustle);
         (self.has_asked, self.searches, self.link_put_offs) = (true, self.searches + 1, 0);
         let wait = LINK_AGAIN.after(self.searches);
-        if self.was_called(turn, bustle) { wait.max(FAR_AGAIN.first) } else { wait }
+        if may_queue { wait.max(FAR_AGAIN.first) } else { wait }
     }
 
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
     fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
-        if self.is_in_queue(turn) && !bustle.is_thronged(turn) {
+        if self.is_in_queue(turn) && !bustle.is_at_market(turn) {
             return SLOW_AGAIN;
         }
         if let Some(link) = self.owed_link() {
             return self.send_link_again(turn, link.clone(), bustle);
         }
         let is_far = self.is_far(turn, payer, bustle);
-        if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_thronged(turn)) {
+        if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_at_market(turn)) {
             return self.try_afar(turn, payer, seq, bustle);
         }
-        if bustle.is_aftermath(turn) && !bustle.is_thronged(turn) {
+        // A certificate that set out as a payment would starve on the way, and the next question would overtake it.
+        let is_left_over =
+            turn.carrier.is_jammed() && bustle.was_thronged(turn.now) && !self.was_called(turn, bustle);
+        if is_left_over || bustle.is_aftermath(turn) && !bustle.is_at_market(turn) {
             return self.try_from_home(turn, payer, seq, bustle);
         }
         let handset = turn.charter.member(self.payee).handset;
-        let is_thronged = bustle.is_thronged(turn);
-        let per_search = if is_thronged { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
+        let is_at_market = bustle.is_at_market(turn);
+        let per_search = if is_at_market { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
         let is_near =
-            (is_thronged || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
+            (is_at_market || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
 
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
         let was_called = self.was_called(turn, bustle);
@@ -230,7 +239,7 @@ impl Delivery {
             narrow::ASK_GAP
         } else if is_near {
             AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
-        } else if was_called && !is_thronged || turn.is_queueing() && self.searches > 0 {
+        } else if was_called && !is_at_market || turn.is_queueing() && self.searches > 0 {
             turn.allow_for_queues(SEARCH_AGAIN.after(self.searches))
         } else {
             turn.allow_for_queues(AGAIN.after(self.tries))
@@ -239,7 +248,7 @@ impl Delivery {
         if is_near {
             return wait;
         }
-        wait.max(if bustle.was_thronged(turn.now) && !is_thronged {
+        wait.max(if bustle.was_thronged(turn.now) && !is_at_market {
             MARKET_DAY_WAIT_MIN
         } else {
             SEARCH_WAIT_MIN

@@ -4,6 +4,7 @@ use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome;
 
 use crate::exchange::*;
+use crate::market::announce;
 
 const HOUR: u64 = 3600;
 
@@ -165,4 +166,29 @@ fn a_ballot_that_is_kept_waiting_is_mostly_sent_again_without_an_inquiry() {
     exchange.heal();
     exchange.wait_s(HOUR);
     assert_eq!(exchange.outcome(request), Some(Outcome::Released));
+}
+
+/// Neighbours who finish their payments from home make batches as large as a market's, but no payee is there to hear.
+#[test]
+fn a_certificate_that_was_called_out_in_a_village_is_shown_to_its_payee_unasked() {
+    let mut exchange = Exchange::with_neighbours(20);
+    exchange.lose(|_, _, message| matches!(message, Message::Cry { .. }));
+    announce(&mut exchange, VENDOR, 8);
+    let request = exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+    let questions = count_said(&exchange, 0, |it| matches!(it, Message::WantReceipt { .. }));
+    assert_eq!(questions, 0, "behind a jam, each takes hours there and hours back");
+}
+
+#[test]
+fn such_a_certificate_waits_its_turn_in_a_jam_with_no_question_behind_it() {
+    let mut exchange = Exchange::with_neighbours(20);
+    exchange.is_jammed = true;
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    announce(&mut exchange, VENDOR, 8);
+    exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(8 * HOUR);
+    let is_try = |it: &Message| matches!(it, Message::WantReceipt { .. } | Message::Show { .. });
+    assert_eq!(count_said(&exchange, 0, is_try), 1);
 }

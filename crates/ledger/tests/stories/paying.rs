@@ -222,6 +222,7 @@ fn a_payee_at_another_market_is_shown_the_certificate_once_without_being_asked_f
     for (ward, market) in exchange.charter.wards.iter_mut().zip(0..) {
         ward.market = Some(SiteId(market));
     }
+    exchange.is_in_square = true;
     exchange.make_trade_brisk();
     let said_before = exchange.said.len();
     exchange.lose(|_, to, message| to == handset(VENDOR) && !matches!(message, Message::Show { .. }));

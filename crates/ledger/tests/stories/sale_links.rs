@@ -490,6 +490,45 @@ fn a_sale_whose_link_was_lost_is_paid_soon_however_busy_the_relays_stay() {
     }
 }
 
+/// Ann has paid during a jam, and the till has the certificate but not the link.
+fn miss_a_link_in_a_jam() -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.is_jammed = true;
+    exchange.lose(|_, _, message| is_link(message));
+    let request = buy(&mut exchange, handset(ANN), 7);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.heal();
+    exchange
+}
+
+#[test]
+fn a_link_does_not_add_to_a_jam_and_goes_as_soon_as_that_has_cleared() {
+    let mut exchange = miss_a_link_in_a_jam();
+    exchange.wait_s(12 * 3600);
+    assert_eq!(links(&mut exchange), []);
+    exchange.is_jammed = false;
+    exchange.wait_s(1000);
+    assert_eq!(links(&mut exchange), [(0, 7, true)]);
+}
+
+#[test]
+fn word_of_a_jam_that_never_ends_only_delays_a_link() {
+    let mut exchange = miss_a_link_in_a_jam();
+    exchange.wait_s(25 * 3600);
+    assert_eq!(links(&mut exchange), [(0, 7, true)]);
+}
+
+#[test]
+fn a_link_that_has_waited_out_a_jam_is_not_sent_again_within_minutes() {
+    let mut exchange = miss_a_link_in_a_jam();
+    exchange.lose(|_, _, message| matches!(message, Message::Receipt { .. }));
+    let since = exchange.said.len();
+    exchange.is_jammed = false;
+    exchange.wait_s(3600);
+    assert_eq!(exchange.said[since..].iter().filter(|(.., it)| is_link(it)).count(), 1);
+}
+
 #[test]
 fn a_link_that_a_busy_till_missed_every_time_reaches_it_while_the_customer_is_still_at_the_market() {
     let mut exchange = market(0.0);
