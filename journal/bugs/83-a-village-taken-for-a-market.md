@@ -9,10 +9,11 @@ A handset that hears a batch of six orders takes itself to be in a throng, where
 
 ## Fix
 A certificate counts as called out to its payee only if the payer is in a market square or a crowd, or its batch has six payers (`Bustle::is_at_market`). Otherwise it is shown first.
+In a jam it then travels as a text from the start, since as a payment it starved on the way and the next question overtook it.
 The story of a payee at another market, in `crates/ledger/tests/stories/paying.rs`, now says that its payer is in a square.
 
 ## Tests
-`a_certificate_that_was_called_out_in_a_village_is_shown_to_its_payee_unasked` in `crates/ledger/tests/stories/jams.rs`. [58](58-jams.md) has the doubled day played again.
+`a_certificate_that_was_called_out_in_a_village…` and `such_a_certificate_waits_its_turn…` in `crates/ledger/tests/stories/jams.rs`. [58](58-jams.md) has the doubled day played again.
 
 ## Cost
 None is known.

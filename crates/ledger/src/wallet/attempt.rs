@@ -12,6 +12,7 @@ use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
 use super::proposer::{Proposer, Step};
+use super::purse::shared_fence::Appointment;
 use super::purse::{Purse, rivals, shared_fence};
 use crate::message::Message;
 use crate::papers::{Deadlock, Order, Reports, Stamp, Submission};
@@ -171,7 +172,7 @@ impl Purse {
         let reads_first =
             self.account.must_read_first && rivals::is_takeover(&order) && !self.has_taken_over();
         let must_unlock = self.account.round > 0 || self.wish() != Some(order) || reads_first;
-        let is_walking = self.is_walking();
+        let (is_walking, waited) = (self.is_walking(), self.waited(turn.now));
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
         if turn.now < attempt.due {
             return;
@@ -185,6 +186,11 @@ impl Purse {
             && let Some(later) = shared_fence::put_off_marked(turn, self.member)
         {
             return attempt.due = later;
+        }
+        let appointment =
+            (!attempt.is_unlocking).then(|| Appointment::for_left_over(turn, self.member, waited)).flatten();
+        if let Some(appointment) = appointment.filter(|it| turn.now < it.offer_at) {
+            return attempt.due = appointment.offer_at;
         }
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
@@ -207,7 +213,8 @@ impl Purse {
             && !lane.is_silent(turn.now)
             && !turn.is_queueing()
             && turn.dice.random_bool(WARY_CHANCE);
-        self.hand_over(turn, order, is_owed_haste && !bustle.is_thronged(turn) || is_wary, tries == 1);
+        let is_alone = is_wary || is_owed_haste && !bustle.is_thronged(turn) && appointment.is_none();
+        self.hand_over(turn, order, is_alone, tries == 1, appointment);
     }
 
     /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
@@ -218,17 +225,29 @@ impl Purse {
         if let Some(order) = self.account.signed.filter(|_| is_first_round) {
             self.sign_ahead(turn);
             if self.account.ahead.len() > before {
-                self.hand_over(turn, order, false, true);
+                self.hand_over(turn, order, false, true, None);
             }
         }
     }
 
-    fn hand_over(&mut self, turn: &Turn, order: Order, is_alone: bool, is_first_try: bool) {
+    /// Since the first payment in line was keyed in.
+    fn waited(&self, now: Time) -> Duration {
+        self.payments.first_in_line().map_or(Duration::ZERO, |(_, keyed)| now.since(keyed.keyed_at))
+    }
+
+    fn hand_over(
+        &mut self,
+        turn: &Turn,
+        order: Order,
+        is_alone: bool,
+        is_first_try: bool,
+        appointment: Option<Appointment>,
+    ) {
         let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
-        let waited =
-            self.payments.first_in_line().map_or(Duration::ZERO, |(_, keyed)| turn.now.since(keyed.keyed_at));
-        let shared_until = self.appointment.filter(|it| it.offer_at <= turn.now).map(|it| it.leaves_at);
-        let shared_until = shared_until.filter(|&at| turn.now < at && order.order.payment().is_none());
+        let waited = self.waited(turn.now);
+        let for_fence =
+            self.appointment.filter(|it| it.offer_at <= turn.now && order.order.payment().is_none());
+        let shared_until = appointment.or(for_fence).map(|it| it.leaves_at).filter(|&at| turn.now < at);
         self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until });
     }
 

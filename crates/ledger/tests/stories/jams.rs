@@ -192,3 +192,32 @@ fn such_a_certificate_waits_its_turn_in_a_jam_with_no_question_behind_it() {
     let is_try = |it: &Message| matches!(it, Message::WantReceipt { .. } | Message::Show { .. });
     assert_eq!(count_said(&exchange, 0, is_try), 1);
 }
+
+/// The sizes of the batches in which four neighbours' payments leave, once they have been stuck for an hour.
+fn batches_of_left_overs(is_jammed: bool) -> Vec<usize> {
+    let mut exchange = Exchange::with_market(150);
+    (exchange.is_jammed, exchange.scarcity_at_home) = (is_jammed, 0.9);
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
+    let requests = [ANN, BEN, CAT, DAN].map(|payer| {
+        exchange.wait_s(400);
+        exchange.pay(payer, VENDOR, 20)
+    });
+    exchange.wait_s(HOUR);
+    let since = exchange.said.len();
+    exchange.wait_s(2 * HOUR);
+    let size = |(.., it): &(_, _, Message)| match it {
+        Message::Submit { submission } => Some(submission.batch.orders.len()),
+        _ => None,
+    };
+    let sizes = exchange.said[since..].iter().filter_map(size).collect();
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Outcome::Completed); 4]);
+    sizes
+}
+
+#[test]
+fn in_a_jam_neighbours_send_what_is_left_over_in_one_batch_each_half_hour() {
+    assert_eq!(batches_of_left_overs(true), [4; 4]);
+    assert!(batches_of_left_overs(false).len() > 4);
+}

@@ -3,6 +3,7 @@
 //! Until a marked order has been settled since the start, every order is marked, which more than doubles its length.
 //! Most handsets are switched off now and then, so that would halve what a market's first batches can hold.
 //! One marked order also sends its whole batch round twice, so at a busy market those that are left travel together.
+//! And so do the payments that a market has left over, while their payers are at home behind a jam.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
@@ -19,6 +20,9 @@ const SCARCITY_MAX: f32 = 0.65;
 /// At a busy market, a ward's marked orders are offered only in the first part of each such period.
 const MARKED_PERIOD: Duration = Duration::from_secs(300);
 const MARKED_OFFERING: Duration = Duration::from_secs(15);
+/// A payment that has waited this long is left over. In a jam, each spot has an appointment for those in each such period.
+const LEFT_OVER_AGE: Duration = Duration::from_secs(600);
+const LEFT_OVER_PERIOD: Duration = Duration::from_secs(1800);
 /// The batch leaves this long after the appointment. Fences are offered in the first part of that, and the rest allows
 /// for clocks that differ.
 const GATHERING: Duration = Duration::from_secs(60);
@@ -40,8 +44,18 @@ impl Appointment {
         do_marks_matter(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
 
+    /// `None` for a payment that is to go at once, having waited so long.
+    pub fn for_left_over(turn: &mut Turn, member: MemberId, waited: Duration) -> Option<Self> {
+        let is_jammed_at_home = turn.carrier.is_jammed() && !turn.carrier.is_in_square();
+        (is_jammed_at_home && waited > LEFT_OVER_AGE && do_marks_matter(turn, member)).then(|| {
+            let begins = beginning_after(turn, member, LEFT_OVER_PERIOD, turn.now - OFFERING);
+            let spread = (OFFERING / 2).mul_f32(if begins > turn.now { turn.dice.random() } else { 0.0 });
+            Self { offer_at: begins + spread, leaves_at: begins + GATHERING }
+        })
+    }
+
     fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
-        let begins = beginning_after(turn, member, earliest);
+        let begins = beginning_after(turn, member, PERIOD, earliest);
         Self { offer_at: begins + OFFERING.mul_f32(turn.dice.random()), leaves_at: begins + GATHERING }
     }
 }
@@ -57,10 +71,10 @@ fn phase(period: Duration, number: u16) -> Duration {
 }
 
 /// By this handset's own clock. It is worked out from the relays' time, so everyone who lives at one spot agrees on it.
-fn beginning_after(turn: &Turn, member: MemberId, earliest: Time) -> Time {
+fn beginning_after(turn: &Turn, member: MemberId, period: Duration, earliest: Time) -> Time {
     let home = turn.charter.handset(turn.charter.member(member).handset).home;
-    let date = turn.carrier.date(earliest) + phase(PERIOD, home.0);
-    earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(PERIOD.as_secs())).since(date)
+    let date = turn.carrier.date(earliest) + phase(period, home.0);
+    earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(period.as_secs())).since(date)
 }
 
 /// When to offer a marked order at a market, if not now.
@@ -79,7 +93,7 @@ impl Purse {
             return false;
         }
         // The handset may have learnt the time since it made the appointment.
-        let begins = beginning_after(turn, self.member, turn.now - GATHERING);
+        let begins = beginning_after(turn, self.member, PERIOD, turn.now - GATHERING);
         let is_kept = begins <= turn.now
             && !turn.carrier.is_in_crowd()
             && turn.carrier.scarcity() < SCARCITY_MAX
