@@ -33,3 +33,4 @@ is ahead, which is a day at most. A forgotten payment to one member no longer st
 A second reader found no second refund, by reading. A certificate that a cheat had made twice and hid under its later stamp is not taken for new, since witnesses count the stamps of their votes too.
 Only ordinary statements set the horizon, and never the two narrower kinds of [20](20-abandoned-payments.md). So while a payer has abandoned a payment to a till that has also forgotten takings,
 a new taking from that ward which is no larger than either sum must be paid back by name. Otherwise blank and restored tills do refund new takings, as the tests show.
+Another tried it on real processes, with three refunds at once, and then a late backup, two backups, an old disk or a ruined page, each with a restart. No taking was refunded twice. See also [bug 87](87-a-refund-of-nothing.md).

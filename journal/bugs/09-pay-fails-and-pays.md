@@ -20,3 +20,4 @@ One more request on loopback for each payment.
 
 ## Review
 A second reader followed each way out of the command. Every one that comes after the handset may have taken the payment gives the advice. Nothing was changed.
+Another killed a real handset at four moments of the command and followed its advice. Each payment was made once, or was never sent.

@@ -20,3 +20,4 @@ Each relay that overhears answers, within its allowance for that device. Not mea
 
 ## Review
 A second reader read the change and ran its test, and found nothing.
+Another moved an account twice on real processes. The handset can learn of the moves one at a time, and then asks for the words again. That found [bug 93](93-a-backup-from-before-a-move.md).

@@ -20,3 +20,4 @@ A sale that meets a full disk now restarts the node, as any other write does. No
 
 ## Review
 A second reader checked that every write which the API makes to the database, a restore included, notes its failure for the driver. Nothing was changed.
+Another filled a real handset's disk at its upgrade, a deletion and a restore. Each said so, and worked once there was room.

@@ -19,3 +19,4 @@ The steward enters the PIN again after five idle minutes, even while an audit ru
 
 ## Review
 A second reader read the idle check for reloads, a clock that is set back and a till's address, and found no way past it. No new case was played.
+Another went back in the browser's history to the till after an idle hour, and found the page locked.

@@ -19,3 +19,4 @@ The slip is 49 bytes longer. One that an earlier version made is refused, and mu
 
 ## Review
 A second reader read who can sign a slip, and found no way to name a member without their key. No new case was played.
+Another gave a real desk altered slips, a frozen member's, and one from before a move. All were refused.

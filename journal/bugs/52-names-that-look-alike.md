@@ -21,3 +21,4 @@ One new library, `unicode-security`. Some honest pairs are refused, such as "Tom
 
 ## Review
 A second reader read every way in which the desk admits a name, and found that each goes through the comparison. No new case was played.
+Another gave a real desk eight more doubles of a name, made with invisible marks, mathematical letters and Cherokee. All were refused.

@@ -23,3 +23,4 @@ A request whose head is over 32 KB is turned down. A client with over 256 connec
 
 ## Review
 A second reader found no way round the bounds. On loopback all clients count as one, so a flood there can close another client's long wait for the feed, which is safe to repeat.
+Another held 3,000 unfinished heads and bodies open against a real handset. It went on answering, and its memory peaked at 28 MB.

@@ -17,3 +17,6 @@ versions were newest. The fuzzer sealed bodies that are longer than any radio ca
 
 ## Cost
 A change to a crate's dependencies must update `fuzz/Cargo.lock` too: run `cargo check --manifest-path fuzz/Cargo.toml`. Backtraces in CI have no line numbers, though a panic's own message has.
+
+## Review
+A second reader read `.ci/run`, and checked that the fuzzers' lock file is current. Status 3 from the simulator is accepted, but the record is still held to the checker. The fuzzers were not run.
