@@ -18,3 +18,8 @@ and lapses with them if one of those is released. A chain still hangs only on a 
 ## Cost
 No format changes, and the verifier always allowed such chains. A witness of an earlier release objects to the chained part, which then goes in a later batch.
 A payment can be refused up to three numbers sooner, and so before a taking that would have come in time for it.
+
+## Review
+A second reader found a wrong refusal that the fix had brought. A chained refusal allowed for a payment to oneself as if that money were gone, though it comes back as takings.
+It no longer does (`a_payment_is_not_refused_for_what_the_member_is_paying_to_themselves`).
+On paper, a chain still has one author at each number whatever old backups and guests do, and a chained void counts only with the orders before it.

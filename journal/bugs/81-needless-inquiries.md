@@ -21,3 +21,7 @@ Never reading first saved about 7% more airtime in the same replays. It was not 
 
 ## Cost
 A guest or a nudged handset that does meet a lock spends one tour in vain before it unlocks. A ballot whose reports have gone out of date, as when a relay is replaced, waits three more tries. No format changes.
+
+## Review
+A second reader checked that every device which no longer reads first signs a marked order there, or is the one that settled the number before. So it splits no votes.
+A ballot that is sent again is the same signed order in the same round, and a release, a curb or an objection drops it. Nothing was found.

@@ -129,6 +129,17 @@ fn a_refusal_in_a_chain_lapses_with_the_payment_that_it_allowed_for() {
 }
 
 #[test]
+fn a_payment_is_not_refused_for_what_the_member_is_paying_to_themselves() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, _| true);
+    let [_, request] = [ANN, BEN].map(|payee| exchange.pay(ANN, payee, LIMIT));
+    exchange.wait_s(300);
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+#[test]
 fn a_guest_and_the_members_own_handset_take_turns_without_an_inquiry() {
     let mut exchange = Exchange::new();
     exchange.switch_on(GUEST);

@@ -93,7 +93,7 @@ impl Purse {
             let from_takings = cost - self.credit_left(turn);
             let deed = if keyed.wants_release {
                 Deed::Void(Reason::Released)
-            } else if self.is_surely_refused(turn, payee, cost) {
+            } else if self.is_surely_refused(turn, payee, cost - self.signed_to_self()) {
                 Deed::Void(Reason::Refused)
             } else if from_takings <= self.till.at_least()
                 && self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
@@ -118,6 +118,12 @@ impl Purse {
 
     fn signed_cost(&self, turn: &Turn) -> i128 {
         self.account.signed.iter().chain(&self.account.ahead).map(|&order| self.cost_of(turn, order)).sum()
+    }
+
+    /// That comes back as takings once it is settled.
+    fn signed_to_self(&self) -> i128 {
+        let payments = self.account.signed.iter().chain(&self.account.ahead).filter_map(Order::payment);
+        payments.filter(|(payee, _)| *payee == self.member).map(|(_, amount)| i128::from(amount)).sum()
     }
 
     /// What to sign for a request, or `None` until the wards have said more about the member's takings.
