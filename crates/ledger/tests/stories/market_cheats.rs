@@ -3,7 +3,7 @@
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::{Message, Queue, RollCall, Spare};
-use harrow_ledger::papers::{Certificate, Order, Wire};
+use harrow_ledger::papers::{Batch, Certificate, Mark, Order, Wire};
 use harrow_ledger::wallet::Outcome::Completed;
 
 use crate::cheats::{order, signed_by};
@@ -26,6 +26,13 @@ fn forge_offer(exchange: &mut Exchange, payer: MemberId, orders: u32) {
     exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX });
 }
 
+fn batches(exchange: &Exchange) -> impl Iterator<Item = &Batch> {
+    exchange.said.iter().filter_map(|(.., message)| match message {
+        Message::Submit { submission } => Some(&submission.batch),
+        _ => None,
+    })
+}
+
 #[test]
 fn a_clerk_whose_tray_was_stuffed_to_the_brim_can_still_add_a_payment_of_its_own() {
     let (mut exchange, first) = with_a_clerk();
@@ -36,6 +43,24 @@ fn a_clerk_whose_tray_was_stuffed_to_the_brim_can_still_add_a_payment_of_its_own
     let second = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(300);
     assert_eq!([first, second].map(|request| exchange.outcome(request)), [Some(Completed); 2]);
+    let halves = batches(&exchange).take(2).map(|it| it.orders.len());
+    assert_eq!(halves.sum::<usize>(), Batch::ORDERS_MAX + 1, "the tray went whole, in two batches");
+}
+
+#[test]
+fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
+    let (mut exchange, request) = with_a_clerk();
+    let room = Address::Room(exchange.charter.member(ANN).ward);
+    for payer in (1..=16).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
+        let mark = Some(Mark { is_guest: false, random: 0 });
+        let chain =
+            [0, 1, 2, 3].map(|place| Order { mark, ..order(payer, (1 << 31) + place, BEN, (1 << 52) + 1) });
+        let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);
+        exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX });
+    }
+    exchange.wait_s(300);
+    assert!(batches(&exchange).all(|it| !it.is_too_long(&exchange.charter)));
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 #[test]
@@ -43,10 +68,7 @@ fn false_word_that_a_batch_is_spoiled_makes_its_clerk_check_it_only_once() {
     let (mut exchange, _) = with_a_clerk();
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
     exchange.wait_until_said(|message| matches!(message, Message::Submit { .. }));
-    let batch = exchange.said.iter().find_map(|(.., message)| match message {
-        Message::Submit { submission } => Some(submission.batch.reference()),
-        _ => None,
-    });
+    let batch = batches(&exchange).next().map(Batch::reference);
     let before = exchange.checks();
     for _ in 0..10 {
         exchange.say(STRANGER, handset(ANN), Message::Spoiled { batch: batch.unwrap() });
