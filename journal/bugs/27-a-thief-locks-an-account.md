@@ -1,5 +1,5 @@
 # 27. A thief could lock an account for good, even under a new key
-**State:** partly fixed. No pile of votes or rounds locks it now, but one kind of split does until a relay is replaced, and no rule can settle that safely. The handset and the desk now say so, and name the relay. An account that has had over sixteen keys can still be locked.
+**State:** partly fixed. No pile of votes or rounds locks it now, but one kind of split does until a relay is replaced, and no rule can settle that number safely. The handset and the desk say so, and name the relay, whose replacement is safe with one liar and not with two. An account that has had over sixteen keys can still be locked.
 
 ## How it showed
 A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
@@ -23,24 +23,40 @@ A second reader found that the key after a sixteenth move began in the last roun
 (`the_key_after_sixteen_moves_has_more_than_one_round`).
 Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). The reader agrees that no safe rule settles the split below.
 
+A third reader found that six reports were enough to name relays. An inquiry holds six at its last step but one, and a split of four to three can look even there, so the larger side could be named too.
+One liar is enough to hide a certificate of that side's. It now takes all seven (`no_reports_on_their_way_round_name_a_relay_of_the_larger_side`). With one faulty witness a certified order has four
+honest votes, so its side is never named. Liars alone cannot show a deadlock, since each side needs an honest vote for an order that the key signed.
+The advice now says that two liars make it unsafe. `tests/browser/steward.test.js` and `paying.test.js` show its wording.
+
 ## What is left
 **A deadlock.** A key holder with altered firmware can sign two unmarked orders at one number, and get three votes or more for each. That number then cannot be settled, under any key, as in FastPay.
 **This is new.** The lower thresholds used to settle it, and they were the double spend of bug 2, which is worse.
 
-No rule can do both. Say that four witnesses report X and three report Y. If one of the three lies, X has a hidden certificate. If two of the four lie, Y has. The reports are the same in both cases.
-Prevotes for every order would prevent the split, but double the cost of all tours, which market day cannot bear. Two ways to go on without settling the number were designed, and neither was built.
+*No rule can settle the number.* Say that seats 1 to 4 report X, of sum x, and seats 5 to 7 report Y, of sum y. Three histories lead there.
 
-| design | where it fails |
-|---|---|
-| Settle the number by a *hold* of the larger sum, which X or Y may later replace | A half-done vote for the hold hides a witness's vote for X from its reports, and Y can then be finished over X's certificate. So reports, the rule for later rounds and the certificate's format all change |
-| Leave the number open, and let the new key go on from a far higher one. Each witness holds back the sum that it voted for | The limit is safe, since any two quorums share an honest witness, and balances sum to zero. But the account's books can never close, and a handset that walks its numbers never meets a late certificate |
+| history | who lies | what is final |
+|---|---|---|
+| A | Nobody | Nothing |
+| B | Seat 5 has also voted for X | X, by the votes of 1 to 5 |
+| C | Seats 1 and 2 have also voted for Y | Y, by the votes of 1, 2, 5, 6 and 7 |
 
-Both also fail in a way that no design can avoid. While X may yet turn up, no statement can say exactly what X's payee has been paid, and nobody can say what the payer has spent.
-So both payees, who may be honest stalls, could never again have a balance checked once a till was lost, none of the three could leave, and the member would lose that much credit for good.
-If the statements left X out instead, one liar could make a completed payment vanish from a checked balance. Replacing a relay ends the doubt for everyone, and is safe unless two others lie.
+The payee keeps the certificate quiet for as long as they like, and the liars do all else just as honest witnesses would. So every other node holds and hears the same in all three, and any rule acts alike in them.
+If it certifies X, then C has two certificates. If it certifies Y, then B has. If it certifies anything else, both have. No wait helps, since a certificate never expires, and a new key tells nothing about the past.
 
-**What a steward should do.** The member's payments wait for `steward`, and the handset's home page says what has happened. It and the desk name the three relays of the smaller side, the desk only on the witnesses' signed reports.
-Replacing any one of them is enough: [steward.md](../../docs/steward.md#a-deadlocked-account). If the two orders are marked ones that were chained behind a common first, reports alone cannot tell the deadlock from an ordinary race.
+*Passing over the number cannot give the money back either.* A rule may leave the number open and certify later ones. Let F be the account's limit and takings, less what it had paid before.
+The later payments are the same in all three histories, so they must come to no more than F − x in B and F − y in C. The larger sum is thus held back for good, even in A, where nothing was paid.
+A thief who signs for all of F leaves an account that pays nothing until it earns more. Nor can a statement ever be exact for either payee, since the same statement must be true in A and in B, or in A and in C.
+So none of the three could leave, and neither payee's balance could be checked after a lost till.
+
+*Within those bounds it is possible, and it was not built.* Each witness would hold back the sum that it voted for, which keeps the limit, since any two quorums share an honest witness. But closings, audits, statements and a handset's walk
+all take an account's numbers to have no gaps. Admitting the member afresh gives the same result with none of those changes: the old account keeps the doubt, and the new one pays.
+Settling the number by a *hold*, which X or Y may later replace, is the same thing under another name. Prevotes for every order would prevent the split, but double the cost of all tours, which market day cannot bear.
+
+*Replacing a relay is a wager that history C is not the true one.* The successor forgets a vote for Y, so X is finished. That is safe with one liar. With two, the replaced relay is a third fault, and both orders are certified.
+Two liars and a cheat can arrange that on purpose. `replacing_a_relay_that_is_named_undoes_no_payment_that_two_liars_hide` shows it, and is expected to fail.
+
+**What a steward should do.** The member's payments wait for `steward`, and the handset's home page says what has happened. It and the desk name the three relays of the smaller side, on all seven witnesses' signed reports.
+Replacing any one of them is enough. If two relays of the ward may be lying, admit the member afresh instead: [steward.md](../../docs/steward.md#a-deadlocked-account). If the two orders are marked ones that were chained behind a common first, reports alone cannot tell the deadlock from an ordinary race.
 Nothing is named then, and the payments stay at *unlocking* until a relay of the smaller side happens to be replaced.
 `a_new_key_pays_after_a_thief_has_split_the_first_round` is expected to fail. `such_a_split_ends_when_any_relay_that_the_handset_names_is_replaced` and `crates/sim/tests/steward/deadlock.rs` show the remedy.
 

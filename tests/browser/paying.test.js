@@ -136,6 +136,16 @@ test("a payment that is too old to trace is not shown as pending, and cannot be 
   await inspect(ada, "lapsed");
 });
 
+test("a payment from a deadlocked account says that it waits for the steward", async ({ valley }) => {
+  const ada = await valley.open("Ada");
+  // A deadlock takes altered firmware, so the handset's answer is made up.
+  const made = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", keyed_s: 0, state: "pending", waiting: "steward" };
+  await ada.route("**/v1/payments", (route) => route.fulfill({ json: [made] }));
+  await ada.evaluate(() => (location.hash = "/payment?id=7"));
+  await expect(ada.getByText("until the steward replaces a relay")).toBeVisible();
+  await inspect(ada, "deadlocked");
+});
+
 test("a payment whose payee left without confirming it is shown as paid, and cannot be cancelled", async ({ valley }) => {
   const ada = await valley.open("Ada");
   // The handset gives up on the receipt only after hours, so its answer is made up.

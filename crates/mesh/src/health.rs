@@ -94,8 +94,9 @@ impl fmt::Display for Trouble {
             Self::Deadlock { name, relays } => write!(
                 out,
                 "The account of {name} cannot pay: someone who had its key signed two payments at once, and the witnesses \
-                 are split between them. Ask the steward to replace one of these relays: {}. One of the two payments \
-                 will then be made. If the key may still be in other hands, move to a new one first.",
+                 are split between them. The steward can end that by replacing one of these relays, if they trust \
+                 the others: {}. One of the two payments will then be made. \
+                 If the key may still be in other hands, move to a new one first.",
                 relays.join(", ")
             ),
             Self::OutOfAirtime => {

@@ -60,7 +60,7 @@ pub fn relay(Relay { relay, village, awaited, report, vitals, deadlocked, .. }: 
     let said = said + &vitals.as_ref().map_or(String::new(), machine);
     let said = deadlocked
         .iter()
-        .fold(said, |said, member| format!("{said}; REPLACING IT WOULD LET {member} PAY AGAIN"));
+        .fold(said, |said, member| format!("{said}; REPLACING IT WOULD LET {member} PAY AGAIN (unsafe if two other relays lie: see docs/steward.md)"));
     format!("{relay}, {village}: {said}{}", if *awaited { " (asked, and no answer yet)" } else { "" })
 }
 

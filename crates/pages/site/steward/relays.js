@@ -82,7 +82,7 @@ function facts({ village, x_km, y_km, witness, report, vitals, deadlocked, ago }
     fact("Place", [theirs(village), `, at ${x_km}, ${y_km} on the map`]),
     fact("Work", witness ? "Witnesses payments, and forwards" : "Forwards"),
     fact("Heard", report ? ago : "No report yet"),
-    deadlocked.map((member) => fact("Deadlock", [theirs(member), " cannot pay: their key signed two payments at once, and the witnesses are split. Replace one relay that says this, and the other payment is made. Read docs/steward.md first."])),
+    deadlocked.map((member) => fact("Deadlock", [theirs(member), " cannot pay: their key signed two payments at once, and the witnesses are split. Replace one relay that says this, and the other payment is made. If two other relays of the ward are lying, that can let the same money be spent twice. Read docs/steward.md first."])),
     vitals && [
       fact("Battery", vitals.battery_percent === null ? "It has no gauge" : `${vitals.battery_percent}%`),
       fact("Clock", clockWords(vitals.clock_ahead_s)),
