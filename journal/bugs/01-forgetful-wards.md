@@ -37,8 +37,7 @@ The review's test that five wiped relays wake from the other two is replaced by 
 ## Cost
 - Availability. A ward with five or more disks lost at once stays halted until its keepers act (`docs/relay-setup.md`). One with two to four lost
   may have to wait until every seat answers. A ward that restarts, or is founded, with two seats dead is halted for 15 minutes more.
-  A witness in doubt is as good as down at that one number, so with two others down that account waits. So does one whose votes a cheat has split four to two,
-  if a relay was wiped while two of the four were away. Wiping it again with all six in reach ends that.
+  A witness in doubt is as good as down at that one number, so with two others down that account waits.
 - Airtime. A wiped witness is sent each open vote of each peer in full, and one that only restarts is not. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
 - Format. Three new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
 - Protocol. Two more bits in `Compare`, and two bits and a list in `Compared`.
@@ -57,6 +56,16 @@ A second reader broke the fix in four places, and mended each.
 The guide's way out of a halt did not work with a seat dead, and said nothing of seven lost disks. It is rewritten, and `a_halted_ward_returns_once_its_keepers…` follows it.
 Bug 66 was found on the way. Wiping all seven in turn lost nothing (`a_payment_outlives_the_wiping_of_every_relay_in_turn`). A ward of real processes was upgraded from c985e28
 with a payment half done, one relay wiped and one off, and finished that payment. The reader agrees that five wiped relays must not wake, and that the case below cannot be mended.
+
+A third reader attacked the doubts, and mended two faults that cost availability. Each test is in `forgotten_votes.rs`.
+
+- A cheat split the votes four to two, and a relay was wiped while two of the four were away. It sided with the two and doubted the four for good, so that no key could settle the number.
+  It now sides with neither, and reports the vote that four peers come to bear out (`a_witness_that_was_wiped_between_even_sides…`).
+  Waking again to take that vote up was tried first, and failed, since the witness has by then promised a later round.
+- Two liars among the first four peers could plant a doubt on any account, and on all of them. The wiped witness then refused those accounts until an hourly comparison chanced on a third honest peer.
+  It now asks all six first (`two_liars_leave_a_wiped_witness_in_no_doubt…`). One liar cannot plant any while three honest peers answer.
+
+Pledges that fill several parcels were found to arrive whole (`a_wiped_witness_doubts_more_pledges…`). On paper, old backups, guests, releases and lapsed chains left no doubt that outlasts the peers' return.
 
 ## What is left
 Both cases take three faulty witnesses in one ward. In each, the five relays that are running cannot tell the history from one in which they must go on paying.

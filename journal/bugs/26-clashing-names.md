@@ -17,3 +17,4 @@ Longer or salted names were not enough, since a cheat who keeps two peers from a
 A few bits in `Compare` and `Compared`, and one more question for each 280 locks. Bug 1 has the cost of doubts.
 ## Review
 A second reader tried clashes against waking witnesses, and found no other way to halt a ward.
+A third tested pledges that fill several parcels, and mended two faults in doubts ([bug 1](01-forgetful-wards.md#review)).

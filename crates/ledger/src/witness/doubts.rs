@@ -8,10 +8,10 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::{MemberId, WardId};
+use harrow_charter::{MemberId, QUORUM, WardId};
 
 use crate::papers::{Order, Pledge, Seat, Seats};
-use crate::rules::{Objection, Round, Seq, VOUCHERS};
+use crate::rules::{Objection, Report, Round, Seq, VOUCHERS};
 
 const DOUBTS: Table<(WardId, Pledge), Seats> = Table::new(0x1e);
 
@@ -19,12 +19,15 @@ pub struct Doubts {
     ward: WardId,
     /// Each with the peers that have been found to lack it.
     lacked_by: BTreeMap<Pledge, Seats>,
+    /// And those that have borne it out since the start.
+    borne_by: BTreeMap<Pledge, Seats>,
 }
 
 impl Doubts {
     pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
         let rows = DOUBTS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == ward);
-        Ok(Self { ward, lacked_by: rows.map(|((_, pledge), seats)| (pledge, seats)).collect() })
+        let lacked_by = rows.map(|((_, pledge), seats)| (pledge, seats)).collect();
+        Ok(Self { ward, lacked_by, borne_by: BTreeMap::new() })
     }
 
     pub fn pledges(&self) -> impl Iterator<Item = &Pledge> {
@@ -37,9 +40,18 @@ impl Doubts {
         if is_forbidden { Err(Objection::Locked) } else { Ok(()) }
     }
 
-    /// Whether the witness cannot say what it has voted for at this number.
-    pub fn hide_a_vote(&self, payer: MemberId, seq: Seq) -> bool {
-        self.pledges().any(|it| it.vote().is_some() && it.number() == (payer, seq))
+    /// What to report at this number, given what its lock says. `None` if it cannot say what it has voted for.
+    /// It owns to a single doubted vote that four peers bear out, since no three are then left to end that doubt.
+    pub fn amend(&self, payer: MemberId, seq: Seq, report: Report<Order>) -> Option<Report<Order>> {
+        let votes = self.pledges().filter(|it| it.vote().is_some() && it.number() == (payer, seq));
+        let is_vouched = |doubt| self.borne_by.get(doubt).is_some_and(|seats| seats.count() >= QUORUM - 1);
+        match Vec::from_iter(votes)[..] {
+            [] => Some(report),
+            [doubt @ Pledge::DirectVote(order)] if report.vote.is_none() && is_vouched(doubt) => {
+                Some(Report { vote: Some((0, *order)), ..report })
+            }
+            _ => None,
+        }
     }
 
     /// Weighs the doubts that there are, and some `new` ones, against all the pledges of these peers.
@@ -48,8 +60,12 @@ impl Doubts {
             self.lacked_by.entry(pledge).or_default();
         }
         for (pledge, lacked_by) in &mut self.lacked_by {
-            let lacking = peers.iter().filter(|(_, held)| !held.iter().any(|it| it.bears_out(pledge)));
-            *lacked_by = lacking.map(|&(peer, _)| peer).fold(*lacked_by, Seats::with);
+            let borne_by = self.borne_by.entry(*pledge).or_default();
+            for &(peer, held) in peers {
+                let is_borne_out = held.iter().any(|it| it.bears_out(pledge));
+                let seats = if is_borne_out { &mut *borne_by } else { &mut *lacked_by };
+                *seats = seats.with(peer);
+            }
             DOUBTS.put(writes, &(self.ward, *pledge), lacked_by);
         }
     }
@@ -58,6 +74,7 @@ impl Doubts {
     pub fn end(&mut self, is_moot: impl Fn(&Pledge) -> bool, writes: &mut Writes) {
         for (pledge, _) in self.lacked_by.extract_if(.., |it, seats| seats.count() >= VOUCHERS || is_moot(it))
         {
+            self.borne_by.remove(&pledge);
             DOUBTS.remove(writes, &(self.ward, pledge));
         }
     }

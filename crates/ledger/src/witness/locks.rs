@@ -265,7 +265,7 @@ impl Locks {
             Some(Paper::Opening(granted)) => granted.opener,
             _ => 0,
         };
-        (!self.doubts.hide_a_vote(opening.payer, opening.seq)).then(|| open.lock.report(opener))
+        self.doubts.amend(opening.payer, opening.seq, open.lock.report(opener))
     }
 
     /// The paper behind the vote in this round at an open number.

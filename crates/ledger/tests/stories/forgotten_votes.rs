@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use harrow_base::RequestId;
 use harrow_base::disk::Disk;
-use harrow_charter::Address;
-use harrow_ledger::audit::open_prevotes;
-use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Batch, Mark, Order, Stamp, Submission};
+use harrow_charter::{Address, MemberId, Parcel};
+use harrow_ledger::audit::{open_prevotes, open_votes};
+use harrow_ledger::message::{Lacks, Message, Nonce};
+use harrow_ledger::papers::{Batch, Mark, Order, Pledge, Stamp, Submission, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::{order, submission};
+use crate::clogging::split;
 use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
 use crate::stewards_word::{self, amend, freeze};
@@ -148,6 +149,87 @@ fn a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote() {
     exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
     exchange.wait_s(6 * 3600);
     assert_eq!(exchange.outcome(request), Some(Released));
+}
+
+/// A cheat has split the votes four to two. Had the wiped seat sided with the two, no key could settle the number.
+#[test]
+fn a_witness_that_was_wiped_between_even_sides_joins_the_larger_once_it_is_back() {
+    for (for_ben, for_dan) in [(&[0, 1, 2, 3][..], &[4, 5][..]), (&[4, 5], &[0, 1, 2, 3])] {
+        let mut exchange = exchange();
+        let witnesses = exchange.witnesses(ANN);
+        split(&mut exchange, for_ben, for_dan);
+        let away = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
+        exchange.heal();
+        wipe(&mut exchange, &[6]);
+        exchange.wait_s(600);
+        assert!(exchange.is_awake(witnesses[6]));
+        away.into_iter().for_each(|it| exchange.resume(it));
+        exchange.restart_from(handset(ANN), Disk::new());
+        let request = exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(12 * 3600);
+        let audit = exchange.audit();
+        assert_eq!((exchange.outcome(request), audit.findings), (Some(Completed), vec![]));
+        assert_eq!(audit.balances[&if for_ben.len() == 4 { BEN } else { DAN }], 100);
+    }
+}
+
+/// Two liars say that they have promised the last round, and then fall silent.
+#[test]
+fn two_liars_leave_a_wiped_witness_in_no_doubt_while_its_other_peers_are_in_reach() {
+    let mut exchange = Exchange::new();
+    let (witnesses, charter) = (exchange.witnesses(ANN), exchange.charter.clone());
+    let (relays, ward) = (charter.witnesses(ANN), charter.member(ANN).ward);
+    let lacks = Some(Lacks { pledges: vec![Pledge::Promise(u16::MAX, ANN, 0)], ..Lacks::default() });
+    let is_lie =
+        |it: &Message| matches!(it, Message::Compared { lacks: Some(it), .. } if !it.pledges.is_empty());
+    exchange.lose(move |from, _, it| witnesses[..2].contains(&from) && !is_lie(it));
+    wipe(&mut exchange, &[6]);
+    exchange.wait_until_said(|it| matches!(it, Message::Compare { .. }));
+    let (.., question) = exchange.said.iter().find(|(.., it)| matches!(it, Message::Compare { .. })).unwrap();
+    let said = [question.to_bytes(&charter), lacks.to_bytes(&charter)].concat();
+    for liar in 0..2 {
+        let key = relay_secret(relays[liar])
+            .shared_with(&charter.relay(relays[6]).key, "harrow 2027 log comparison");
+        let tag = Nonce::tag(&key, &[&[liar as u8][..], &charter.edition().to_be_bytes(), &said].concat());
+        exchange.say(witnesses[liar], witnesses[6], Message::Compared { ward, lacks: lacks.clone(), tag });
+    }
+    exchange.wait_s(1);
+    assert!(exchange.is_awake(witnesses[6]), "it took the liars' answers");
+    kill(&mut exchange, &[0, 1]);
+    let request = exchange.pay(ANN, BEN, 1);
+    exchange.wait_s(60);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Every account of the ward is evenly split, in chains of four.
+#[test]
+fn a_wiped_witness_doubts_more_pledges_than_one_answer_can_state() {
+    let mut exchange = Exchange::with_neighbours(60);
+    let (witnesses, charter) = (exchange.witnesses(ANN), exchange.charter.clone());
+    let submit = |exchange: &mut Exchange, payee, seats: &[Address]| {
+        exchange.lose(|from, _, _| from != GUEST);
+        for payer in (1..=60).map(|number| MemberId(VENDOR.0 + number)) {
+            let orders = [0, 1, 2, 3].map(|seq| order(payer, seq, payee, 1));
+            let signed = [orders[0].sign_with(&orders[1..], &secret(payer), &exchange.charter)];
+            let submission = Submission::gather(&signed, Stamp::at(exchange.now), &exchange.charter).unwrap();
+            for &seat in seats {
+                exchange.say(GUEST, seat, Message::Submit { submission: submission.clone() });
+            }
+            exchange.wait_s(60);
+        }
+        exchange.wait_s(3600);
+        seats.iter().map(|it| open_votes(&exchange.disks[it]).unwrap().len()).collect::<Vec<_>>()
+    };
+    kill(&mut exchange, &[4, 5]);
+    assert_eq!(submit(&mut exchange, BEN, &witnesses[..2]), [60; 2]);
+    assert_eq!(submit(&mut exchange, CAT, &witnesses[2..4]), [60; 2]);
+    exchange.lose(move |_, to, it| to.handset().is_some() || it.to_bytes(&charter).len() > Parcel::BYTES_MAX);
+    wipe(&mut exchange, &[6]);
+    exchange.wait_s(900);
+    assert!(exchange.is_awake(witnesses[6]));
+    for payee in [BEN, CAT] {
+        assert_eq!(submit(&mut exchange, payee, &witnesses[6..]), [0]);
+    }
 }
 
 /// An old backup and its handset have each had two votes, and both dead seats had prevoted for the marked order.

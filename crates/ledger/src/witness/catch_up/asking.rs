@@ -123,7 +123,12 @@ impl Witness {
             comparisons.iter().filter(|(_, it)| !it.is_done()).map(|(&peer, _)| peer).collect();
         let sources = self.catch_up.sources();
         let mut needed = sources.lacking();
-        let wants_more = || !sources.are_ample() || self.do_peers_disagree() || self.is_in_doubt(turn);
+        let wants_more = || {
+            !sources.are_ample()
+                || self.do_peers_disagree()
+                || self.is_in_doubt(turn)
+                || self.doubts_on_hearsay()
+        };
         if self.is_awake() || sources.will_do(self.catch_up.memory) && wants_more() {
             left =
                 left.iter().filter(|it| self.catch_up.is_worth_asking(turn.now, &comparisons[it])).collect();

@@ -6,7 +6,9 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use crate::message::{Fingerprint, Memory};
-use crate::papers::{Certificate, Order, Phase, Record, RecordKey, Reference, Seats, Submission};
+use crate::papers::{
+    Certificate, Order, Phase, Pledge, Record, RecordKey, Reference, Seat, Seats, Submission,
+};
 use crate::rules::{Round, Seq, VOUCHERS};
 use crate::turn::Turn;
 use crate::witness::Witness;
@@ -19,6 +21,24 @@ const RECENT_RECORDS: usize = 200;
 const RECENT_NUMBERS: Seq = 4;
 /// So many peers' votes make an order under way already. On fewer, a waking witness could be the one that makes it so.
 const RECALLERS_MIN: usize = VOUCHERS;
+
+impl super::CatchUp {
+    /// Only a peer that remembers can say that it lacks a pledge.
+    fn peers_pledges(&self) -> Vec<(Seat, &[Pledge])> {
+        let sound = self.comparisons.iter().filter(|(_, it)| it.is_done() && !it.was_in_vain());
+        sound.map(|(&peer, it)| (peer, &it.pledges[..])).collect()
+    }
+
+    /// If the witness has lost its memory: the pledges that too few peers lack, and how many bear each out.
+    fn unrefuted(&self) -> BTreeMap<Pledge, usize> {
+        let peers = if self.memory == Memory::Lost { self.peers_pledges() } else { Vec::new() };
+        let stated: BTreeSet<_> = peers.iter().flat_map(|(_, held)| *held).collect();
+        let bearers =
+            |pledge| peers.iter().filter(|(_, held)| held.iter().any(|it| it.bears_out(pledge))).count();
+        let weighed = stated.into_iter().map(|pledge| (*pledge, bearers(pledge)));
+        weighed.filter(|(_, bearers)| peers.len() - bearers < VOUCHERS).collect()
+    }
+}
 
 impl Witness {
     pub(in crate::witness) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
@@ -112,12 +132,14 @@ impl Witness {
         orders.iter().map(|it| (it.payer, it.seq)).collect::<BTreeSet<_>>().len() < orders.len()
     }
 
-    /// After a comparison. Only a peer that remembers can say that it lacks a pledge.
+    /// Whether it would wake with a doubt on the word of no more peers than can be lying. Others may end that.
+    pub(super) fn doubts_on_hearsay(&self) -> bool {
+        self.catch_up.unrefuted().values().any(|&bearers| bearers < VOUCHERS)
+    }
+
+    /// After a comparison.
     pub(super) fn weigh_doubts(&mut self, turn: &mut Turn) {
-        let sound = self.catch_up.comparisons.iter().filter(|(_, it)| it.is_done() && !it.was_in_vain());
-        let peers: Vec<_> = sound.map(|(&peer, it)| (peer, &it.pledges[..])).collect();
-        let has_forgotten = self.catch_up.memory == Memory::Lost;
-        let new = peers.iter().flat_map(|(_, pledges)| *pledges).filter(|_| has_forgotten).copied().collect();
+        let (new, peers) = (self.catch_up.unrefuted().into_keys().collect(), self.catch_up.peers_pledges());
         self.locks.weigh_doubts(new, &peers, &self.books, turn.writes());
     }
 
@@ -141,6 +163,12 @@ impl Witness {
                 voters.keys().filter(|(round, it)| (*round, it.payer, it.seq) == (0, order.payer, order.seq));
             rivals.any(|(_, rival)| weight(rival) > weight(order))
         };
+        // Nor does it side with either of two that may each have five votes, since a vote cannot be taken back.
+        let unrefuted = self.catch_up.unrefuted();
+        let is_contested = |order: &Order| {
+            let vote = Pledge::DirectVote(*order);
+            !cleared.contains(&(0, *order)) && unrefuted.keys().any(|it| it.contests(&vote))
+        };
         let mut signed = Vec::new();
         for paper in papers {
             let alone = if paper.is_genuine(turn.charter, turn.verifier) {
@@ -152,7 +180,7 @@ impl Witness {
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
             let is_first_round = paper.turn().0 == 0;
             let footing = |order: &Order| match recalled.contains(order) {
-                _ if is_first_round && is_outvoted(order) => Footing::Hearsay,
+                _ if is_first_round && (is_outvoted(order) || is_contested(order)) => Footing::Hearsay,
                 true => Footing::Recalled,
                 false => alone,
             };
