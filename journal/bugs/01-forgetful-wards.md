@@ -62,6 +62,7 @@ A third reader attacked the doubts, and mended two faults that cost availability
 - A cheat split the votes four to two, and a relay was wiped while two of the four were away. It sided with the two and doubted the four for good, so that no key could settle the number.
   It now sides with neither, and reports the vote that four peers come to bear out (`a_witness_that_was_wiped_between_even_sides…`).
   Waking again to take that vote up was tried first, and failed, since the witness has by then promised a later round.
+  Orders that hang on different chains are not taken for such rivals, or an old backup could stop an honest account (`a_clearance_leaves_a_wiped_witness_in_no_doubt`).
 - Two liars among the first four peers could plant a doubt on any account, and on all of them. The wiped witness then refused those accounts until an hourly comparison chanced on a third honest peer.
   It now asks all six first (`two_liars_leave_a_wiped_witness_in_no_doubt…`). One liar cannot plant any while three honest peers answer.
 

@@ -61,12 +61,6 @@ impl Pledge {
         self.covers(other) && other.vote().is_none_or(|order| self.vote() == Some(order))
     }
 
-    /// Whether these are votes without a clearance for two orders at one number.
-    pub fn contests(&self, other: &Self) -> bool {
-        let are_direct = matches!((self, other), (Self::DirectVote(_), Self::DirectVote(_)));
-        are_direct && self.number() == other.number() && self != other
-    }
-
     /// Whether a witness that holds this must turn down the order in that round.
     pub fn forbids(&self, round: Round, order: &Order, is_cleared: bool) -> bool {
         let backs_a_rival = !is_cleared && self.backed().is_some_and(|backed| backed != order);

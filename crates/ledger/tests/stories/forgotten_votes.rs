@@ -9,8 +9,9 @@ use harrow_ledger::audit::{open_prevotes, open_votes};
 use harrow_ledger::message::{Lacks, Message, Nonce};
 use harrow_ledger::papers::{Batch, Mark, Order, Pledge, Stamp, Submission, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
+use itertools::Itertools;
 
-use crate::cheats::{order, submission};
+use crate::cheats::{chain, order};
 use crate::clogging::split;
 use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
@@ -233,13 +234,15 @@ fn a_wiped_witness_doubts_more_pledges_than_one_answer_can_state() {
 }
 
 /// An old backup and its handset have each had two votes, and both dead seats had prevoted for the marked order.
+/// Either may have chained a second order to its first.
 #[test]
 fn a_clearance_leaves_a_wiped_witness_in_no_doubt() {
-    for payees in [[BEN, CAT], [CAT, BEN]] {
+    for (payees, length) in [[BEN, CAT], [CAT, BEN]].into_iter().cartesian_product([1, 2]) {
         let mut exchange = exchange();
-        let [plain, marked] = payees.map(|payee| order(ANN, 0, payee, 1));
-        let marked = Order { mark: Some(Mark { random: 1, is_guest: false }), ..marked };
-        let [plain, marked] = [plain, marked].map(|it| submission(&exchange, it, ANN));
+        let mark = Some(Mark { random: 1, is_guest: false });
+        let [plain, marked] = [(payees[0], None), (payees[1], mark)].map(|(payee, mark)| {
+            chain(&exchange, &[0, 1].map(|seq| Order { mark, ..order(ANN, seq, payee, 1) })[..length])
+        });
         submit_only_to(&mut exchange, &plain, &[0, 1]);
         clear_only_for(&mut exchange, &marked, [2, 3, 4, 5, 6], &[3, 4]);
         kill(&mut exchange, &[5, 6]);

@@ -143,9 +143,28 @@ impl Witness {
         self.locks.weigh_doubts(new, &peers, &self.books, turn.writes());
     }
 
+    /// Rivals that may each have five votes without a clearance, on the same conditions. Only a cheat signs such a pair.
+    /// The witness sides with neither, since it could not take its vote back if that proved to be the smaller side.
+    fn contested(&self) -> BTreeSet<Order> {
+        let unrefuted = self.catch_up.unrefuted();
+        let is_open = |order: &&Order| self.books.settled(order.payer, order.seq) != Some(order);
+        let mut rivals: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for chain in
+            self.catch_up.papers.iter().flat_map(|it| it.orders().chunk_by(|a, b| a.payer == b.payer))
+        {
+            for (place, order) in chain.iter().enumerate() {
+                if unrefuted.contains_key(&Pledge::DirectVote(*order)) {
+                    let conditions = Vec::from_iter(chain[..place].iter().filter(is_open));
+                    rivals.entry((order.payer, order.seq, conditions)).or_default().insert(*order);
+                }
+            }
+        }
+        rivals.into_values().filter(|it| it.len() > 1).flatten().collect()
+    }
+
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
     pub(super) fn take_peers_locks(&mut self, turn: &mut Turn) {
-        let voters = self.voters();
+        let (voters, contested) = (self.voters(), self.contested());
         let mut papers = core::mem::take(&mut self.catch_up.papers);
         papers.sort_by_key(|paper| {
             (
@@ -163,12 +182,6 @@ impl Witness {
                 voters.keys().filter(|(round, it)| (*round, it.payer, it.seq) == (0, order.payer, order.seq));
             rivals.any(|(_, rival)| weight(rival) > weight(order))
         };
-        // Nor does it side with either of two that may each have five votes, since a vote cannot be taken back.
-        let unrefuted = self.catch_up.unrefuted();
-        let is_contested = |order: &Order| {
-            let vote = Pledge::DirectVote(*order);
-            !cleared.contains(&(0, *order)) && unrefuted.keys().any(|it| it.contests(&vote))
-        };
         let mut signed = Vec::new();
         for paper in papers {
             let alone = if paper.is_genuine(turn.charter, turn.verifier) {
@@ -180,7 +193,7 @@ impl Witness {
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
             let is_first_round = paper.turn().0 == 0;
             let footing = |order: &Order| match recalled.contains(order) {
-                _ if is_first_round && (is_outvoted(order) || is_contested(order)) => Footing::Hearsay,
+                _ if is_first_round && (is_outvoted(order) || contested.contains(order)) => Footing::Hearsay,
                 true => Footing::Recalled,
                 false => alone,
             };
