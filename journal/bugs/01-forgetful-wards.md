@@ -38,7 +38,7 @@ The review's test that five wiped relays wake from the other two is replaced by 
 - Availability. A ward with five or more disks lost at once stays halted until its keepers act (`docs/relay-setup.md`). One with two to four lost
   may have to wait until every seat answers. A ward that restarts, or is founded, with two seats dead is halted for 15 minutes more.
   A witness in doubt is as good as down at that one number, so with two others down that account waits.
-- Airtime. A wiped witness is sent each open vote of each peer in full, and one that only restarts is not. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
+- Airtime. A wiped witness is sent each open vote of each peer in full, and one that only restarts is not. It asks all six peers if only one or two hold such a vote and too few lack it. When most of a ward restarts together, each witness compares with six peers and not four. Not measured.
 - Format. Three new tables, and a step that marks the databases of existing relays. A relay's folder has a fourth file until its first start.
 - Protocol. Two more bits in `Compare`, and two bits and a list in `Compared`.
 

@@ -23,3 +23,5 @@ A payment can be refused up to three numbers sooner, and so before a taking that
 A second reader found a wrong refusal that the fix had brought. A chained refusal allowed for a payment to oneself as if that money were gone, though it comes back as takings.
 It no longer does (`a_payment_is_not_refused_for_what_the_member_is_paying_to_themselves`).
 On paper, a chain still has one author at each number whatever old backups and guests do, and a chained void counts only with the orders before it.
+`harrow swarm --liars` passed seeds 7001 to 7140. With `--deaths --rivals`, 49 of seeds 7001 to 7050 passed. In 7013 no money was wrong, and one handset was not settled at the end:
+it seems to have been waiting to send a sale link again, after its acknowledgement was lost.
