@@ -12,7 +12,7 @@ A line is hearsay, and on its word alone a payment waited an hour and a half, or
 ## Fix
 On a shared handset a first PIN takes the member's recovery words. Waits and sessions go by the time since the start, and a restart begins a wait
 again. The handset erases a steward's key within seconds of its handover going out (`daemon/src/retired_keys.rs`).
-A charter's file prevails over amendments that came by radio, so it puts a misled node right with no wipe. A handset now restarts for a file that differs, though it is no longer, and overwrites the rival on its disk.
+A charter's file prevails over amendments that came by radio or in an earlier file, so it puts a misled node right with no wipe. A handset now restarts for a file that differs, though it is no longer, and overwrites the rival on its disk.
 It refuses a file that would undo a handover that it knows of. Before, such a file misled even a handset that had heard the handover.
 
 Hearsay of a line holds a payment for 40 minutes, which with the longest line that can be told of is within an hour (`wallet/admission.rs`). A longer hold needs the relays' present word that they are pressed, and a forgery of that dies in 15 minutes, or 48 for word of a jam.
@@ -25,7 +25,7 @@ Ending every hold at 40 minutes was tried. On `market-day-one-channel --seed 901
 `overload::a_forged_line_holds_a_payment_that_is_taken_home_for_an_hour_at_most` replaces one that allowed an hour and a half. `narrow_band::one_who_goes_home_from_a_line_pays_within_the_hour_if_the_relays_there_are_at_ease` replaces one that demanded a hold of over an hour and allowed six.
 The hourly tries have no test of their own.
 
-`todays_charter_puts_right_a_handset_that_a_retired_key_misled…` is in `daemon/tests/upgrade.rs`. No test does the same for a relay.
+`todays_charter_puts_right_a_handset_that_a_retired_key_misled…` and `todays_charter_takes_the_place_of_a_file…` are in `daemon/tests/upgrade.rs`. No test does the same for a relay.
 
 ## Cost
 A restart lengthens a wait, by a day at most. The recovery words still end it at once. `POST /v1/pin` needs `words` in one more case.
@@ -61,3 +61,6 @@ The rewritten test of the guesser is as strict: sixteen tries in a day, and no r
 
 For the retired key, a second reader worked through letting a handover displace a rival amendment, and did not build it. The copy can sign a rival handover as easily, so that rule would
 let it take over every node, where today it misleads only one that lags.
+
+Today's charter did not put right a handset that had the rival in its own file, from an upload, a welcome code or a lodger's entry. The handset answered 200 and kept the rival. It now replaces it, unless that would undo a handover.
+An older charter rolls nothing back, and nor does an unsigned one: a file displaces an amendment only with another that the steward's key has signed under that number.

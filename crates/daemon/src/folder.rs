@@ -12,7 +12,7 @@ use harrow_base::Start;
 use harrow_base::disk::Writes;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::Amendment;
+use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Charter, MemberId};
 use harrow_node::open_seats;
 use serde::de::DeserializeOwned;
@@ -169,27 +169,47 @@ impl Folder {
     }
 
     pub fn charter(&self) -> Result<Charter> {
-        let (named, later) =
-            (read_charter(&self.0.join(self.settings()?.charter))?, self.0.join(LATER_CHARTER));
+        let (named, later) = (self.named_charter()?, self.0.join(LATER_CHARTER));
         let later = later.exists().then(|| read_charter(&later)).transpose()?;
         Ok(later.filter(|later| later.id == named.id && later.edition() > named.edition()).unwrap_or(named))
     }
 
-    /// Takes from a charter's file the amendments that follow on from this folder's charter, and nothing else.
+    /// The one that the settings name, which the node never writes.
+    fn named_charter(&self) -> Result<Charter> {
+        read_charter(&self.0.join(self.settings()?.charter))
+    }
+
+    /// Takes from a charter's file its amendments, and nothing else. They replace any others that this folder was given
+    /// under their numbers, such as a retired key may have signed.
     pub(crate) fn amend_charter(&self, file: &[u8]) -> Result<Charter> {
         let (charter, offered) = (self.charter()?, Charter::from_file(file)?);
         ensure!(
             offered.id == charter.id,
             "it is the charter of another exchange: get this one's from its steward"
         );
-        self.take_amendments(offered.amendments())
+        let Some(fork) = fork(&offered, &charter)? else { return self.take_amendments(offered.amendments()) };
+        let named = self.named_charter()?;
+        let agreed = named.amendments().len();
+        ensure!(
+            agreed <= fork,
+            "it goes against the charter.bin in this handset's folder: ask the steward which is right"
+        );
+        self.keep_amended(named, &offered.amendments()[agreed..])
     }
 
     /// Takes those that follow on from this folder's charter, if the steward has signed them all.
     pub(crate) fn take_amendments(&self, amendments: &[Amendment]) -> Result<Charter> {
-        let mut charter = self.charter()?;
+        let charter = self.charter()?;
         let held = charter.edition();
-        for amendment in amendments.iter().filter(|amendment| amendment.number > held) {
+        self.keep_amended(charter, amendments.iter().filter(|amendment| amendment.number > held))
+    }
+
+    fn keep_amended<'a>(
+        &self,
+        mut charter: Charter,
+        amendments: impl IntoIterator<Item = &'a Amendment>,
+    ) -> Result<Charter> {
+        for amendment in amendments {
             charter = charter.amended(amendment, &Pairings)?;
         }
         write_charter(&self.0.join(LATER_CHARTER), &charter).map(|()| charter)
@@ -318,6 +338,18 @@ pub fn entropy() -> [u8; 32] {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).expect("the operating system has a random source");
     bytes
+}
+
+/// How many amendments two charters of one exchange share, if they differ after that. It is an error if a handover
+/// that is held would be undone.
+pub(crate) fn fork(offered: &Charter, held: &Charter) -> Result<Option<usize>> {
+    let fork = held.amendments().iter().zip(offered.amendments()).position(|(held, offered)| held != offered);
+    let displaced = fork.map_or(&[][..], |fork| &held.amendments()[fork..]);
+    ensure!(
+        !displaced.iter().any(|it| matches!(it.change, Change::HandOver(_))),
+        "it goes against a handover that this handset knows of, so a former steward's key has signed it, or signed that: ask the steward"
+    );
+    Ok(fork)
 }
 
 pub fn read_charter(path: &Path) -> Result<Charter> {

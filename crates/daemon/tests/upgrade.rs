@@ -248,6 +248,11 @@ fn freeze(charter: &Charter) -> Amendment {
     Amendment::sign(Change::Freeze { member: MemberId(1), is_frozen: true }, &steward(), charter)
 }
 
+fn handover(charter: &Charter) -> Amendment {
+    let heir = Successor::sign(HandsetId(1), &Secret::from_seed(&[101; 32]), charter);
+    Amendment::sign(Change::HandOver(heir), &steward(), charter)
+}
+
 #[test]
 fn an_amendment_tells_the_rows_of_another_exchange_though_the_steward_is_the_same() {
     let [own, other] =
@@ -265,8 +270,7 @@ fn an_amendment_tells_the_rows_of_another_exchange_though_the_steward_is_the_sam
 async fn todays_charter_puts_right_a_handset_that_a_retired_key_misled_and_no_file_undoes_a_handover() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
     let charter = with_steward(&valley);
-    let heir = Successor::sign(HandsetId(1), &Secret::from_seed(&[101; 32]), &charter);
-    let (handover, rival) = (Amendment::sign(Change::HandOver(heir), &steward(), &charter), freeze(&charter));
+    let (handover, rival) = (handover(&charter), freeze(&charter));
     for (name, heard, offered) in [("payer", &rival, &handover), ("payee", &handover, &rival)] {
         let (folder, mut writes) = (folder(&valley, name), Writes::default());
         fs::remove_file(folder.database()).unwrap();
@@ -278,6 +282,26 @@ async fn todays_charter_puts_right_a_handset_that_a_retired_key_misled_and_no_fi
         assert_eq!(answer.is_ok(), *offered == handover, "{name}: {answer:?}");
         let disk = Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
         assert_eq!(AMENDMENTS.load::<Vec<_>>(&disk).unwrap(), [(1, handover.clone())], "{name}");
+    }
+}
+
+/// The rival came in a file, as it does too when a misled handset takes a lodger's words.
+#[tokio::test]
+async fn todays_charter_takes_the_place_of_a_file_that_a_retired_key_signed_but_not_the_other_way_round() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let [today, false_one] =
+        [handover(&charter), freeze(&charter)].map(|it| charter.amended(&it, &Pairings).unwrap());
+    let client = start(folder(&valley, "payer"), run_handset).await;
+    for (offered, is_taken, held) in [
+        (&false_one, true, &false_one),
+        (&today, true, &today),
+        (&false_one, false, &today),
+        (&charter, true, &today),
+    ] {
+        let answer = client.visit().upload::<Value>("/v1/household/charter", offered.to_file()).await;
+        assert_eq!(answer.is_ok(), is_taken, "{answer:?}");
+        assert_eq!(client.0.charter().unwrap().amendments(), held.amendments());
     }
 }
 

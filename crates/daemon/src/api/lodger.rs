@@ -10,7 +10,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use harrow_charter::Charter;
 use harrow_charter::keys::Words;
-use harrow_charter::stewardship::{Change, Slip};
+use harrow_charter::stewardship::Slip;
 use serde::{Deserialize, Serialize};
 
 use super::blank::{CHARTER_BYTES_MAX, Claim};
@@ -19,6 +19,7 @@ use super::forms::Code;
 use super::locks::{pin_problem, read_words};
 use super::steward::await_release;
 use super::{Household, Problem, Reply};
+use crate::folder::fork;
 use crate::{entropy, hold, words};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,24 +98,16 @@ async fn enter(
 }
 
 /// For a handset that cannot hear of a move by radio. Only what the steward has signed is taken, so it needs no PIN.
-/// The file prevails over what came by radio, which puts right a handset that a retired key has misled.
+/// The file prevails over what it differs from, which puts right a handset that a retired key has misled.
 async fn take_charter(State(home): State<Arc<Household>>, file: Result<Bytes, BytesRejection>) -> Reply<()> {
     let invalid = |error| Problem::invalid(format!("charter: {error}"));
     let (file, held) = (file?, home.handle.ask(|turn| turn.node.charter().clone()).await?);
-    if Charter::from_file(&file).is_ok_and(|offered| undoes_handover(&offered, &held)) {
-        return Err(Problem::invalid(
-            "charter: it goes against a handover that this handset knows of, so a former steward's key has signed it, or signed that: ask the steward",
-        ));
+    if let Some(offered) = Charter::from_file(&file).ok().filter(|offered| offered.id == held.id) {
+        fork(&offered, &held).map_err(invalid)?;
     }
     let amended = home.folder.amend_charter(&file).map_err(invalid)?;
     if !held.amendments().starts_with(amended.amendments()) {
         home.handle.restart_after(|_| ()).await?;
     }
     Ok(Json(()))
-}
-
-fn undoes_handover(offered: &Charter, held: &Charter) -> bool {
-    let fork = held.amendments().iter().zip(offered.amendments()).position(|(held, offered)| held != offered);
-    let displaced = fork.filter(|_| offered.id == held.id).map_or(&[][..], |fork| &held.amendments()[fork..]);
-    displaced.iter().any(|it| matches!(it.change, Change::HandOver(_)))
 }
