@@ -1,5 +1,5 @@
 # 13. A recovered desk signed a second amendment under a used number, and the charter forked
-**State:** fixed. No lost, recovered or second desk forks the charter. In two corners a desk waits for good, until the steward steps in.
+**State:** fixed. No lost, recovered or second desk forks the charter. In one corner a desk waits for good, until the steward steps in.
 
 ## How it showed
 The steward froze an account beyond a cut, lost the handset, and changed a limit from a blank one at home. The two sides kept different
@@ -16,12 +16,13 @@ being retried has none. The answers then queued among the texts. Also, each requ
 ## Fix
 The two phases of Flexible Paxos (`steward/src/desk/reports.rs`, `answers.rs`).
 1. After a start or a change of key the desk takes a new *term*, and signs nothing until every ward has promised to reserve nothing for an earlier one, and knows of no number that the desk lacks.
-   That takes five seats of each, or four once the other three have been asked in vain. A desk that is outbid takes a later term and asks every ward again. One liar cannot make it do so.
+   That takes five seats of each, or four once the other three have been asked in vain. A desk that is outbid takes a later term and asks every ward again. One liar cannot make it do so, unless two more seats of its ward are silent.
 2. It withholds a new amendment until four seats of any one ward have reserved its number on their disks. A saved charter, a welcome code and a lodger's entry wait for that too.
 
 The questions of both phases, and their answers, go as payments do. The desk puts them with no airtime in hand, but keeps only one queued for each seat, and stops pressing a ward that has five answers in.
 
 A withheld amendment does not count in gossip, so the desk fetches whatever the relays hold under its number. If that is another desk's, it drops all that it withholds and restarts from its disk (`gossip.rs`).
+So that nothing rests on what may be taken back, the handset neither pays nor writes to someone whose admission is withheld.
 
 Other rules were weighed. Asking every ward without the reservation misses an amendment that reached only one to three relays. Waiting for every relay lets one dead relay close the desk.
 Reserving in one fixed ward would make a start quicker. But the freeze of the first case could then leave only by `proceed`, and would fork as before.
@@ -54,14 +55,15 @@ An amendment leaves one round trip to the nearest ward later than with no reserv
 can reach only three relays. A desk that starts while most of any ward is cut off signs nothing until the cut heals, or the steward runs `harrow steward proceed`.
 Two questions and two fields of the report are new on the air, so upgrade the desk and the relays together. There are two new rows on a relay and two on the desk.
 `GET /v1/charter`, the welcome code and a lodger's entry on the steward's own handset wait while an amendment is withheld, and can answer 409.
+So does a payment or a text from that handset to the newcomer, which can answer 422.
 
 ## What is left
-A desk does not take back the admission of someone whom its own handset has paid or written to, since that member's number may go to another. It takes a backup that was made in the
-minutes while the admission was withheld, and another desk that has used the amendment's number. No relay forks, but the desk never becomes ready and shows
-every relay as differing. Do not `proceed`: start it blank again, without that backup. `a_desk_from_a_backup_signs_again_though_it_has_written…` shows it.
-
-A desk that is lost in the seconds between a reservation and the amendment's leaving keeps its successor waiting too. No fix is possible: the seats would say the same if the amendment had gone out in a file,
+A desk that is lost in the seconds between a reservation and the amendment's leaving keeps its successor waiting. No fix is possible: the seats would say the same if the amendment had gone out in a file,
 and then its number must not be used. Check the log, and `proceed`. `a_blank_desk_signs_though_the_last_one_was_lost…` shows it.
+
+When a whole valley on one channel starts at once, the desk may not be ready in half an hour ([bug 62](62-blind-spots.md), seed 190). The relays in the middle spend the little airtime that they have
+on catching up and on looking for each other, and the desk's questions do not get past them. The desk says to try again, and did sign four minutes after it had refused.
+`a_desk_is_ready_half_an_hour_after_a_whole_valley…` in `sim/tests/swarm.rs` shows it.
 
 The rule also assumes that at most one seat of a ward hides a reservation or a promise, or has lost its disk (none, with three dead), and that `proceed` is used truthfully.
 
@@ -74,3 +76,11 @@ A second reader closed the way by hand, and found five more holes. Each has a te
 - A freeze waited out a jam, since the desk asked for reservations only with airtime in hand.
   With 120 members making 1,200 payments and 1,500 texts in an hour (six seeds), five witnesses had a freeze after 22 to 84 minutes before, and after 7 to 23 then.
   With no reservation it takes 1 to 21.
+
+A later reading, of the terms and the taking back, mended two more.
+- A desk could not take back the admission of someone whom its handset had paid or written to, and never became ready. The handset now turns such a request away.
+  `a_desk_neither_pays_nor_writes…` replaces the expected failure, and demands as much: the desk signs again, and no relay forks.
+- A lost desk that reached only two seats with a later term was never outbid. When two other seats died, no amendment could leave until a restart. See `a_desk_outbids_a_lost_one…`.
+
+Two desks that both had an amendment waiting did not outbid each other for ever, since a reservation in any ward will do (`one_of_two_desks…`). A liar's huge term raises the desk's by 4,096 at most.
+The rewritten `two_desks_that_are_at_work…` is stricter than before: it says which desk must win. `a_second_desk_cannot_take…` and `a_desk_from_a_backup_with_a_withheld…` keep their demands, and try more cases.

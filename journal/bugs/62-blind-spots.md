@@ -59,6 +59,6 @@ These are gaps in the checks, and no known wrong answer, so no failing test show
 - `--tills --days 9` is not in CI, and 2 of the 6 seeds that were tried failed, with no wrong answer. In seed 17 a restored handset took nearly six hours to walk over a hundred numbers, and had not settled at the end.
   In seed 19 a new payment on the restored handset was never signed and had no outcome. That was not traced, and may be the restart that [bug 23](23-lapsed-with-no-outcome.md) describes. Later changes moved the dice, and seed 19 now passes.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
-  In 190, on one channel, it is not ready 36 minutes after the whole valley's start. The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
+  In 190, on one channel, it is not ready 36 minutes after the whole valley's start, since the relays have no airtime to pass its questions on. Bug 13 has an expected failure for each. The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
 - `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
 - `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.

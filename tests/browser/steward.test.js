@@ -139,13 +139,20 @@ test("no file or code carries an amendment off before its number is reserved, un
   for (const { name } of relays.slice(3)) await valley.mischief({ do: "kill", node: name });
   const { slip } = JSON.parse(await harrow(["keys", "apply", "--json"]));
   await valley.cli("Sam", ["steward", "admit", "Jo", slip, "--home", "cottages"]);
+  const lodger = JSON.parse(await harrow(["keys", "apply", "--json"]));
+  await valley.cli("Sam", ["steward", "join", "Lou", lodger.slip, "--household", "Sam"]);
   const welcome = () => valley.api("Sam", "/v1/steward/welcome", { application: slip });
-  for (const { status, body } of await Promise.all([valley.api("Sam", "/v1/charter"), welcome()])) {
+  const pay = () => valley.api("Sam", "/v1/payments", { id: 1, payee: "Jo", amount: 1 });
+  const entry = valley.api("Sam", "/v1/household/words", { words: lodger.words, new_pin: "4711" });
+  const [payment, ...others] = await Promise.all([pay(), valley.api("Sam", "/v1/charter"), welcome(), entry]);
+  for (const { status, body } of others) {
     expect([status, body.error]).toEqual([409, expect.stringContaining("until four relays of a ward have noted it")]);
   }
+  expect([payment.status, payment.body.error]).toEqual([422, expect.stringContaining("admission has yet to leave")]);
 
   const saving = valley.cli("Sam", ["steward", "charter", test.info().outputPath("charter.bin")]);
   await valley.cli("Sam", ["steward", "proceed"]);
   expect(await saving).toContain("saved");
   expect((await welcome()).body.codes).toHaveLength(1);
+  expect((await pay()).status).toBe(200);
 });

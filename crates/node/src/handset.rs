@@ -13,7 +13,7 @@ use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Wire};
 use harrow_ledger::wallet::pairing::{Sale, Till};
-use harrow_ledger::wallet::{LinkedOrder, Payment, SaleOpening, Taking, Tick, Wallet};
+use harrow_ledger::wallet::{LinkedOrder, Payment, Purchase, SaleOpening, Taking, Tick, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, Load, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
@@ -89,6 +89,12 @@ impl Handset {
     /// The request is safe once the `Save` that follows has been carried out.
     pub fn handle_request(&mut self, now: Time, request: Request) -> Result<(), RequestError> {
         match request {
+            Request::Text(_, Text { recipient: member, .. })
+            | Request::Pay(_, Purchase { payee: member, .. })
+                if self.withheld_admission(member).is_some() =>
+            {
+                return Err(RequestError::AdmissionWithheld);
+            }
             Request::Text(request, text) => {
                 self.with_post(now, |post| post.write(now, request, text))
                     .unwrap_or(Err(TextError::NotOurMember))?;

@@ -378,10 +378,14 @@ fn a_steward_can_proceed_with_a_handover_that_too_few_relays_are_left_to_reserve
     assert_eq!(simulation.take_stock().troubles, [""; 0]);
 }
 
-/// The desk is given these tasks out of reach, and is backed up. A blank desk signs a limit under the first of their
-/// numbers, and then the backup is put in its place and is told to sign another. Returns what it turned down.
-/// The last member is a newcomer, to whom the steward may write before the backup.
-fn restore_over_a_used_number(withheld: &[Task], greets_newcomer: bool) -> Vec<String> {
+/// The desk is given these tasks out of reach, and is backed up. A blank desk signs `rival` under the first of their
+/// numbers, and then the backup is put in its place and signs a limit. Returns what the handset turned down.
+/// The last member's number is a vacancy.
+fn restore_over_a_used_number(
+    withheld: &[Task],
+    rival: Task,
+    requests: impl IntoIterator<Item = (u64, Verb)>,
+) -> Vec<String> {
     let charter = scenario([]).charter;
     let home = charter.survey.site(charter.handset(HandsetId(0)).home).name.clone();
     let node = || "h0".to_string();
@@ -393,25 +397,21 @@ fn restore_over_a_used_number(withheld: &[Task], greets_newcomer: bool) -> Vec<S
         (5 * HOUR + 1, Verb::Restore { node: node() }),
         (5 * HOUR + 60, Verb::On { node: node() }),
     ];
-    let (sender, recipient) = ("m0".into(), charter.member(NEWCOMER).name.clone());
-    let greeting = (20, Verb::Text { id: "t".into(), sender, recipient, body: "Welcome".into() });
-    let scenario =
-        scenario(events.into_iter().chain(lose_desk(700)).chain(greets_newcomer.then_some(greeting)));
+    let scenario = scenario(events.into_iter().chain(lose_desk(700)).chain(requests));
     let mut founding = Charter::clone(&scenario.charter);
     let vacancy = &mut founding.members[NEWCOMER.index()];
     (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
     let withheld = withheld.iter().map(|task| (10, task.clone()));
-    let tasks = Vec::from_iter(withheld.chain([(3 * HOUR, limit(2)), (10 * HOUR, limit(3))]));
+    let tasks = Vec::from_iter(withheld.chain([(3 * HOUR, rival.clone()), (10 * HOUR, limit(3))]));
     let mischief = Mischief { founding: Some(founding.into()), ..mischief(&scenario, &tasks) };
     let mut simulation = Simulation::new(&scenario, mischief, ());
     play_on(&mut simulation, 12 * HOUR);
-    let refusals = simulation.take_stock().troubles;
     for relay in (0..QUIET.relays as u32).map(|relay| simulation.relay(NodeId(relay)).unwrap()) {
         let log =
             Vec::from_iter(relay.charter().amendments().iter().map(|it| Task::Amend(it.change.clone())));
-        assert_eq!(log, [limit(2), limit(3)][..2 - refusals.len()]);
+        assert_eq!(log, [rival.clone(), limit(3)]);
     }
-    refusals
+    simulation.take_stock().troubles
 }
 
 #[test]
@@ -427,15 +427,22 @@ fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number
         vec![handover],
         vec![limit(2)],
     ] {
-        assert_eq!(restore_over_a_used_number(&withheld, false), [""; 0], "{withheld:?}");
+        assert_eq!(restore_over_a_used_number(&withheld, limit(2), []), [""; 0], "{withheld:?}");
     }
 }
 
-/// The newcomer's number may go to someone else, who would then get the text.
+/// The newcomer's number goes to someone else, so a payment or a text that named it would be for the wrong member.
 #[test]
-#[should_panic(expected = "the desk cannot sign")]
-fn a_desk_from_a_backup_signs_again_though_it_has_written_to_someone_whose_admission_it_withholds() {
-    assert_eq!(restore_over_a_used_number(&[admit(NEWCOMER)], true), [""; 0], "the desk cannot sign");
+fn a_desk_neither_pays_nor_writes_to_someone_whose_admission_it_may_have_to_take_back() {
+    let name = || scenario([]).charter.member(NEWCOMER).name.clone();
+    let pay = Verb::Pay { id: "p".into(), payer: "m0".into(), payee: name(), amount: 1, handset: None };
+    let text = Verb::Text { id: "t".into(), sender: "m0".into(), recipient: name(), body: "Welcome".into() };
+    let application = Words([8; 32]).apply();
+    let other = Change::Admit { member: NEWCOMER, name: "Joe".into(), limit: Amount::ZERO, application };
+    let refusals =
+        restore_over_a_used_number(&[admit(NEWCOMER)], Task::Amend(other), [(20, pay), (21, text)]);
+    let is_both = |it: &str| it.contains("admission has yet to leave") && it.contains("2 times");
+    assert!(matches!(&refusals[..], [only] if is_both(only)), "{refusals:?}");
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! The first few hundred seeds of the swarm. `harrow swarm` plays any number.
 
-use harrow_base::Duration;
+use harrow_base::{Duration, Time};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario};
 use harrow_sim::Simulation;
-use harrow_sim::mischief::Mischief;
+use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Business, Coverage, Trial, replay_command};
 use rayon::prelude::*;
 
@@ -69,6 +69,24 @@ fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_stew
     };
     let failures: Vec<_> = (1..=8u64).into_par_iter().flat_map_iter(failed).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// Its seven relays stand in a line and share one channel. They start with no airtime in hand, and those in the middle
+/// spend what they earn on catching up and on looking for each other, so the desk's questions do not reach the far ones.
+/// Most throws of the nodes' dice go that way, and the test needs only one.
+#[test]
+#[should_panic(expected = "the desk is not ready")]
+fn a_desk_is_ready_half_an_hour_after_a_whole_valley_has_started_on_one_channel() {
+    let Trial { scenario, mut mischief, .. } = Trial::draw_cold(190, Business::Growing);
+    let desk = scenario.handset_of(scenario.charter.named("steward").unwrap());
+    // Each of these restarts the desk in its first seconds, which only throws the dice again.
+    for second in 1..=16 {
+        mischief.pranks = vec![(Time::from_secs(second), desk, Prank::Reboot)];
+        let mut simulation = Simulation::new(&scenario, mischief.clone(), ());
+        while simulation.now() < Time::from_secs(1800) && simulation.advance() {}
+        let handset = simulation.handset(desk).unwrap();
+        assert!(handset.desk().unwrap().is_ready(handset.charter()), "the desk is not ready");
+    }
 }
 
 #[test]

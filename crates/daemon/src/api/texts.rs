@@ -9,10 +9,11 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
-use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, Text, TextFolder};
+use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, RequestError, Text, TextFolder};
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
+use super::steward::await_admission;
 use super::{Caller, Household, Problem, Reply, forms};
 use crate::driver::Turn;
 
@@ -82,6 +83,7 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     let Json(form) = form?;
     let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
     let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
+    await_admission(&caller, text.recipient).await?;
     let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
 }
@@ -99,7 +101,8 @@ pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Res
         )));
     }
     let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
-    made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
+    let field = if made == Err(RequestError::AdmissionWithheld) { "recipient" } else { "body" };
+    made.map_err(|error| Problem::invalid(format!("{field}: {error}")))?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))
 }
 

@@ -7,7 +7,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter};
+use harrow_charter::{Address, Charter, MemberId};
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
 use harrow_steward::{Desk, Notice, Reader};
@@ -29,6 +29,15 @@ impl Handset {
     /// Whether the desk has signed this amendment, and no file or code may carry it away yet.
     pub fn withholds(&self, amendment: u32) -> bool {
         self.reader.as_ref().is_some_and(|reader| reader.withholds(amendment))
+    }
+
+    /// The amendment that admits this member, while it is withheld. It may yet be taken back, and the member's number
+    /// go to another, so no payment or text may name them.
+    pub fn withheld_admission(&self, member: MemberId) -> Option<u32> {
+        let mut withheld =
+            self.charter().amendments().iter().rev().take_while(|it| self.withholds(it.number));
+        let admits = |change: &Change| matches!(*change, Change::Admit { member: it, .. } | Change::Join { member: it, .. } if it == member);
+        withheld.find(|it| admits(&it.change)).map(|it| it.number)
     }
 
     /// Asks a relay for any amendments that were missed.
@@ -80,25 +89,11 @@ impl Handset {
             reader.handle_message(turn, from, message)
         });
         self.adopt(now, amended);
-        if self.reader.as_ref().is_some_and(Reader::is_overtaken) {
-            self.give_way(now);
-        } else if let Some(task) = self.desk.as_ref().and_then(|desk| desk.poll_task(self.charter())) {
-            self.handle_task(now, task).expect("a desk sets itself only tasks that it can do");
-        }
-    }
-
-    /// Takes back the withheld amendments, which never left. But not an admission of someone whom this handset has
-    /// paid or written to since, for that member's number may go to another.
-    fn give_way(&mut self, now: Time) {
-        let payees = self.payments().into_iter().map(|payment| payment.purchase.payee);
-        let named = Vec::from_iter(payees.chain(self.outbox().into_iter().map(|entry| entry.text.recipient)));
-        let mut withheld = self.charter().amendments().iter().filter(|it| self.withholds(it.number));
-        let is_relied_on = withheld.any(|it| {
-            matches!(it.change, Change::Admit { member, .. } | Change::Join { member, .. } if named.contains(&member))
-        });
-        if let Some(reader) = self.reader.as_mut().filter(|_| !is_relied_on) {
+        if let Some(reader) = self.reader.as_mut().filter(|reader| reader.is_overtaken()) {
             self.chassis.with_turn(now, |turn| reader.give_way(turn));
             self.must_restart = true;
+        } else if let Some(task) = self.desk.as_ref().and_then(|desk| desk.poll_task(self.charter())) {
+            self.handle_task(now, task).expect("a desk sets itself only tasks that it can do");
         }
     }
 

@@ -66,21 +66,25 @@ impl<'a> Wires<'a> {
     }
 
     /// For two hours the desk reaches only those relays.
-    fn connect(&mut self, AtWork { desk, reader, charter }: &mut AtWork, reached: &[RelayId]) {
-        let Self { charter: (known, _), dice, relays, now_s, .. } = self;
+    fn connect(&mut self, at_work: &mut AtWork, reached: &[RelayId]) {
+        for _ in 0..24 {
+            self.exchange(at_work, reached);
+            self.now_s += 300;
+        }
+    }
+
+    /// The desk puts the questions that are due, and those relays answer.
+    fn exchange(&mut self, AtWork { desk, reader, charter }: &mut AtWork, reached: &[RelayId]) {
+        let Self { charter: (known, _), dice, relays, now_s: now, .. } = self;
         let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
-        for now in (*now_s..*now_s + 2 * HOUR).step_by(300) {
-            for (to, question) in turn(dice, now, charter, |turn| desk.handle_timeout(turn, reader)).1 {
-                let Some(relay) = reached.iter().find(|&&it| to == Address::Relay(it)) else { continue };
-                let from = Address::Handset(HandsetId(0));
-                let ask =
-                    |turn: &mut Turn| relays[relay.index()].handle_message(turn, from, question, &[], load);
-                for (_, answer) in turn(dice, now, known, ask).1 {
-                    turn(dice, now, charter, |turn| desk.handle_message(turn, reader, to, &answer));
-                }
+        for (to, question) in turn(dice, *now, charter, |turn| desk.handle_timeout(turn, reader)).1 {
+            let Some(relay) = reached.iter().find(|&&it| to == Address::Relay(it)) else { continue };
+            let from = Address::Handset(HandsetId(0));
+            let ask = |turn: &mut Turn| relays[relay.index()].handle_message(turn, from, question, &[], load);
+            for (_, answer) in turn(dice, *now, known, ask).1 {
+                turn(dice, *now, charter, |turn| desk.handle_message(turn, reader, to, &answer));
             }
         }
-        *now_s += 2 * HOUR;
     }
 
     /// Whether the desk signs these, and lets the first go while it reaches only those relays.
@@ -209,6 +213,41 @@ fn a_desk_carries_on_by_itself_after_a_lost_one_has_been_switched_on_for_a_while
     wires.connect(own, &wires.everyone());
     wires.connect(lost, &wires.everyone());
     assert!(wires.releases(own, &[freeze(BEN)], &wires.everyone()));
+}
+
+/// Each outbids the other while that one is still asking the wards. But a reservation in any ward will do.
+#[test]
+fn one_of_two_desks_that_both_have_an_amendment_waiting_gets_its_way() {
+    let (scenario, _) = long_valley();
+    let mut wires = Wires::new(&scenario);
+    let everyone = wires.everyone();
+    let mut desks = [limit(1), limit(2)].map(|task| {
+        let mut desk = wires.start(Start::Restart);
+        wires.connect(&mut desk, &everyone);
+        assert!(!wires.releases(&mut desk, &[task], &[]));
+        desk
+    });
+    for _ in 0..6 * HOUR / 600 {
+        for desk in &mut desks {
+            // One that is outbid asks its own ward at once, and the others only when its turn comes again.
+            wires.exchange(desk, &everyone);
+            wires.exchange(desk, &everyone);
+        }
+        wires.now_s += 600;
+    }
+    assert_eq!(desks.iter().filter(|it| !it.reader.withholds(1)).count(), 1);
+}
+
+#[test]
+fn a_desk_outbids_a_lost_one_that_reached_two_seats_once_it_needs_them_in_place_of_two_dead() {
+    let scenario = scenario([]);
+    let (mut wires, ward) = (Wires::new(&scenario), scenario.charter.witnesses(STEWARD));
+    let [own, lost] = &mut [Start::Founding, Start::Restart].map(|start| wires.start(start));
+    assert!(wires.releases(own, &[limit(1)], ward));
+    wires.charter.0 = own.charter.clone();
+    wires.connect(lost, &ward[..2]);
+    let alive = Vec::from_iter(wires.everyone().into_iter().filter(|it| !ward[5..].contains(it)));
+    assert!(wires.releases(own, &[limit(2)], &alive));
 }
 
 /// The seats would say the same if the amendment had gone out in a file, so it takes the steward's word to go on.

@@ -73,8 +73,17 @@ impl Round {
         self.promise == Some(Promise::Given) && self.head.is_some_and(|head| head.agrees_with(charter))
     }
 
+    fn is_unanswered(&self) -> bool {
+        self.open.len() >= OVERDUE_TRIES as usize
+    }
+
     fn is_silent(&self) -> bool {
-        self.promise.is_none() && self.open.len() >= OVERDUE_TRIES as usize
+        self.promise.is_none() && self.is_unanswered()
+    }
+
+    /// The term of the desk that it has promised instead.
+    fn rival_term(&self) -> Option<u32> {
+        if let Some(Promise::Outbid(term)) = self.promise { Some(term) } else { None }
     }
 }
 
@@ -115,16 +124,15 @@ impl Reports {
         }
     }
 
-    /// Begins again under a later term, if promises to another desk leave some ward short of five seats. That desk may
-    /// have signed since, so this one must hear from every ward again.
+    /// Begins again under a later term, if promises to another desk leave some ward short of five seats to promise, or
+    /// of four live ones to reserve. That desk may have signed since, so this one must hear from every ward again.
     pub fn outbid_rivals(&mut self, turn: &mut Turn) {
         let to_beat = |ward: &Ward| {
-            let bid = |round: &Round| {
-                if let Some(Promise::Outbid(term)) = round.promise { Some(term) } else { None }
-            };
-            let mut terms = Vec::from_iter(self.seats(ward).filter_map(bid));
+            let mut terms = Vec::from_iter(self.seats(ward).filter_map(Round::rival_term));
             terms.sort();
-            let spare = (SEATS - QUORUM).saturating_sub(self.seats(ward).filter(|it| it.is_silent()).count());
+            let silent = self.seats(ward).filter(|it| it.is_silent()).count();
+            let dead = self.seats(ward).filter(|it| it.is_unanswered() && it.rival_term().is_none()).count();
+            let spare = (SEATS - QUORUM).saturating_sub(silent).min((SEATS - MAJORITY).saturating_sub(dead));
             terms.into_iter().nth_back(spare)
         };
         if let Some(term) = turn.charter.wards.iter().filter_map(to_beat).max() {

@@ -17,7 +17,7 @@ use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::keys::{Application, Card};
 use harrow_charter::stewardship::{AmendmentError, Change, Move, Slip};
-use harrow_charter::{Amount, Charter, SiteId};
+use harrow_charter::{Amount, Charter, MemberId, SiteId};
 use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
@@ -77,6 +77,14 @@ pub(super) async fn await_release(handle: &Handle<Handset>, amendment: u32) -> R
             return Err(Problem(StatusCode::CONFLICT, sentence));
         }
         tokio::time::sleep(RELEASE_LOOK_GAP).await;
+    }
+    Ok(())
+}
+
+/// Gives a newcomer's admission time to leave the desk, since until then it turns away a payment or a text to them.
+pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result<(), Problem> {
+    if let Some(number) = caller.handle.ask(move |turn| turn.node.withheld_admission(member)).await? {
+        let _ = await_release(&caller.handle, number).await;
     }
     Ok(())
 }
