@@ -30,17 +30,17 @@
 - `stories/stewards_word.rs`: `a_handset_whose_key_has_been_moved_no_longer_vouches_for_the_balance`, and the test after it.
 - The first cases of 1, 4 and 5 were run again on real processes, and every checked balance was true.
 ## Cost
-A fourth summary after each start, and one short question every half hour to four hours from each replacement handset. A check needs four of the ward's witnesses, not three.
+A fourth summary after each start, and one short question every half hour to seven hours from each replacement handset. A check needs four of the ward's witnesses, not three.
 
 | `market-day --seed 902 --rough`, one run each | payments p50, p99 | slowest | texts p50 | relays' airtime |
 |---|---|---|---|---|
 | without fixes 1 and 2 | 65.9 s, 350 s | 15,429 s | 77 s | 42,259 s |
 | with them | 69.4 s, 628 s | 25,603 s | 89 s | 43,231 s |
 
-Every promise was kept in both. A replacement's summaries cost about two messages for each ward, every 5 to 30 hours, and only while the relays are idle.
+Every promise was kept in both. A replacement's summaries cost about two messages for each ward, every 5 to 50 hours, and only while the relays are idle.
 One whose lease runs out asks each ward for a statement, and goes on to do so even in a jam. That was not measured.
 ## What is left
-A second handset with the same key is found out only at the next question. Until then the other's balance is behind and shows as checked. The lease bounds that at about nine hours in a small ward and two days in a large one.
+A second handset with the same key is found out only at the next question. Until then the other's balance is behind and shows as checked. The lease bounds that at about nine hours in a small ward, and three and a half days in a ward of 1,000.
 No rule can do better than a bound. A replacement hears exactly the same, which is nothing, whether the lost handset lies in a river or has just been paid out of its earshot. The first must show *checked*, or no replacement ever could.
 Nor can the taking be steered to the newer handset: a payer knows a payee only by their key, and both hold it. And a lost handset that was never switched off, and signs nothing, has no sign that it was replaced, and asks nothing.
 Moving the account to a new key tells the two apart, so the steward should do that for any lost handset.

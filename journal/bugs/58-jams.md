@@ -85,10 +85,6 @@ In a small valley whose one ward is kept busy by payments, a text that was lost 
 and a heavy `hamlet-rush` can end with balances unchecked. Such a ward raises no word of a jam, since its batches wait with the witnesses and not in the mesh. After a power cut of a whole ward it can take most of an hour to vote again,
 since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825`, on one channel, still had a text waiting at its end when it was last played.
 
-**Word of a jam that never ends keeps a stale balance stale.** A replacement handset learns of takings that went to the lost one by asking for summaries ([33](33-stale-balances.md)). It does not ask during a jam, and that wait has
-no limit (`purse/lookout.rs`). So while a jam lasts, true or claimed, it shows too low a balance and calls it checked. The money is safe, and in the test the balance is right a day after the jam. The wait needs a bound, as the others have.
-A steward should have a lost handset switched off if it turns up. `a_replacement_learns_of_such_a_taking_though_word_of_a_jam_never_ends` in `crates/ledger/tests/stories/lost_handsets.rs` is expected to fail.
-
 ## Review
 A second reader found the stale balance above. The rest is from reading, and was not run.
 - Word of a jam cannot keep itself alive by going round. Each telling adds a step to its age, and the 32nd step ends it, so it is gone about 48 minutes after the last claim.
