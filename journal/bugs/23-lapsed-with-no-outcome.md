@@ -50,3 +50,7 @@ A second reader found four holes, and each now has a test in the same file.
 
 By reading, an unmarked request behind a released one is never taken for another: it lapses if the payee holds any payment like it.
 The replaced test was as strict about the money and stricter about the outcome. `a_payee_that_has_lost_its_disk…` keeps its demand for a lapse.
+
+A later reader attacked the rejoining of the line. No backup, from before, during or after it, has a request paid twice, since its order is marked. But the two rules that stop a doubtful request looked only at the line,
+and missed one that had stepped aside. So a refund was made again though the forgotten one had been found ([bug 6](06-refunded-twice.md)), and a payment was made though another handset had taken over ([bug 5](05-old-disk-pays-again.md)).
+Both now look at every request that may yet be signed (`a_refund_that_waits_for_a_silent_customer…` and `a_payment_that_waits_for_a_silent_payee…`).

@@ -6,7 +6,7 @@ use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission};
 use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
-use harrow_ledger::wallet::Waiting;
+use harrow_ledger::wallet::{PaidFor, Waiting};
 
 use crate::exchange::*;
 use crate::stewards_word::{self, amend, freeze};
@@ -691,6 +691,66 @@ fn a_new_payment_on_a_backup_older_than_the_books_waits_for_a_silent_payee_and_h
             (Some(outcome), paid, 6)
         );
     }
+}
+
+/// The closed books hold no payment of the stall's, so it finds the first refund only after the second has stepped aside.
+#[test]
+fn a_refund_that_waits_for_a_silent_customer_is_not_made_once_a_forgotten_one_has_been_found() {
+    let mut exchange = Exchange::new();
+    let refund = |exchange: &mut Exchange| {
+        exchange.key_in(handset(BEN), purchase(BEN, CAT, 450, PaidFor::Refund(0))).unwrap()
+    };
+    exchange.pay(BEN, DAN, 1);
+    exchange.pay(CAT, BEN, 450);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(BEN)].clone();
+    for _ in 0..3 {
+        // He has second thoughts, which uses up a number and spends nothing.
+        exchange.lose(|from, _, _| from == handset(BEN));
+        let request = exchange.pay(BEN, DAN, 5);
+        exchange.wait_s(5);
+        exchange.release(BEN, request);
+        exchange.settle();
+    }
+    trade(&mut exchange, ANN, DAN);
+    exchange.wait_s(WEEK_S);
+    refund(&mut exchange);
+    exchange.wait_s(600);
+
+    exchange.switch_off(handset(CAT));
+    exchange.restart_from(handset(BEN), backup);
+    let again = refund(&mut exchange);
+    exchange.wait_s(3600);
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Trace { .. })));
+    exchange.switch_on(handset(CAT));
+    exchange.settle();
+    assert_eq!((exchange.outcome(again), exchange.balance(CAT)), (Some(Released), 0), "refunded twice");
+}
+
+#[test]
+fn a_payment_that_waits_for_a_silent_payee_is_released_once_another_handset_has_taken_over() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.switch_off(handset(CAT));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(lost);
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(CAT));
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 500), "paid twice");
 }
 
 /// The handset cannot tell a restart from a restore, after which a forgotten life may have shown it as released.

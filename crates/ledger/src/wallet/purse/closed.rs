@@ -114,6 +114,14 @@ impl Purse {
         }
     }
 
+    /// The requests that may yet be signed: those in line, and those that have stepped aside.
+    pub(super) fn payable(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        let traced = self.traces.keys().filter_map(|&request| Some((request, self.payments.get(request)?)));
+        self.payments
+            .line()
+            .chain(traced.filter(|(_, keyed)| keyed.stage == Stage::Lapsed && self.payments.is_fresh(keyed)))
+    }
+
     fn is_in_line(&self, request: RequestId) -> bool {
         self.payments.get(request).is_some_and(|keyed| keyed.stage == Stage::InLine)
     }

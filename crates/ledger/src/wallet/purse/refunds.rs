@@ -41,7 +41,7 @@ impl Purse {
                 TAKINGS.put(turn.writes(), &(self.member, payer, seq), held);
             }
         }
-        let doubtful = self.payments.line().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
+        let doubtful = self.payable().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
             self.payments.ask_release(turn, request);
         }

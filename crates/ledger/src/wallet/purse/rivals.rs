@@ -102,7 +102,7 @@ impl Purse {
             let was_at_head = !keyed.must_mark;
             !is_recent && (was_at_head && order.mark.is_some() || takes_over && keyed.place < behind_from)
         };
-        let overtaken = self.payments.line().filter(|(_, keyed)| is_overtaken(keyed));
+        let overtaken = self.payable().filter(|(_, keyed)| is_overtaken(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {
             self.payments.overtake(turn, request);
         }
