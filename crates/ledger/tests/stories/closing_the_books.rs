@@ -6,7 +6,7 @@ use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission};
 use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
-use harrow_ledger::wallet::{PaidFor, Waiting};
+use harrow_ledger::wallet::{PaidFor, Waiting, mark_as_restored};
 
 use crate::exchange::*;
 use crate::stewards_word::{self, amend, freeze};
@@ -690,6 +690,64 @@ fn a_new_payment_on_a_backup_older_than_the_books_waits_for_a_silent_payee_and_h
             (exchange.outcome(request), exchange.balance(CAT), exchange.balance(DAN)),
             (Some(outcome), paid, 6)
         );
+    }
+}
+
+/// The orders that Ann's handset has sent, or asked to open a round for, since `said` was cleared.
+fn tries(exchange: &Exchange) -> usize {
+    let is_try = |it: &Message| matches!(it, Message::Submit { .. } | Message::Open { .. });
+    exchange.said.iter().filter(|(from, _, it)| *from == handset(ANN) && is_try(it)).count()
+}
+
+#[test]
+fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
+    for case in [0, 3, 5] {
+        let [holds_a_request, is_announced, is_closed] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let old = holds_a_request.then(|| exchange.pay(ANN, CAT, 500));
+        let mut backup = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        if is_closed {
+            exchange.wait_s(WEEK_S);
+            trade(&mut exchange, ANN, BEN);
+        }
+        if is_announced {
+            mark_as_restored(&mut backup).unwrap();
+        }
+        exchange.said.clear();
+        exchange.restart_from(handset(ANN), backup);
+        let new = exchange.pay(ANN, CAT, 500);
+        exchange.settle();
+        assert!(old.into_iter().chain([new]).all(|it| exchange.outcome(it) == Some(Completed)), "{case}");
+        assert_eq!(exchange.balance(CAT), if holds_a_request { 1000 } else { 500 }, "{case}");
+        assert!(tries(&exchange) < 20, "{} tries in case {case}", tries(&exchange));
+    }
+}
+
+/// A copy of its disk has paid the request, far along the account, while it was out of reach.
+#[test]
+fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
+    for is_still_on in [false, true] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let backup = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.restart_from(handset(ANN), backup);
+        exchange.lose(|from, _, _| from == handset(ANN));
+        let request = exchange.pay(ANN, CAT, 500);
+        let (first, copy) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+        restore_and_settle(&mut exchange, copy.clone());
+        trade(&mut exchange, ANN, BEN);
+
+        exchange.restart_from(handset(ANN), copy);
+        if is_still_on {
+            exchange.resume(first);
+        }
+        exchange.wait_s(3600);
+        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
     }
 }
 

@@ -22,6 +22,7 @@ pub(super) mod restoring;
 pub(super) mod rivals;
 mod settling;
 pub(super) mod shared_fence;
+mod short_cut;
 mod signing;
 mod telling;
 
@@ -106,6 +107,7 @@ pub struct Purse {
     pub(super) has_ordered: bool,
     /// The requests whose orders may be in closed books.
     traces: BTreeMap<RequestId, closed::Trace>,
+    short_cut: short_cut::ShortCut,
     telling: telling::Telling,
     pub(super) deliveries: Deliveries,
     pub till: Till,
@@ -200,6 +202,7 @@ impl Purse {
             finishing: None,
             is_retired: false,
             nudged_at: None,
+            short_cut: short_cut::ShortCut::default(),
             telling: telling::Telling::default(),
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
@@ -265,6 +268,7 @@ impl Purse {
                 self.till.hurry(turn, self.ward);
             }
         } else if self.account.signed.is_none() && self.hold.is_none() && !self.awaits_payee() {
+            self.take_short_cut(turn);
             self.sign_next(turn);
         }
         self.tend_check(turn);
@@ -386,13 +390,10 @@ impl Purse {
             // A request that is being traced can be at one of the open numbers, and needs the walk.
             let may_skip = self.traces.is_empty();
             let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
-            if spent > self.account.spent {
-                self.note_forgotten_payment(turn, None);
-            }
-            self.account =
-                Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
-            (self.is_blank, self.is_sole_signer) = (false, false);
-            self.save(turn);
+            self.skip_to(turn, next, spent);
+        }
+        if is_answer {
+            self.short_cut.offer(statement.figures, turn.now);
         }
     }
 

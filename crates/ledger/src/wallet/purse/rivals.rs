@@ -26,7 +26,7 @@ const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 /// Set in the marks of a device that knows that it is behind.
 const TAKES_OVER: u32 = 1 << 31;
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
-const TAKEOVER_MIN: Duration = Duration::from_secs(900);
+pub(super) const TAKEOVER_MIN: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Rivals {
@@ -73,6 +73,14 @@ impl Purse {
     /// An order that was marked since the start has been settled.
     pub(super) fn note_caught_up(&mut self, turn: &mut Turn) {
         if self.rivals.behind_from.take().is_some() {
+            RIVALS.put(turn.writes(), &self.member, &self.rivals);
+        }
+    }
+
+    /// The device is about to skip orders, and any of them may be a rival's.
+    pub(super) fn note_unseen_orders(&mut self, turn: &mut Turn) {
+        if !self.is_guest {
+            self.rivals.may_exist = true;
             RIVALS.put(turn.writes(), &self.member, &self.rivals);
         }
     }

@@ -99,6 +99,7 @@ impl Purse {
         self.account =
             Account { next, spent, last_was_foreign, must_read_first, last, signed, ahead, round: 0 };
         self.attempt = None;
+        self.count_step(turn);
         self.evidence.trust();
         self.save(turn);
     }
