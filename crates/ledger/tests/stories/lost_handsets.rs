@@ -593,23 +593,77 @@ fn a_new_payment_goes_ahead_on_a_backup_that_is_older_than_the_disk_which_was_re
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
+/// What Ben has in the end, if a guest pays him the same 800 and the lost handset is found so long afterwards.
+fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool) -> i128 {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.pay(ANN, BEN, 800);
+    let lost = exchange.pause(handset(ANN));
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 800);
+    exchange.wait_s(found_after_s);
+    if is_still_on {
+        exchange.resume(lost);
+    } else {
+        exchange.switch_on(handset(ANN));
+    }
+    exchange.settle();
+    exchange.balance(BEN)
+}
+
+#[test]
+fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
+    assert_eq!(
+        [paid_beside_a_guest(3600, false), paid_beside_a_guest(86_400, true)],
+        [800; 2],
+        "Ben was paid twice"
+    );
+}
+
 /// It looks just like a guest that races the member's own handset, and then both payments must be made.
 #[test]
 #[should_panic(expected = "Ben was paid twice")]
-fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
+fn and_though_the_handset_is_found_within_minutes() {
+    assert_eq!(paid_beside_a_guest(300, false), 800, "Ben was paid twice");
+}
+
+#[test]
+fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_paid_again() {
     let mut exchange = Exchange::new();
-    let (_, its_disk) = lost_with_a_marked_payment(&mut exchange);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.lose(|from, _, _| from == GUEST);
+    let requests = [CAT, BEN, BEN].map(|payee| exchange.pay_from(GUEST, ANN, payee, 800));
+    exchange.switch_off(GUEST);
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    exchange.switch_on(GUEST);
+    exchange.settle();
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Completed, Released, Completed].map(Some));
+}
+
+#[test]
+fn a_payment_outlives_a_restart_though_a_guest_had_paid_the_same_before_it_was_keyed_in() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.switch_off(handset(ANN));
     exchange.switch_on(GUEST);
     exchange.pay_from(GUEST, ANN, BEN, 800);
     exchange.wait_s(3600);
-    exchange.restart_from(handset(ANN), its_disk);
+    exchange.lose(|from, to, _| [from, to].iter().any(|it| it.handset() == handset(ANN).handset()));
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(ANN));
     exchange.settle();
-    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
 }
 
-/// To the first replacement it looks like an old backup's forgotten life, after which a new payment must go ahead.
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
 fn what_was_pending_on_a_replacement_that_was_lost_before_it_had_caught_up_is_released_too() {
     let mut exchange = Exchange::new();
     exchange.lose(|from, _, _| from == handset(ANN));
