@@ -254,7 +254,7 @@ impl Trial {
         let mut storm = played.clone();
         storm.events.retain(|event| event.at < self.coin_at);
         let mut failures = judge(&storm, &run, &simulation.watcher().0);
-        failures.extend(tills.findings(&storm, &Fates::of(&storm, &run.record), &simulation));
+        failures.extend(tills.findings(&storm, &run.record, &simulation));
         let ((scrutineer, _), _) = simulation.watcher();
         failures
             .extend(self.plot.iter().flat_map(|plot| plot.findings(&storm, &simulation, &run, scrutineer)));

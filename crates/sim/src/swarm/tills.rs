@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_node::pairing::{Sale, Till};
-use harrow_node::{Memory, Outcome, PaidFor, Purchase, Request, Taking};
+use harrow_node::{Memory, Notice, Outcome, PaidFor, Purchase, Request, Taking};
 use harrow_scenario::fates::{Fate, Fates};
-use harrow_scenario::{Action, Event, NodeId, Record, Scenario};
+use harrow_scenario::{Action, Event, NodeId, Record, Scenario, Seen};
 use rand::Rng;
 
 use crate::mischief::{Offer, Prank};
@@ -62,11 +62,28 @@ fn has_forgotten(scenario: &Scenario, node: NodeId, by: Time) -> bool {
     scenario.events.iter().any(|event| event.at <= by && is_loss(event))
 }
 
-/// The payment, and any that a record cannot tell from it: those of the same sum, if both were lost with no outcome.
-fn alike<'a>(payment: &'a Fate<Purchase>, fates: &'a Fates) -> impl Iterator<Item = &'a Fate<'a, Purchase>> {
+/// The numbers at which each request was signed.
+type Signings = BTreeMap<RequestId, BTreeSet<u32>>;
+
+fn signings(record: &Record) -> Signings {
+    let mut signings = Signings::new();
+    for (_, seen) in &record.history {
+        if let Seen::Notice(Notice::Signed { request, seq }) = seen {
+            signings.entry(*request).or_default().insert(*seq);
+        }
+    }
+    signings
+}
+
+/// The payment, and any that a record cannot tell from it: those of the same sum that were signed at one of its numbers,
+/// if both were lost with no outcome.
+fn alike<'a>(payment: &Fate<Purchase>, fates: &'a Fates, signings: &Signings) -> Vec<&'a Fate<'a, Purchase>> {
     let terms = |it: &Fate<Purchase>| (it.what.payer, it.what.payee, it.what.amount, it.told);
-    (fates.payments.iter())
-        .filter(move |it| it.request == payment.request || it.told.is_none() && terms(it) == terms(payment))
+    let shares_number = |it: &Fate<Purchase>| {
+        signings.get(&it.request).zip(signings.get(&payment.request)).is_some_and(|(a, b)| !a.is_disjoint(b))
+    };
+    let is_twin = |it: &Fate<Purchase>| it.told.is_none() && terms(it) == terms(payment) && shares_number(it);
+    fates.payments.iter().filter(|it| it.request == payment.request || is_twin(it)).collect()
 }
 
 /// Whether the till went by stamps for this sale, and holds a payment for it that bears a date which it never heard.
@@ -135,9 +152,10 @@ impl Tills {
     pub fn findings(
         &self,
         scenario: &Scenario,
-        fates: &Fates,
+        record: &Record,
         simulation: &Simulation<impl Watcher>,
     ) -> Vec<String> {
+        let (fates, signings) = (&Fates::of(scenario, record), signings(record));
         let (mut findings, trade) = (Vec::new(), simulation.trade());
         let mut demand = |holds: bool, promise: &str, id: RequestId| {
             let name = scenario.request_names.get(&id).cloned().unwrap_or_else(|| format!("{id:?}"));
@@ -148,12 +166,13 @@ impl Tills {
             let (till, sightings) =
                 (scenario.handset_of(sale.seller), self.sightings.get(&id).map_or(&[][..], Vec::as_slice));
             let payment = fates.payments.iter().find(|it| it.request == id && trade.purchases.contains(&id));
-            let alike = Vec::from_iter(payment.into_iter().flat_map(|payment| alike(payment, fates)));
+            let alike = payment.map(|payment| alike(payment, fates, &signings)).unwrap_or_default();
             for (place, &(at, shown)) in sightings.iter().enumerate() {
                 let Shown::PaidBy(payer, seq) = shown else { continue };
                 let is_paid =
                     alike.iter().any(|it| it.what.payer == payer && it.arrived.is_some_and(|it| it <= at));
-                demand(is_paid, "a sale that was not paid is never shown as paid", id);
+                let was_signed = signings.get(&id).is_some_and(|numbers| numbers.contains(&seq));
+                demand(is_paid && was_signed, "a sale that was not paid is never shown as paid", id);
                 demand(*sales_paid.entry((payer, seq)).or_insert(id) == id, "one payment pays one sale", id);
                 let stays = sightings.get(place + 1).is_none_or(|&(by, _)| has_forgotten(scenario, till, by));
                 demand(stays, "a sale that is shown as paid stays so", id);
