@@ -94,6 +94,7 @@ test("a sale that a payment by name may have paid is not called unpaid", async (
   const bruno = await valley.open("Bruno", "till");
   await follow(bruno, "May be paid");
   await expect(heading(bruno, "Cannot tell if it is paid")).toBeVisible();
+  await expect(bruno.getByRole("status").getByRole("img", { name: /code/i })).toBeVisible();
   await inspect(bruno, "sale-in-doubt");
 });
 

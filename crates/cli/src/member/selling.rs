@@ -97,7 +97,7 @@ fn sale(
         (customer.as_deref().unwrap_or("anyone"), id.unwrap_or_default(), seq.unwrap_or_default());
     let name = number.map_or("no sale".into(), |number| format!("sale {number}"));
     let state = match (state, order_from) {
-        (_, None) if *may_be_paid => format!("may have been paid: check before asking again (id {id})"),
+        _ if *may_be_paid => format!("may have been paid: check before asking again (id {id})"),
         (SaleState::Waiting, Some(payer)) => format!("order in hand from {payer}, not yet paid (id {id})"),
         (SaleState::Waiting, None) => format!("not paid, waiting for {customer} (id {id})"),
         (SaleState::Paid, _) if *recovered => {

@@ -122,10 +122,15 @@ impl Till {
             })
         };
         let own = wallet.purses.iter().find(|purse| purse.member == seller);
-        for Unpaid { sale, may_be_paid, .. } in &mut till.unpaid {
+        for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
             let newest_first = unlinked.get(&sale.amount).into_iter().flatten().rev();
             let mut since = newest_first.take_while(|taking| sale.opening.tick <= wallet.arrival(taking).0);
-            *may_be_paid |= since.any(|taking| !sale.number.is_challenge() || bears(taking, sale.number))
+            // A busy stall always has such takings. Once an order names the sale, only that customer's count.
+            let may_pay_it = |taking: &&Taking| {
+                order_from.is_none_or(|customer| customer == taking.payer)
+                    && (!sale.number.is_challenge() || bears(taking, sale.number))
+            };
+            *may_be_paid |= since.any(may_pay_it)
                 || own.is_some_and(|purse| purse.till.may_have_forgotten(sale.opening, sale.amount));
         }
         till

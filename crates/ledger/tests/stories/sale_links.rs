@@ -348,6 +348,19 @@ fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
     }
 }
 
+#[test]
+fn only_its_own_customers_payment_puts_a_sale_in_doubt_once_their_order_is_in_hand() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    tell(&mut exchange, anns_order(7), sale.1.0);
+    let verdicts = [BEN, ANN].map(|payer| {
+        exchange.pay(payer, VENDOR, 450);
+        exchange.wait_s(60);
+        exchange.verdict_on(VENDOR, sale, 450)
+    });
+    assert_eq!(verdicts, [Some(false), None]);
+}
+
 /// The two take turns on the air, and neither restarts.
 #[test]
 #[should_panic(expected = "one payment paid a sale at each")]

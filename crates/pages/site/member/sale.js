@@ -50,8 +50,9 @@ export async function sale({ id }) {
   const figure = () => h("p.figure", {}, money(amount));
   const draw = ({ state, customer, order_from, may_be_paid }) => {
     if (state === "paid") return verdict("good", "Paid", figure(), h("p", {}, "by ", h("strong", {}, theirs(customer))));
-    if (may_be_paid && !order_from) {
-      return verdict("waiting", "Cannot tell if it is paid", figure(),
+    if (may_be_paid) {
+      // At a busy stall with one price this comes within seconds, while the customer is still scanning.
+      return verdict("waiting", "Cannot tell if it is paid", figure(), state === "waiting" && !order_from && picture,
         h("p", {}, "Before you ask again, look for this customer among today’s payments, or ask to see the payment on their handset."));
     }
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
@@ -63,8 +64,8 @@ export async function sale({ id }) {
       h("p", {}, customer ? ["Asked of ", theirs(customer), " by radio."] : "Scan this to pay."));
   };
   const cancel = () => post(`/v1/sales/${id}/cancel`).then(wake);
-  const drawChoices = ({ state, customer, seq, order_from, may_be_paid }) => [
-    state === "waiting" && (order_from || may_be_paid) && h("details.centred", {}, h("summary", {}, "Show the code again"), picture),
+  const drawChoices = ({ state, customer, seq, order_from }) => [
+    state === "waiting" && order_from && h("details.centred", {}, h("summary", {}, "Show the code again"), picture),
     state === "waiting" && action("Cancel this sale", cancel, ".danger"),
     state === "paid" && h("a.button.plain", { href: link("receipt", { payer: customer, seq }) }, "Receipt"),
   ];

@@ -37,7 +37,7 @@ const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "
 function waitingSale({ id, amount, customer, order_from, may_be_paid, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    (order_from || may_be_paid) && h("small.ordered", {}, order_from ? "Order in hand" : "May be paid")));
+    (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand")));
 }
 
 function paidSale({ id, amount, customer, note, at_s, seq, refund, recovered }) {
