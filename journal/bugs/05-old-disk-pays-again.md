@@ -1,5 +1,5 @@
 # 05. A lost handset came back, and made a payment that its replacement had released
-**State:** partly fixed. It is fixed where a blank or restored handset took over. Where the member only paid from a guest, the handset cannot tell a second try from a second payment.
+**State:** partly fixed. It is fixed where a blank or restored handset took over, and where any device made the very same payment while the handset was away. What is left cannot be told from a second payment that is wanted.
 ## How it showed
 A payment had two votes when its handset was lost. A blank handset voided the number, and showed a checked balance without the payment, so the member paid again.
 The old disk came back, found its number taken, and signed the request afresh at a later one.
@@ -17,21 +17,25 @@ A release is a void under the request's mark, so a request that was paid in a fo
 Tried and dropped: releasing every request from before the start. An old backup on which a new payment is keyed in, and which then loses power, lost it on 3 of the swarm's first 100 seeds.
 Also dropped: comparing the radio's date with the order's stamp, for which see the review.
 
-Built and undone: releasing a request, unless it is from the last 15 minutes of the present run, when a guest has paid the same sum to the same payee, and likewise on a guest. It mended the guest's case.
-It also dropped a wanted payment in 24 of the swarm's first 600 seeds, in whose storms a guest and the member's own handset each pay.
+A second rule covers guests, and a replacement that was itself lost. Any device releases one request for each unknown order that pays the same sum to the same payee, if that order was stamped after the request was keyed in,
+and at least 15 minutes before the device's start or six hours before it hears of it. This rule reads the date, but a wrong one can only leave the request to be paid, or release it.
+
+Two wider forms were built and undone, since in the swarm's storms a guest and the member's own handset each make a payment that is wanted. With no look at the stamp, the rule dropped such a payment in 24 of the first 600 seeds.
+With 15 minutes for a device that stayed on as well, it did so in 5. Holding the request until the member confirms it would meet the same seeds, and leave the payment pending for ever wherever a client never confirms, so that was not built.
 ## Tests
 `stories/lost_handsets.rs`: `a_payment_that_a_blank_handset_released_is_not_paid_when_the_old_disk_comes_back` (the first case), `what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over`,
 `a_takeover_is_known_however_soon_it_came…` and `…though_the_date_has_been_set_back`. The controls are the five there in which a new payment `goes_ahead` or `outlives_a_restart`.
+For the second rule: `…once_a_guest_has_paid_it_again`, `what_was_pending_on_a_lost_guest…` and `what_was_pending_on_a_replacement_that_was_lost…`, and the control `a_payment_outlives_a_restart_though_a_guest_had_paid…`.
 ## Cost
 No message. One new row on the disk (table 0x2e). A mark has 31 random bits, and 15 beside a till's challenge.
-A payment can be released that nobody cancelled, and the page says why ([bug 76](76-released-unasked.md)).
+A payment can be released that nobody cancelled, and the page says why ([bug 76](76-released-unasked.md)). That includes one that the member wanted beside an equal one from another device.
 ## What is left
 Each of these is a pair of histories that leave the handset with the same disk and the same certificates, and that need opposite answers. Only the member knows which it was.
 Asking them would take a new step in the API, and the payments of a client that lacks that step would stay pending for ever. That was not built.
 
-- A request is still paid if the member paid again only from a guest, or if it was pending on a guest. The other history is a guest that races the member's own handset, and then both payments are wanted.
-  `what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again` is expected to fail.
-- So is one that was pending on a handset that had not yet caught up with the account when it was lost. The other history is a new payment on an old backup. `what_was_pending_on_a_replacement_that_was_lost…` is expected to fail.
+- A request is still paid if the member paid again only from a guest, and the handset is started within 15 minutes of that, or stayed on and is back within six hours. The other history is a guest that races the member's own handset,
+  and then both payments are wanted. `and_though_the_handset_is_found_within_minutes` is expected to fail. The same goes for a payment that was pending on a guest, or on a replacement that had not caught up,
+  and for all three if the second payment was of another sum, or a wrong clock hides which came first.
 - A new payment on a handset that has been replaced and is used again is released unasked, if the handset restarts or is 15 minutes in reaching its ward. The other history is this bug's first case.
   No money moves, and the member is told to pay again. `a_new_payment_on_a_handset_that_was_replaced…` is expected to fail.
 - A request is still paid if its handset never sent it, and stayed on until the books were closed on the takeover. `what_was_pending_on_a_lost_handset_that_stayed_on…` is expected to fail.

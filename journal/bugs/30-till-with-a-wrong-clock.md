@@ -52,3 +52,6 @@ That is why the till keeps four dates, and looks at doubted takings again when i
 
 The till in `a_sale_is_paid_and_counted_whatever…` had never paid anyone, so that its disk looked blank, and none of the rows met an unchecked till. It now pays first.
 The two replaced tests are as strict as they were. A challenge leaves 15 random bits in a mark, so two requests share one only if they name the same sale, and then once in 32,768.
+
+A later reader checked the stories that now open their sale in a crowd. They reach the same path as before and demand the same, and the quiet case has stricter stories of its own.
+`is_sale_paid` now runs the pairing that the pages use, at every price that the till has taken, so it can miss no sale that the old copy called paid.

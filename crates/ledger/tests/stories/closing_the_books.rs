@@ -726,6 +726,24 @@ fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
     }
 }
 
+/// The request is then like one in a backup, which a forgotten life may have paid at any number.
+#[test]
+#[should_panic(expected = "it walked")]
+fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.said.clear();
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(tries(&exchange) < 20, "it walked");
+}
+
 /// A copy of its disk has paid the request, far along the account, while it was out of reach.
 #[test]
 fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
