@@ -18,10 +18,13 @@ Tried and dropped: releasing every request from before the start. An old backup 
 Also dropped: comparing the radio's date with the order's stamp, for which see the review.
 
 A second rule covers guests, and a replacement that was itself lost. Any device releases one request for each unknown order that pays the same sum to the same payee, if that order was stamped after the request was keyed in,
-and at least 15 minutes before the device's start or six hours before it hears of it. This rule reads the date, but a wrong one can only leave the request to be paid, or release it.
+and at least an hour before the device's start or six hours before it hears of it. This rule reads the date, but a wrong one can only leave the request to be paid, or release it.
 
-Two wider forms were built and undone, since in the swarm's storms a guest and the member's own handset each make a payment that is wanted. With no look at the stamp, the rule dropped such a payment in 24 of the first 600 seeds.
-With 15 minutes for a device that stayed on as well, it did so in 5. Holding the request until the member confirms it would meet the same seeds, and leave the payment pending for ever wherever a client never confirms, so that was not built.
+Three wider forms were built and undone, since in the swarm's storms a guest and the member's own handset each make a payment that is wanted. With no look at the stamp, the rule dropped such a payment in 24 of the first 600 seeds.
+With 15 minutes for both limits it did so in 5, and with 15 minutes and six hours in one, seed 279. There a payment is stuck for ten minutes, a guest pays the same, and the handset is off for a quarter of an hour.
+That is this bug's own story with the other meaning, so no limit is right for all members. The swarm's outages are shorter than an hour, and so it does not test the choice. Beyond the limits the rule takes the answer that moves no money.
+
+Holding the request until the member confirms it has the same trigger, and so meets the same seeds. It would leave the payment pending for ever wherever a client never confirms, so it was not built. Paying again is the confirmation.
 ## Tests
 `stories/lost_handsets.rs`: `a_payment_that_a_blank_handset_released_is_not_paid_when_the_old_disk_comes_back` (the first case), `what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over`,
 `a_takeover_is_known_however_soon_it_came…` and `…though_the_date_has_been_set_back`. The controls are the five there in which a new payment `goes_ahead` or `outlives_a_restart`.
@@ -33,7 +36,7 @@ A payment can be released that nobody cancelled, and the page says why ([bug 76]
 Each of these is a pair of histories that leave the handset with the same disk and the same certificates, and that need opposite answers. Only the member knows which it was.
 Asking them would take a new step in the API, and the payments of a client that lacks that step would stay pending for ever. That was not built.
 
-- A request is still paid if the member paid again only from a guest, and the handset is started within 15 minutes of that, or stayed on and is back within six hours. The other history is a guest that races the member's own handset,
+- A request is still paid if the member paid again only from a guest, and the handset is started within an hour of that, or stayed on and is back within six hours. The other history is a guest that races the member's own handset,
   and then both payments are wanted. `and_though_the_handset_is_found_within_minutes` is expected to fail. The same goes for a payment that was pending on a guest, or on a replacement that had not caught up,
   and for all three if the second payment was of another sum, or a wrong clock hides which came first.
 - A new payment on a handset that has been replaced and is used again is released unasked, if the handset restarts or is 15 minutes in reaching its ward. The other history is this bug's first case.

@@ -616,7 +616,7 @@ fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool) -> i128 {
 #[test]
 fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
     assert_eq!(
-        [paid_beside_a_guest(3600, false), paid_beside_a_guest(86_400, true)],
+        [paid_beside_a_guest(7200, false), paid_beside_a_guest(86_400, true)],
         [800; 2],
         "Ben was paid twice"
     );

@@ -29,6 +29,8 @@ const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 const TAKES_OVER: u32 = 1 << 31;
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
 pub(super) const TAKEOVER_MIN: Duration = Duration::from_secs(900);
+/// A device that was off for less than this, while another paid, is not taken to have been lost.
+const LOST_MIN: Duration = Duration::from_secs(3600);
 /// A device that stays on, and races another, hears of the other's order within this even on a bad day.
 const RACE_MAX: Duration = Duration::from_secs(6 * 3600);
 
@@ -93,7 +95,7 @@ impl Purse {
     /// off or out of reach for longer than in a race. A wrong date can only leave the request to be paid, or release it.
     fn release_if_made_again(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
         let since_order = |reading| turn.carrier.date(reading).since(batch.stamp.time());
-        let was_away = since_order(self.till.started_at) >= TAKEOVER_MIN || since_order(turn.now) >= RACE_MAX;
+        let was_away = since_order(self.till.started_at) >= LOST_MIN || since_order(turn.now) >= RACE_MAX;
         let is_made_again = |keyed: &Keyed| {
             order.payment() == Some((keyed.purchase.payee, keyed.purchase.amount))
                 && Stamp::at(turn.carrier.date(keyed.keyed_at)) <= batch.stamp
