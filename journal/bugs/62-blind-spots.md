@@ -44,6 +44,11 @@ A further reader held these changes, and a new way of finding when a payment was
 
 The eleven promises that it left out are now checked, but for C7, which the browser tests hold, and C8, which needs altered firmware. [The list](../../tests/outside/PROMISES.md) says how.
 
+## A second reading of `--tills`
+Its check had been widened in two ways. It lets a till say that it cannot tell when a payment's stamp bears a date that the till never heard. That is what [bug 30](30-till-with-a-wrong-clock.md) leaves open, and such a sale still may not be called unpaid.
+It also let any two lost requests of one sum stand for each other, which could have hidden a payment that was tied to the wrong sale. They must now have been signed at one number,
+and a sale's own request must have been signed at the number that pays it. The first 300 seeds pass.
+
 ## Tests
 In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
 In `crates/sim/tests`: `the_promises_hold_among_clocks_that_are_never_put_right`, `after_a_real_start_the_steward…` and `they_hold_too_with_old_copies…`. The swarm's seeds draw what they drew before.
@@ -56,8 +61,8 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
 - The swarm has no PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
-- `--tills --days 9` is not in CI, and 2 of the 6 seeds that were tried failed, with no wrong answer. In seed 17 a restored handset took nearly six hours to walk over a hundred numbers, and had not settled at the end.
-  In seed 19 a new payment on the restored handset was never signed and had no outcome. That was not traced, and may be the restart that [bug 23](23-lapsed-with-no-outcome.md) describes. Later changes moved the dice, and seed 19 now passes.
+- `--tills --days 9` is not in CI. Two of its first 30 seeds failed, which is [bug 92](92-slow-walk-after-a-restore.md), and seeds 11 to 40 pass now. Seed 19 of an earlier build never signed a payment, and could not be played again.
+  Of the first 12 seeds of `--steward --days 12`, seed 5 does the same: a blank handset loses power just after a payment is keyed in, which [bug 23](23-lapsed-with-no-outcome.md#what-is-left) leaves open.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
   In 190, on one channel, it is not ready 36 minutes after the whole valley's start, since the relays have no airtime to pass its questions on. Bug 13 has an expected failure for each. The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
 - `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.

@@ -15,3 +15,6 @@ The handset notes on its disk each request that it sets out to release by itself
 
 ## Cost
 One new table on the disk (0x2b), and one new field. The notice in the feed says only `released`, and a payment that was released so by an earlier version has no `taken_over`.
+
+## Review
+A second reader took the flag away, and the test failed. The outside check still counts such a release as a breach of M9.

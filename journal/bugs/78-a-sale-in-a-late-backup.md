@@ -16,3 +16,6 @@ The link's `heard` moves with the rest.
 
 ## Cost
 None.
+
+## Review
+A second reader left `heard` as it was, and the test failed. Nothing else was found.
