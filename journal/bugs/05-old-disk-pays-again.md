@@ -32,6 +32,7 @@ For the second rule: `…once_a_guest_has_paid_it_again`, `what_was_pending_on_a
 ## Cost
 No message. One new row on the disk (table 0x2e). A mark has 31 random bits, and 15 beside a till's challenge.
 A payment can be released that nobody cancelled, and the page says why ([bug 76](76-released-unasked.md)). That includes one that the member wanted beside an equal one from another device.
+That was seen once, under the swarm's heavier first workload for tills ([bug 62](62-blind-spots.md)): the handset had been stuck for over an hour, and then restarted.
 ## What is left
 Each of these is a pair of histories that leave the handset with the same disk and the same certificates, and that need opposite answers. Only the member knows which it was.
 Asking them would take a new step in the API, and the payments of a client that lacks that step would stay pending for ever. That was not built.

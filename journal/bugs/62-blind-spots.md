@@ -49,6 +49,9 @@ Its check had been widened in two ways. It lets a till say that it cannot tell w
 It also let any two lost requests of one sum stand for each other, which could have hidden a payment that was tied to the wrong sale. They must now have been signed at one number,
 and a sale's own request must have been signed at the number that pays it. The first 300 seeds pass.
 
+The workload that refunded refunds was played again for nine days, and was stopped before the last of 30 seeds. None had paid twice or failed to settle, and two had failed. In seed 17 a blank handset was restored before its ward had answered,
+which is open under [bug 23](23-lapsed-with-no-outcome.md#what-is-left). In seed 27 a wanted payment was released, which is a cost of [bug 5](05-old-disk-pays-again.md#cost).
+
 ## Tests
 In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
 In `crates/sim/tests`: `the_promises_hold_among_clocks_that_are_never_put_right`, `after_a_real_start_the_steward…` and `they_hold_too_with_old_copies…`. The swarm's seeds draw what they drew before.

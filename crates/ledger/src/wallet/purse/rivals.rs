@@ -29,7 +29,7 @@ const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 const TAKES_OVER: u32 = 1 << 31;
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
 pub(super) const TAKEOVER_MIN: Duration = Duration::from_secs(900);
-/// A device that was off for less than this, while another paid, is not taken to have been lost.
+/// A device that starts so long after another has paid is taken to have been lost. It cannot tell how long it was off.
 const LOST_MIN: Duration = Duration::from_secs(3600);
 /// A device that stays on, and races another, hears of the other's order within this even on a bad day.
 const RACE_MAX: Duration = Duration::from_secs(6 * 3600);
