@@ -22,3 +22,4 @@ Setting the clock forward, or waking from suspend, now costs what a power cut do
 
 ## Review
 A second reader found the replacing test stricter: it demands the restart, the new time and the saved promise in both directions, where the old one asked only that the time had gone back.
+Another followed every frame from the decision to the radio. Each is paid for, after all that rides on it has been added. But one that left late was forgotten too soon: see [94](94-a-late-frame-and-the-duty-budget.md).

@@ -15,6 +15,8 @@ const BURST_SHARE: f64 = 0.4;
 const SPARE_SHARE: f64 = 0.002;
 /// How far a frame may leave later than planned, or a clock be set back by a restart.
 const SLIP: Duration = Duration::from_secs(6);
+/// The part of that which is for a late frame.
+const LATE: Duration = Duration::from_secs(1);
 /// Frames that end in one such share of the window are one entry, which bounds the record.
 const SLOTS: u64 = 180;
 
@@ -26,6 +28,8 @@ pub struct Duty {
     rate: u64,
     /// When each entry ended and how long it took, oldest first.
     sent: VecDeque<(Time, u64)>,
+    /// The same for the frame that the radio has yet to finish, which is part of the last entry.
+    planned: Option<(Time, u64)>,
     /// When the unknown past ended, and what has been sent since.
     restart: Option<(Time, u64)>,
 }
@@ -42,6 +46,7 @@ impl Duty {
             burst_us: micros(burst),
             rate: ((budget - burst).div_duration_f64(window + SLIP) * (1u64 << 32) as f64) as u64,
             sent: VecDeque::new(),
+            planned: None,
             restart: (start == Start::Restart).then_some((now + SLIP, 0)),
         }
     }
@@ -62,16 +67,32 @@ impl Duty {
 
     pub fn spend(&mut self, now: Time, airtime: Duration) {
         let (end, airtime) = (now + airtime, micros(airtime));
-        let slot = |time: Time| time.as_micros() / (self.window_us / SLOTS);
-        match self.sent.back_mut() {
-            Some(last) if slot(last.0) >= slot(end) => *last = (last.0.max(end), last.1 + airtime),
-            _ => self.sent.push_back((end, airtime)),
-        }
+        self.record(end, airtime);
+        self.planned = Some((end, airtime));
         while self.sent.front().is_some_and(|&(end, _)| age_us(now, end) > self.window_us) {
             self.sent.pop_front();
         }
         if let Some((_, spent)) = &mut self.restart {
             *spent += airtime;
+        }
+    }
+
+    /// The radio has finished with the last frame. A slow disk or a stopped process may have kept that back for any
+    /// time, so one that may have left late counts from now.
+    pub fn note_sent(&mut self, now: Time) {
+        if let Some((_, airtime)) = self.planned.take().filter(|&(end, _)| now.since(end) > LATE)
+            && let Some((_, last)) = self.sent.back_mut()
+        {
+            *last -= airtime;
+            self.record(now, airtime);
+        }
+    }
+
+    fn record(&mut self, end: Time, airtime: u64) {
+        let slot = |time: Time| time.as_micros() / (self.window_us / SLOTS);
+        match self.sent.back_mut() {
+            Some(last) if slot(last.0) >= slot(end) => *last = (last.0.max(end), last.1 + airtime),
+            _ => self.sent.push_back((end, airtime)),
         }
     }
 

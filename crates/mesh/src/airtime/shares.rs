@@ -156,6 +156,10 @@ impl Shares {
         self.text_credit = (now, self.text_credit(now).saturating_sub(on_texts));
     }
 
+    pub fn note_sent(&mut self, now: Time) {
+        self.duty.note_sent(now);
+    }
+
     /// `backlog` is the airtime that waiting payments and texts will take.
     pub fn scarcity(&self, now: Time, backlog: Duration) -> Scarcity {
         let burst = self.duty.burst();

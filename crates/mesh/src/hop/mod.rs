@@ -88,6 +88,7 @@ impl Core {
 
     pub fn handle_answer(&mut self, now: Time) {
         self.radio_busy = false;
+        self.shares.note_sent(now);
         self.wake_at(now);
     }
 

@@ -1,10 +1,14 @@
 //! The duty rule against a plain count of what was sent.
 
 use harrow_base::duty::Duty;
-use harrow_base::{Duration, Start, Time};
+use harrow_base::radio::Answer;
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::RelayId;
+use harrow_mesh::{Mesh, Role};
 use proptest::prelude::*;
+use rand::SeedableRng;
 
-use crate::valley::BAND;
+use crate::valley::{ATLAS, BAND, secret};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const BUDGET: Duration = Duration::from_secs(36);
@@ -13,6 +17,8 @@ const BUDGET: Duration = Duration::from_secs(36);
 enum Step {
     /// Frames of this length for this long, as fast as they are allowed.
     Send(Duration, u64),
+    /// One frame of this length, which leaves this many seconds late.
+    Stall(Duration, u64),
     Rest(u64),
     /// The clock comes back this far from right.
     Restart(u64),
@@ -21,6 +27,7 @@ enum Step {
 fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         3 => (36..1850u64, 1..5000u64).prop_map(|(ms, seconds)| Step::Send(Duration::from_millis(ms), seconds)),
+        1 => (36..1850u64, 1..4000u64).prop_map(|(ms, seconds)| Step::Stall(Duration::from_millis(ms), seconds)),
         1 => (1..4000u64).prop_map(Step::Rest),
         2 => (0..4000u64).prop_map(Step::Restart),
     ]
@@ -42,7 +49,14 @@ fn play(steps: &[Step]) -> Vec<(Time, Duration)> {
                     now += airtime.max(Duration::from_millis(900));
                 }
             }
-            Step::Rest(seconds) => now += Duration::from_secs(seconds),
+            Step::Stall(airtime, seconds) if duty.headroom(now + skew) >= airtime => {
+                duty.spend(now + skew, airtime);
+                now += Duration::from_secs(seconds);
+                sent.push((now, airtime));
+                now += airtime;
+                duty.note_sent(now + skew);
+            }
+            Step::Stall(_, seconds) | Step::Rest(seconds) => now += Duration::from_secs(seconds),
             Step::Restart(skew_ms) => {
                 skew = Duration::from_millis(skew_ms);
                 duty = Duty::new(&BAND, Start::Restart, now + skew);
@@ -52,23 +66,53 @@ fn play(steps: &[Step]) -> Vec<(Time, Duration)> {
     sent
 }
 
+fn fullest_hour(sent: &[(Time, Duration)]) -> Duration {
+    let hour_up_to = |(last, &(began, airtime)): (usize, &(Time, Duration))| {
+        let opens = began + airtime - HOUR;
+        let within =
+            sent[..=last].iter().rev().map(|&(began, airtime)| (began + airtime).since(opens).min(airtime));
+        within.take_while(|part| !part.is_zero()).sum()
+    };
+    sent.iter().enumerate().map(hour_up_to).max().unwrap_or_default()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 100, failure_persistence: None, ..Default::default() })]
 
     #[test]
     fn no_hour_holds_more_than_the_budget_however_often_the_node_forgets(steps in prop::collection::vec(step(), 1..12)) {
-        let sent = play(&steps);
-        for (last, &(began, airtime)) in sent.iter().enumerate() {
-            let opens = began + airtime - HOUR;
-            let within = sent[..=last].iter().rev().map(|&(began, airtime)| (began + airtime).since(opens).min(airtime));
-            prop_assert!(within.take_while(|part| !part.is_zero()).sum::<Duration>() <= BUDGET);
-        }
+        prop_assert!(fullest_hour(&play(&steps)) <= BUDGET);
     }
+}
+
+#[test]
+fn nor_does_the_hour_after_a_frame_that_left_late() {
+    let steps = [Step::Stall(Duration::from_millis(1800), 600), Step::Send(Duration::from_millis(50), 4000)];
+    assert!(fullest_hour(&play(&steps)) <= BUDGET, "{:?}", fullest_hour(&play(&steps)));
+}
+
+/// A node saves before it sends, and its disk or its whole machine may stand still meanwhile.
+#[test]
+fn a_node_counts_a_frame_from_when_its_radio_has_sent_it() {
+    let (role, dice) = (Role::Relay { id: RelayId(0), secret: secret(0) }, Dice::seed_from_u64(0));
+    let mut now = Time::from_secs(86_400);
+    let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, dice, now);
+    while mesh.poll_radio(now).is_none() {
+        now = mesh.poll_timeout().expect("a beacon is due");
+    }
+    mesh.handle_answer(now + HOUR, Answer::Sent);
+    assert!(mesh.load(now + HOUR + HOUR / 2).0 > 0.0);
 }
 
 #[test]
 fn a_busy_radio_gets_nearly_all_of_its_budget() {
     let sent = play(&[Step::Send(Duration::from_millis(100), 10 * 3600)]);
+    assert!(sent.iter().map(|&(_, airtime)| airtime).sum::<Duration>() > BUDGET.mul_f32(9.8));
+}
+
+#[test]
+fn and_so_does_one_whose_every_frame_is_late() {
+    let sent = play(&vec![Step::Stall(Duration::from_millis(100), 3); 12_000]);
     assert!(sent.iter().map(|&(_, airtime)| airtime).sum::<Duration>() > BUDGET.mul_f32(9.8));
 }
 
