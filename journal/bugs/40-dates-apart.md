@@ -52,3 +52,5 @@ A second reader scattered the clocks by an hour, lost a quarter of them, and kil
 Late frames and recordings did move the date: see [68](68-late-frames-drag-the-date-back.md) and [48](48-replays.md).
 "One liar" means one relay's name. Answers are proved only by the network key, so a member who speaks in several relays' names misleads the relays until an hour after they stop, as `docs/threats.md` now says.
 A code under the two relays' key was considered and not built: empty frames could still walk the date, and a relay with an old charter could not get the time from a neighbour that had been replaced.
+Another watched the dates every minute for a day, with one relay dead in a row and in a ring, on 120 seeds. They never parted again as the arbiters' votes went stale.
+By reading, a liar who delays a question or its answer moves that vote by under 9 s, and cannot add one such step to another, since each vote starts from the arbiter's own date.

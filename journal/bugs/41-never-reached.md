@@ -32,3 +32,5 @@ With the halves, 49's proofs and 40's arbiters, `market-day --seed 901` kept eve
 ## Review
 A second reader read the first three fixes for a piece that circles, and for a forged list that no frame can hold, and found neither: such a piece is put off until it is stale. No new attack was run.
 A relay that is spending over half of its budget, or that hears a market, passes on no payment and passes a text only towards the keeper. So a handset that only another relay reaches waits until the rush is over.
+Another attacked the halves. Those of a piece for a ward went to the nearest seat even if the piece was to go round it as dead, and never arrived. That is mended (`the_halves_of_a_piece_for_a_ward_go_to_a_seat_that_is_not_to_be_gone_round`). No other story fails if the cutting alone is taken out, so that one also looks for halves on the air.
+By reading, forged or overlapping pieces cannot grow memory, since a parcel holds 255 parts and 1,400 bytes at most, and a node 48 parcels. They can spoil a sending, as a forged ack can.

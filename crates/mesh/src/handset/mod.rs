@@ -142,7 +142,7 @@ impl Handset {
         if let End::Ward(ward) = to
             && parcel.bytes.len() > self.core.atlas.one_frame_bytes
         {
-            to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
+            to = self.sender(now).nearest_seat(ward, &[]).map_or(to, End::Relay);
         }
         if parcel.urgency == Urgency::Payment && to.pocket().is_none() {
             self.access.hurry();

@@ -142,7 +142,7 @@ impl Relay {
                 to = End::Pocket(pocket, known.map_or(home, |(place, _)| place));
             }
             End::Ward(ward) if parcel.bytes.len() > self.core.atlas.one_frame_bytes => {
-                to = self.sender(now).nearest_seat(ward).map_or(to, End::Relay);
+                to = self.sender(now).nearest_seat(ward, &[]).map_or(to, End::Relay);
             }
             _ => {}
         }

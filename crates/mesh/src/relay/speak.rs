@@ -320,7 +320,7 @@ impl Relay {
         (named > held.piece.avoid_room(atlas) && named <= held.piece.avoid_room_if_halved(atlas))
             .then_some(())?;
         let to = match held.piece.to {
-            End::Ward(ward) => End::Relay(self.sender(now).nearest_seat(ward)?),
+            End::Ward(ward) => End::Relay(self.sender(now).nearest_seat(ward, &held.piece.avoid)?),
             to => to,
         };
         let halves = Piece { to, ..held.piece.clone() }.halves()?;

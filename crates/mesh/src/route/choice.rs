@@ -153,11 +153,13 @@ impl Sender<'_> {
         self.cheapest(piece, &self.slope(piece.to, &piece.avoid, &prices), &prices, 0)
     }
 
-    /// The pieces of one parcel must all go to the same witness, so the sender picks it.
-    pub fn nearest_seat(&self, ward: WardId) -> Option<RelayId> {
-        let costs = self.atlas.charter().ward(ward).seats.into_iter().filter_map(|seat| {
+    /// The pieces of one parcel must all go to the same witness, so whoever cuts it picks one, and none that it is to go round.
+    pub fn nearest_seat(&self, ward: WardId, avoid: &[RelayId]) -> Option<RelayId> {
+        let seats = self.atlas.charter().ward(ward).seats.into_iter().filter(|seat| !avoid.contains(seat));
+        let costs = seats.filter_map(|seat| {
             let (from, to) = (End::Relay(seat), End::Relay(seat));
-            let route = self.route(&mut Piece::new(Port::Ledger, Urgency::Errand, from, to, Vec::new()), 0);
+            let probe = Piece::new(Port::Ledger, Urgency::Errand, from, to, Vec::new());
+            let route = self.route(&mut Piece { avoid: avoid.into(), ..probe }, 0);
             Some((seat, if self.site == seat.into() { 0.0 } else { route?.cost_ms }))
         });
         costs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(seat, _)| seat)

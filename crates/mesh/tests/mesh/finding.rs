@@ -3,7 +3,7 @@
 use harrow_base::radio::Purpose;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::Urgency::{self, Payment, Text};
-use harrow_charter::{Parcel, RelayId, SiteId, Survey};
+use harrow_charter::{Parcel, RelayId, SiteId, Survey, WardId};
 use harrow_mesh::Port;
 use harrow_mesh::wire::{self, Body, End, Hop, Part, Piece, Speaker};
 
@@ -228,11 +228,35 @@ fn pieces_of_different_cuts_fit_together() {
         let bytes = whole.chunks(whole.len() / usize::from(count)).nth(index.into()).unwrap();
         let [from, to] = [1, 0].map(|id| End::Relay(RelayId(id)));
         let part = Some(Part { check: Part::check_of(&whole), index, count });
-        let piece = Piece { part, ..Piece::new(Port::Post, Text, from, to, bytes.into()) };
-        let body =
-            Body { pieces: vec![(Hop::Relay { near: RelayId(0), far: None }, piece)], ..Body::default() };
-        let speaker = Speaker::Relay { id: RelayId(1), scarcity: Default::default() };
-        valley.hear(0, &wire::seal(&valley.atlas, valley.now, speaker, &body).0, Sf7, 6.0);
+        hand_over(valley, 1, 0, Piece { part, ..Piece::new(Port::Post, Text, from, to, bytes.into()) });
     }
     assert!(valley.has(0, &whole));
+}
+
+/// Relay 7 has no seat in the ward. It must halve the piece, and has yet to find for itself that relay 6 is dead.
+#[test]
+fn the_halves_of_a_piece_for_a_ward_go_to_a_seat_that_is_not_to_be_gone_round() {
+    let (ward, dead) = (WardId(0), [0, 1, 2, 6]);
+    assert!(!ATLAS.charter().ward(ward).seats.contains(&RelayId(7)));
+    always(|valley| {
+        dead.into_iter().for_each(|relay| valley.switch_off(relay));
+        let bytes = vec![7; valley.with(7, |mesh, _| mesh.one_frame_bytes()).unwrap()];
+        let piece = Piece::new(Port::Ledger, Text, End::Relay(RelayId(5)), End::Ward(ward), bytes.clone());
+        hand_over(valley, 5, 7, Piece { avoid: dead.map(RelayId::at).into(), ..piece });
+        valley.run(HOUR_S);
+        assert!(valley.has(5, &bytes));
+        // In so small a valley the whole piece would just have fitted.
+        let frames = valley.frames.iter().filter_map(|(at, _, it)| wire::open(&ATLAS, *at, &it.bytes).ok());
+        assert!(
+            frames.flat_map(|it| it.body.pieces).any(|(_, piece)| piece.part.is_some()),
+            "it was not halved"
+        );
+    });
+}
+
+fn hand_over(valley: &mut Valley, from: usize, to: usize, piece: Piece) {
+    let hop = Hop::Relay { near: RelayId::at(to), far: None };
+    let body = Body { pieces: vec![(hop, piece)], ..Body::default() };
+    let speaker = Speaker::Relay { id: RelayId::at(from), scarcity: Default::default() };
+    valley.hear(to, &wire::seal(&valley.atlas, valley.now, speaker, &body).0, Sf7, 6.0);
 }
