@@ -35,3 +35,5 @@ A third reader, who wrote none of that form, held each story against its form at
   On 1,200 seeds, nine of the fourteen stories were late twice at most. Those may now be late on 4 seeds of 400, which catches the same two changes 90 and 37 times in 100.
   The other five were late 3 to 12 times. Their old form fails 10 to 33 times in 100 with no fault at all, so they keep the 9.
 - `a_recording_is_not_echoed_again` may now send 20 payments, and not 2, to get a frame to record. What it asserts of the recording is unchanged.
+
+A fourth reader checked that the limits come to 4 and 9 of 400. `so_is_one_whose_relays_are_busy` ([49](49-false-links.md)) is stricter than its one seed was: it fails without its fix, and was late on none of seeds 400 to 1599.

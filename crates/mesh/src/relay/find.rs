@@ -27,6 +27,8 @@ const MISSES_TO_MOVE_ON: u8 = 4;
 const STAND_ASIDE_CHANCE: f64 = 0.33;
 /// A relay that is spending more than this share of its budget does not.
 const BUSY_SHARE: f32 = 0.5;
+/// A relay that has restarted is back within this, and so is one that was only missed.
+const NO_WAY_WAIT: Duration = Duration::from_secs(1200);
 /// The pauses for a ward's answer in a busy market. Most often it is the ack that was lost, and the clerk will soon be heard
 /// calling out its certificate. One that is missed after all these is most likely a twin. If not, the clerk asks again.
 const MARKET_ANSWER_PAUSES_MS: [u64; 3] = [2500, 3500, 6000];
@@ -95,6 +97,20 @@ impl Relay {
             turn(held, End::Pocket(pocket, proved), Moment::of(&self.core.clock, now));
         }
         is_turned
+    }
+
+    /// With no way to where its handset is said to be, a piece is never missed there. If that lasts, and not for a jam,
+    /// one copy is tried at the handset's home.
+    pub(super) fn copy_for_home(&mut self, now: Time, held: &Held) -> Option<Held> {
+        let End::Pocket(pocket, place) = held.piece.to else { return None };
+        let home = held.piece.to.home(&self.core.atlas).filter(|home| home.spot != place.spot)?;
+        let sending = (held.gist ^ u64::from(held.piece.serial)).reverse_bits();
+        let is_due = now.since(held.since) > NO_WAY_WAIT && self.scarcity.share() <= BUSY_SHARE;
+        (is_due && self.pieces_heard.insert(now, sending, patience::life_of(&held.piece))).then(|| {
+            let mut copy = Held { own: false, sendings: 0, last: None, ..held.clone() };
+            turn(&mut copy, End::Pocket(pocket, home), Moment::of(&self.core.clock, now - TEXT_AGE / 4));
+            copy
+        })
     }
 
     pub(super) fn learn(&mut self, now: Time, pocket: Pocket, place: Place, as_of: Time) {

@@ -309,6 +309,9 @@ impl Relay {
                 held.stale = now;
                 self.core.wake_at(now);
             }
+            if let Some(copy) = self.copy_for_home(now, &held) {
+                self.core.custody.waiting.insert(index + 1, copy);
+            }
         }
         self.core.custody.waiting[index] = held;
         route

@@ -111,6 +111,20 @@ fn so_is_one_whose_relays_are_busy() {
     });
 }
 
+/// The keeper keeps nothing on disk, so the proof is gone until her next word.
+#[test]
+#[should_panic(expected = "she has not said again")]
+fn and_one_whose_keeper_has_restarted() {
+    let valley = &mut Valley::new(0);
+    after_a_false_homecoming(valley, |valley| {
+        trade(valley);
+        valley.switch_off(0);
+        valley.switch_on(0);
+    });
+    trade(valley);
+    assert!(valley.has(ANN, b"where are you?"), "she has not said again where she is");
+}
+
 /// The member says that she has come home, with the date and the proof of her last true word.
 #[test]
 fn a_true_proof_does_not_serve_for_another_place() {
@@ -130,6 +144,65 @@ fn a_true_proof_does_not_serve_for_another_place() {
         (0..2).for_each(|relay| valley.hear(relay, &frame, Sf7, 0.0));
         valley.send(0, address(ANN), Text, b"where are you?");
         trade(valley);
+        valley.assert_arrived(0, ANN, Text, b"where are you?");
+    });
+}
+
+/// A piece for that place is never missed there, and Ann, who is at home, has no word to repeat.
+fn say_that_ann_is_behind_a_dead_relay(valley: &mut Valley) {
+    valley.switch_off(5);
+    valley.run(600);
+    let from = End::Pocket(Pocket::Handset(HandsetId(0)), Place { spot: HOLLOW, sf: Sf10 });
+    let piece = Piece::new(Port::Ledger, Payment, from, End::Relay(RelayId(7)), vec![0]);
+    let body = Body { pieces: vec![(Hop::All, piece)], ..Body::default() };
+    let speaker = Speaker::Relay { id: RelayId(2), scarcity: Default::default() };
+    let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+    (0..2).for_each(|relay| valley.hear(relay, &frame, Sf7, 0.0));
+}
+
+#[test]
+fn a_handset_that_was_said_to_be_behind_a_dead_relay_is_found_at_home() {
+    nearly_always(|valley| {
+        say_that_ann_is_behind_a_dead_relay(valley);
+        valley.send(0, address(ANN), Text, b"where are you?");
+        valley.run(3600);
+        valley.assert_arrived(0, ANN, Text, b"where are you?");
+    });
+}
+
+#[test]
+fn and_so_by_a_payment_that_is_sent_again() {
+    always(|valley| {
+        say_that_ann_is_behind_a_dead_relay(valley);
+        assert!(valley.delivers(0, ANN, Payment, 600, 12));
+    });
+}
+
+/// In a rush, relays often seem down, and copies would add to the load.
+#[test]
+#[should_panic(expected = "no copy went home")]
+fn and_so_while_the_relays_before_it_are_busy() {
+    let valley = &mut Valley::new(0);
+    say_that_ann_is_behind_a_dead_relay(valley);
+    valley.send(0, address(ANN), Text, b"where are you?");
+    for _ in 0..240 {
+        let bytes = valley.now.as_secs().to_le_bytes().repeat(12);
+        [3, 4].into_iter().for_each(|relay| valley.send(relay, address(MAX), Payment, &bytes));
+        valley.run(30);
+    }
+    assert!(valley.has(ANN, b"where are you?"), "no copy went home");
+}
+
+#[test]
+fn one_who_is_truly_there_gets_the_text_when_the_relay_is_back() {
+    always(|valley| {
+        valley.carry(ANN, HOLLOW);
+        valley.run(3600);
+        valley.switch_off(5);
+        valley.send(0, address(ANN), Text, b"where are you?");
+        valley.run(4 * 3600);
+        valley.switch_on(5);
+        valley.run(2 * 3600);
         valley.assert_arrived(0, ANN, Text, b"where are you?");
     });
 }
