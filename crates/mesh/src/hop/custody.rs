@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{PacketName, Portion, Purpose};
+use harrow_base::radio::{Band, PacketName, Portion, Purpose};
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency, WardId};
 
@@ -30,6 +30,8 @@ const BRIEF_BYTES_MAX: usize = 48;
 const UNTRIED: Duration = Duration::from_secs(600);
 /// At a text's urgency, neither port can save up a turn of more than a frame.
 const LEAD_BYTES_MAX: isize = 200;
+/// On a narrow band a market leaves thousands of certificates to carry, and with only half they took until the next noon.
+const NARROW_LEDGER_WEIGHT: isize = 3;
 /// A text is sent this often again the same way before another is tried.
 const STICKY_SENDINGS: u8 = 2;
 
@@ -215,17 +217,20 @@ impl Custody {
     }
 
     /// Takes the waiting piece at `index` to send it.
-    pub fn take(&mut self, index: usize) -> Held {
+    pub fn take(&mut self, index: usize, band: &Band) -> Held {
         let held = self.waiting.remove(index);
         if held.urgency == Urgency::Text {
             let bytes = held.piece.bytes.len() as isize;
-            let lead = self.ledger_lead + if held.piece.port == Port::Ledger { bytes } else { -bytes };
+            let weight = if band.is_narrow() { NARROW_LEDGER_WEIGHT } else { 1 };
+            let lead =
+                self.ledger_lead + if held.piece.port == Port::Ledger { bytes / weight } else { -bytes };
             self.ledger_lead = lead.clamp(-LEAD_BYTES_MAX, LEAD_BYTES_MAX);
         }
         held
     }
 
-    /// While both have pieces due at a text's urgency, the ledger and the post get half of the bytes each.
+    /// While both have pieces due at a text's urgency, the ledger and the post get half of the bytes each. On a narrow band the
+    /// ledger gets more.
     pub fn is_posts_turn(&self, now: Time) -> bool {
         self.ledger_lead > 0 && self.waiting.iter().any(|held| held.due <= now && held.is_text_of(Port::Post))
     }

@@ -70,7 +70,7 @@ impl Draft {
         self.body.pieces.push((route.hop, core.custody.waiting[index].piece.clone()));
         let fits = self.fits(&core.atlas, allowed);
         if fits {
-            self.taken.push((route, core.custody.take(index)));
+            self.taken.push((route, core.custody.take(index, &core.atlas.charter().band)));
         } else {
             self.body.pieces.pop();
             self.body.echo.take_if(|_| self.taken.is_empty());
