@@ -21,7 +21,7 @@ Tried and dropped:
 - **More acks for a jammed relay's frames.** Only about one in six of a hop's repeats follows a lost ack, and `market-hour` ended no sooner. That also bounds what a short probe for a lost ack could save.
 - **Calling it a jam when a piece has waited 20 minutes.** Four of 40 `hamlet-rush` seeds were then not clean, against one.
 
-Not built: batches for what is finished from home, and airtime that is kept through a restart. A restored disk understates what was sent, so no record on it can prove that.
+Not built: airtime that is kept through a restart. A restored disk understates what was sent, so no record on it can prove that.
 
 ## Tests
 `crates/mesh/tests/mesh/backlogs.rs`, `crates/ledger/tests/stories/jams.rs`, the two on jams in `crates/post/tests/stories.rs`, and `an_overload_drains_within_two_days` in `crates/sim/tests/runs.rs`.
@@ -44,6 +44,28 @@ These are single runs in `harrow sim`, on builds from the middle of this round. 
 ## Cost
 A relay's frame has one more bit, and up to 13 during a jam, so the frame format has changed. While a jam lasts, a text that is truly lost between villages is asked after only every 8 hours, and
 a receipt every 12. A member who poses as a relay can claim a jam, and so impose those waits on the whole valley.
+
+## On full-size days
+The relays with the longest queues send for 81 to 92% of their budget from an hour after the close, so they do not idle, and checks and summaries take a few percent of it. Following each message showed bugs
+[82](82-wandering-handsets.md) and [83](83-a-village-taken-for-a-market.md), and led to two more rules, whose stories are in `crates/ledger/tests/stories/{jams,sale_links}.rs`:
+- A missing sale link waits out a jam, for about a day at most, and its sale shows as unpaid meanwhile. Links had gone into the jam after 90 minutes, and some were sent again after 30 s.
+- In a jam, a payment that has waited ten minutes goes with its neighbours' at its spot's appointment, up to half an hour later at each try. In one doubled day played both ways, that halved the night's tours and left 1,738 payments for 2,119.
+
+Each pair is the payments unpaid and the texts undelivered at hour 36, in one run. The runs of a row differ in `harrow sim --seed`. *After* has other fixes of the same weeks too, so the gain is not all from these.
+
+| scenario | at 2c74402 | after |
+|---|---|---|
+| `market-day`, in four valleys | None | None |
+| `market-day --rough`, in two | None. Payments' p99 was 4,182 and 52,183 s, and 969 in the second valley | None. It was 1,260, 1,470 and 45,464 s, and 938 |
+| `market-day-outage` | 0, 2,366; 0, 57; 290, 5,522 | None, in five runs |
+| The same in the second valley | 0, 4,083; 66, 4,329; 134, 4,785 | **0, 3,098; 0, 3,422; 127, 3,990; 1, 2,993** |
+| `market-day-double` | 3,197, 10,875 | **2,365, 3,838** |
+| `market-hour` | Every payment had ended by hour 16 | By hour 18, read every six hours |
+| The storm and four ordinary days, seeds 1 and 2 | | Every promise kept. Market day had cleared by hours 60 and 54, and less of it was left at each reading |
+
+Tried and dropped:
+- **Routing by how long a backlog is,** and going round a relay that has hours waiting. Queues evened out, but the outage in the first valley left more, and in the second about as much.
+- **Three quarters of a backlogged relay for the ledger** on eight channels. The doubled day left 2,119 payments for 2,373, but 13,920 texts for 7,177. It is kept for a [narrow band](69-one-channel.md).
 
 ## In small valleys
 At `ab0efe1`, `tests/ordeal` left 81 and 92 payments with seeds 2 and 3. Following each message's airtime in replays of its storms showed bugs [80](80-lone-refusals.md), [81](81-needless-inquiries.md), [84](84-parked-acks.md) and [85](85-routine-scrubs.md), and three smaller faults:
@@ -75,11 +97,12 @@ Only the second row was played again after the five summaries. The runs that wer
 ## What is left
 The README has the full-size days.
 
-When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, `market-day-outage` in a little over
-36 hours, and `market-hour` in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
+When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, and `market-day-outage` in the second valley
+still has some 3,000 texts at hour 36, behind the one relay that is left in a village. Over half of the morning's texts that wait there have already arrived by hand or directly, which the relay cannot know. That is the thing to try next.
+`market-hour` clears in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
 `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` is expected to fail.
 
-The doubled day, other valleys, and `market-hour` as 1,000 processes were not played.
+`market-hour` was not played as 1,000 processes.
 
 In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest, and balances are checked only then. So `tests/ordeal` has little margin with seeds 2 and 3,
 and a heavy `hamlet-rush` can end with balances unchecked. Such a ward raises no word of a jam, since its batches wait with the witnesses and not in the mesh. After a power cut of a whole ward it can take most of an hour to vote again,
