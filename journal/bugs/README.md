@@ -8,7 +8,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [1](01-forgetful-wards.md) | Three wiped or restored relays woke on each other's word, and a completed payment was spent again | partly fixed; the rest is argued to be impossible |
 | [2](02-two-faulty-witnesses.md) | With two faulty witnesses, one number could be certified twice | fixed |
 | [3](03-request-paid-twice.md) | A request that came back with an old backup was paid twice | fixed |
-| [4](04-backup-of-another-exchange.md) | A backup of another exchange was accepted, and paid and wrote to the wrong members | partly fixed |
+| [4](04-backup-of-another-exchange.md) | A backup of another exchange was accepted, and paid and wrote to the wrong members | partly fixed; the rest is argued to be impossible |
 | [5](05-old-disk-pays-again.md) | A lost handset came back, and made a payment that its replacement had released | partly fixed |
 | [6](06-refunded-twice.md) | A taking was refunded twice | fixed |
 | [7](07-stolen-keys.md) | A stolen key spent the whole limit after the account had been moved | fixed |
@@ -17,7 +17,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [10](10-an-id-after-a-restore.md) | A client that repeated a payment's id after a restore paid twice | partly fixed; the rest is argued to be impossible |
 | [11](11-a-sound-disk-is-thrown-away.md) | A sound database was called damaged, and the handset started empty or crashed at every start | fixed |
 | [12](12-a-flipped-bit-empties-a-handset.md) | One flipped bit emptied a handset in silence, or undid its last commit | fixed |
-| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | partly fixed |
+| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | fixed, but for two waits |
 | [14](14-guest-finishes-and-does-not-deliver.md) | A guest finished a lost handset's payment, and the payee never got it | fixed |
 | [15](15-backups-that-no-longer-open.md) | No backup opened once a housemate had left, or after a move to a new key | fixed |
 | [16](16-an-old-backup-replaces-a-newer-disk.md) | An old backup replaced a newer, sound database with no warning | fixed |
@@ -30,22 +30,22 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [23](23-lapsed-with-no-outcome.md) | A pending payment lapsed with no outcome, even while its payee held the certificate | partly fixed |
 | [24](24-recovery-with-a-retired-key.md) | A moved account that was recovered under an older charter was silent, with no word of why | fixed |
 | [25](25-locked-out-desk.md) | The desk could never sign again, and so could not replace a dead relay | fixed |
-| [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed, but for one case |
-| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed; the rest is argued to be impossible |
+| [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed |
+| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed |
 | [28](28-wrong-clocks-at-witnesses.md) | A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other | fixed |
 | [29](29-payee-who-leaves.md) | A payment or a text to a member who then left stayed pending for ever | partly fixed |
-| [30](30-till-with-a-wrong-clock.md) | A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale | partly fixed |
+| [30](30-till-with-a-wrong-clock.md) | A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale | partly fixed; the rest is argued to be impossible |
 | [31](31-paid-sale-turns-cancelled.md) | A paid sale turned to "Cancelled, not paid" after 40 days | fixed |
 | [32](32-late-links.md) | A paid sale showed as unpaid for days, while its link waited for the relays to rest | fixed |
-| [33](33-stale-balances.md) | A stale balance was shown as checked | partly fixed |
+| [33](33-stale-balances.md) | A stale balance was shown as checked | partly fixed; the rest is argued to be impossible |
 | [34](34-covered-payment-refused.md) | A payment that the checked balance covered was refused | fixed |
 | [35](35-hidden-certificate.md) | A till gave a receipt for a payment that it never counted | fixed |
 | [36](36-partial-audits.md) | An audit that had not heard everything accused an honest member, or said that all was in order | fixed |
 | [37](37-texts-in-the-clocks-order.md) | After a clock went back, the page showed texts out of order, or hid a new one | fixed |
 | [38](38-texts-from-old-backups.md) | A text came twice after a very old backup, or out of order after a blank handset and then a backup | partly fixed; the rest is argued to be impossible |
 | [39](39-wrong-words.md) | Some answers used the wrong word, or did what they had refused | fixed |
-| [40](40-dates-apart.md) | Relays whose dates parted by 64 s never talked again | fixed, but for one case |
-| [41](41-never-reached.md) | A handset that could send was never reached | partly fixed |
+| [40](40-dates-apart.md) | Relays whose dates parted by 64 s never talked again | fixed |
+| [41](41-never-reached.md) | A handset that could send was never reached | fixed |
 | [42](42-no-route-after-a-fade.md) | After a deep fade, or with a hopeful survey, a relay or a handset had no route for days | fixed |
 | [43](43-stale-charter.md) | A replaced handset that started out of reach kept its old charter, and a conversation stopped both ways | fixed |
 | [44](44-held-in-a-quiet-square.md) | On one channel, a payer who never left the square was held for five hours as if gone home | fixed |
@@ -53,7 +53,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [46](46-duty-after-a-step.md) | Setting a running node's clock forward broke the duty cycle | fixed |
 | [47](47-a-full-disk-outlasts-its-cure.md) | The till went on failing after a full disk had room again, and a start on a full disk exited | fixed |
 | [48](48-replays.md) | An outsider cut the valley for days with half a minute of faint replays | fixed |
-| [49](49-false-links.md) | Two forged frames from any member cut a village off for a day | fixed, but for one case |
+| [49](49-false-links.md) | Two forged frames from any member cut a village off for a day | partly fixed |
 | [50](50-pages-that-stay-unlocked.md) | The steward's pages never locked, and a member's came back unlocked | fixed |
 | [51](51-handover-in-anothers-name.md) | Anyone could make a handover slip in another member's name | fixed |
 | [52](52-names-that-look-alike.md) | Names that look the same were admitted, so a swapped pay code could show the right payee | fixed |
@@ -67,13 +67,35 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [60](60-stories-that-needed-luck.md) | Nine of the mesh's stories passed only on their own 40 seeds | fixed |
 | [61](61-ci-and-a-full-disk.md) | CI could fail for reasons that had nothing to do with the change | fixed |
 | [62](62-blind-spots.md) | The checks missed things, and some fault tests had been eased | partly fixed |
-| [63](63-false-statements.md) | The documents said things that were false | partly fixed |
+| [63](63-false-statements.md) | The documents said things that were false | fixed |
 | [64](64-slow-check-on-a-leaver.md) | The check on a member who was leaving waited half an hour after the ward had come to rest | fixed |
 | [65](65-refused-comes-back-released.md) | A refused payment in a backup older than the closed books came back as released | fixed |
 | [66](66-four-dead-relays.md) | A ward with four relays dead could never be mended | fixed |
 | [67](67-takings-during-a-full-disk.md) | After a full disk had room again, the payments made meanwhile were left out of the day's total | fixed |
 | [68](68-late-frames-drag-the-date-back.md) | Relays that handled frames late dragged the valley's date back by minutes | fixed |
-| [69](69-one-channel.md) | A market day on one channel leaves payments and thousands of texts waiting at its scenario's end | open |
+| [69](69-one-channel.md) | A market day on one channel leaves payments and thousands of texts waiting at its scenario's end | partly fixed |
 | [70](70-a-batch-too-long.md) | A padded batch left a certificate too long for a parcel, and no witness that lacked it could wake | fixed |
-| [71](71-nameless-payer.md) | A newcomer's payment was listed with no payer's name, until the payee's handset heard of the admission | open |
-| [72](72-overtaken-by-an-earlier-text.md) | A text was called overtaken, and never sent, though the texts that overtook it were written earlier | open |
+| [71](71-nameless-payer.md) | A newcomer's payment was listed with no payer's name, until the payee's handset heard of the admission | fixed |
+| [72](72-overtaken-by-an-earlier-text.md) | A text was called overtaken, and never sent, though the texts that overtook it were written earlier | impossible |
+| [73](73-a-repeat-after-leaving.md) | A text's request that was repeated after its recipient had left was refused, though the text had been delivered | fixed |
+| [74](74-deleted-text-in-the-feed.md) | A deleted text stayed readable in the feed, if a backup that held it had been added | fixed |
+| [75](75-an-upgrade-empties-the-feed.md) | An upgrade, or a repair that lost nothing else, emptied the feed and numbered it from 1 again | fixed |
+| [76](76-released-unasked.md) | A payment that nobody cancelled was shown as released, just as one that was | fixed |
+| [77](77-paid-sales-left-unpaid.md) | A sale that was paid stayed unpaid after a restore, or after its payer's handset was lost | fixed |
+| [78](78-a-sale-in-a-late-backup.md) | A paid sale stayed unpaid, when its backup was added on a handset whose clock was behind | fixed |
+| [79](79-a-deleted-text-that-stays.md) | An unconfirmed text to a member who had left was said to be deleted, and stayed | fixed |
+| [80](80-lone-refusals.md) | Each refused or released payment took a tour of its own, so a dry ward drained slowly | fixed |
+| [81](81-needless-inquiries.md) | Inquiries were made needlessly, and made again while their ballot only waited for its tour | fixed |
+| [82](82-wandering-handsets.md) | Handsets whose keeper was dead moved to and fro for ever, and word of their moves jammed the relay that was left | fixed |
+| [83](83-a-village-taken-for-a-market.md) | A payment that was finished from home crossed a jam three times before its payee had it | fixed |
+| [84](84-parked-acks.md) | An ack for a handset at a small market was parked for three hours, and again at each try | fixed |
+| [85](85-routine-scrubs.md) | A routine scrub showed a checked balance as unchecked, and its handset as unsettled | fixed |
+| [86](86-overwritten-files.md) | A command that saves a named file overwrote a database, keys or a charter | fixed |
+| [87](87-a-refund-of-nothing.md) | A refund of nothing used up a taking's one refund | fixed |
+| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | fixed |
+| [89](89-a-false-first-handset.md) | A payment was released unasked on a handset that had falsely been called the household's first | impossible |
+| [90](90-forged-summaries.md) | One liar that forged senders could pass an old backup as current | fixed |
+| [91](91-passed-payment-paid-twice.md) | A payment that a later one had passed could be paid twice | fixed |
+| [92](92-slow-walk-after-a-restore.md) | A restored handset took hours to pay again | partly fixed |
+| [93](93-a-backup-from-before-a-move.md) | A backup from before a move to a new key was called another household's by a handset in use | fixed |
+| [94](94-a-late-frame-and-the-duty-budget.md) | A frame that left late let a radio exceed its duty budget | fixed |
