@@ -10,7 +10,7 @@ A handset that has not heard its spot's keeper for 25 minutes looks for a spot t
 and 25 minutes later home is the better fit again.
 
 ## Fix
-Each move that silence has prompted doubles the silence that it takes to leave home or a market, up to about 7 hours. Hearing the keeper at home ends that. At any other spot it is still 25 minutes, so the handset
+Each move that silence has prompted doubles the silence that it takes to leave home or a market, up to about 7 hours, provided that relays have said in the last two and a half hours that its keeper is gone. Hearing the keeper at home ends that. At any other spot it is still 25 minutes, so the handset
 spends most of its time where it most likely is.
 
 ## Tests
@@ -18,3 +18,9 @@ spends most of its time where it most likely is.
 
 ## Cost
 One who leaves a home whose keeper is dead, for a spot where nothing that it hears gives the move away, is found after up to 7 hours and not 25 minutes. That was not measured.
+Idle relays now and then say wrongly that a neighbour is gone, so a visitor like the one below still missed 19 of 400 texts that were sent only once, against 1 with no backoff.
+
+## Review
+The first fix doubled the silence whether or not the keeper was dead. A visitor to a village whose keeper was dead then took itself for home for 7 hours at a time, where its own keeper was up and could not reach it.
+It missed 67 of 100 texts, and in `harrow swarm --deaths --rivals --seeds 7013` a sale link never came. The doubling now needs word that the keeper is gone.
+`a_visitor_whose_keeper_is_dead_does_not_take_itself_for_home_for_hours` in `finding.rs` shows it. The handset at home tells of about 9 moves a day. The outage was not played again after this change.

@@ -37,8 +37,11 @@ const SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// A keeper is out of earshot, or down, once its silence would otherwise have this chance.
 const KEEPER_SILENCE_CHANCE: f32 = 0.002;
 /// When a keeper is dead, two spots can each seem the likelier from the other, and every move is told by the relays that are
-/// left. So at home or at a market, each move that silence has prompted doubles the silence that the next one takes, so often.
+/// left. So at home or at a market whose keeper is said to be gone, each move that silence has prompted doubles the silence that
+/// the next one takes, so often. Under a keeper that is up, a handset that is wrong about its spot cannot be reached.
 const WANDERINGS_MAX: u8 = 4;
+/// Word that a relay is gone comes seldom from idle relays, and is now and then false.
+const GONE_MEMORY: Duration = Duration::from_secs(9000);
 const HAILS: [SpreadingFactor; 5] = [Sf7, Sf7, Sf8, Sf9, Sf10];
 const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
 /// Long enough to be sure of the new place.
@@ -98,6 +101,8 @@ pub struct Locator {
     keeper_heard: Time,
     /// How often a keeper's silence has made it move since it last heard its own at home.
     wanderings: u8,
+    /// When relays last said that the keeper of `place` is gone.
+    keeper_said_gone: Option<Time>,
     /// When a hail was last answered.
     found: Time,
     misses: u8,
@@ -121,6 +126,7 @@ impl Locator {
             relays_heard: BTreeMap::new(),
             keeper_heard: now,
             wanderings: 0,
+            keeper_said_gone: None,
             found: Time::ZERO,
             misses: 0,
             search: None,
@@ -195,6 +201,9 @@ impl Locator {
                 self.wanderings = 0;
             }
         }
+        if atlas.keeper(self.place.spot).is_some_and(|keeper| core.neighbours.outages.is_gone(now, keeper)) {
+            self.keeper_said_gone = Some(now);
+        }
         let is_unkept = is_relay && self.is_unkept(atlas, now);
         if was_lost || is_unkept || self.is_surprising(atlas, site, snr_db) {
             self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
@@ -213,6 +222,7 @@ impl Locator {
         }
         if self.place.spot != before.spot {
             self.note_move(atlas, now, before.spot, site, snr_db);
+            self.keeper_said_gone = None;
             self.wanderings = (self.wanderings + u8::from(is_unkept)).min(WANDERINGS_MAX);
         }
         if self.place != before {
@@ -225,7 +235,9 @@ impl Locator {
     /// Pieces for a spot end at its keeper. So a handset need not be right about its spot, but it must hear that
     /// relay, however well all the others that it hears may fit.
     fn is_unkept(&self, atlas: &Atlas, now: Time) -> bool {
-        let doublings = if self.is_haunt(atlas, self.place.spot) { self.wanderings } else { 0 };
+        let is_explained = self.keeper_said_gone.is_some_and(|at| now.since(at) < GONE_MEMORY);
+        let doublings =
+            if is_explained && self.is_haunt(atlas, self.place.spot) { self.wanderings } else { 0 };
         let silence = now.since(self.keeper_heard) / (1 << doublings);
         silence >= SILENCE_MAX
             && atlas.keeper(self.place.spot).is_some_and(|keeper| {

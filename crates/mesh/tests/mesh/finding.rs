@@ -105,6 +105,23 @@ fn a_handset_whose_keeper_is_dead_does_not_go_to_and_fro_for_ever() {
     assert!(words.iter().sum::<usize>() < 5 * 12, "on the second day she told of so many moves: {words:?}");
 }
 
+/// What Hal hears in the west would also fit his home, whose keeper is up and cannot reach him.
+#[test]
+fn a_visitor_whose_keeper_is_dead_does_not_take_itself_for_home_for_hours() {
+    let west = [(0, 16.0), (1, 2.0), (2, -1.0), (3, -4.0)];
+    let hollow = [(1, -7.0), (2, 0.0), (3, 6.0), (4, 10.0), (5, -2.0)];
+    let atlas = atlas_of(BAND, survey_with(&[(WEST, &west), (HOLLOW, &hollow)]), &HOMES);
+    let missed = |seed| {
+        let valley = &mut Valley::of(atlas.clone(), seed);
+        valley.switch_off(0);
+        valley.carry(HAL, WEST);
+        valley.run(24 * HOUR_S);
+        10 - arrived_of_ten(valley, EVE, HAL, Text, 30, HOUR_S)
+    };
+    let missed: Vec<_> = (0..20).map(missed).collect();
+    assert!(missed.iter().sum::<usize>() < 20 * 2, "of ten texts, so many did not come: {missed:?}");
+}
+
 /// Ann asks a relay that is off, and then goes east.
 #[test]
 fn an_old_piece_that_is_still_being_tried_does_not_undo_word_of_a_move() {
