@@ -114,3 +114,7 @@ A second reader found the stale balance above. The rest is from reading, and was
 - One frame in a relay's name every 45 minutes or so renews it, and a poser's share does not limit that. `docs/threats.md` did not say so, and now does.
 - Shared fences wait without limit, which costs only airtime: orders stay marked until one of them is settled.
 - The pinned frame is still compared byte for byte. It holds no word of a jam, so that field's encoding is not pinned.
+
+A later review broke the appointment for payments that are left over in two ways. Both are mended, with stories in `crates/ledger/tests/stories/jams.rs`.
+- A marked order never left a home from which a market can be heard while the jam lasted, since each of its two appointments put it off until the other. It now keeps only its spot's.
+- An old backup waited half an hour at each number that it had forgotten. A device that is catching up now keeps no appointment.

@@ -180,17 +180,20 @@ impl Purse {
         if attempt.inquire(turn, &order, is_walking, bustle) {
             return;
         }
-        if order.mark.is_some()
+        // A device that is behind asks only to be told a certificate, which takes no tour, and may have many to ask for.
+        let may_share = !attempt.is_unlocking && !is_walking;
+        let appointment = may_share.then(|| Appointment::for_left_over(turn, self.member, waited)).flatten();
+        // It keeps one kind of appointment or the other, since the two need never coincide.
+        if let Some(appointment) = appointment {
+            if turn.now < appointment.offer_at {
+                return attempt.due = appointment.offer_at;
+            }
+        } else if order.mark.is_some()
             && !attempt.is_unlocking
             && bustle.is_thronged(turn)
             && let Some(later) = shared_fence::put_off_marked(turn, self.member)
         {
             return attempt.due = later;
-        }
-        let appointment =
-            (!attempt.is_unlocking).then(|| Appointment::for_left_over(turn, self.member, waited)).flatten();
-        if let Some(appointment) = appointment.filter(|it| turn.now < it.offer_at) {
-            return attempt.due = appointment.offer_at;
         }
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);

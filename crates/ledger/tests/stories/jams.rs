@@ -1,10 +1,12 @@
 //! What a handset spares the relays while they are short of airtime, or while there is word of a jam further off.
 
+use harrow_charter::Address;
 use harrow_ledger::message::Message;
 use harrow_ledger::wallet::Outcome;
 
 use crate::exchange::*;
 use crate::market::announce;
+use crate::restarting_handsets::first_disk;
 
 const HOUR: u64 = 3600;
 
@@ -231,4 +233,50 @@ fn batches_of_left_overs(is_jammed: bool) -> Vec<usize> {
 fn in_a_jam_neighbours_send_what_is_left_over_in_one_batch_each_half_hour() {
     assert_eq!(batches_of_left_overs(true), [4; 4]);
     assert!(batches_of_left_overs(false).len() > 4);
+}
+
+#[test]
+fn in_a_jam_neighbours_who_missed_their_certificates_are_told_of_them() {
+    let mut exchange = Exchange::with_market(150);
+    (exchange.is_jammed, exchange.scarcity_at_home) = (true, 0.9);
+    exchange.lose(|_, to, _| to.handset().is_some() || to == Address::Nearby);
+    let requests = [ANN, BEN].map(|payer| exchange.pay(payer, VENDOR, 20));
+    exchange.wait_s(HOUR / 2);
+    exchange.heal();
+    exchange.wait_s(2 * HOUR);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Outcome::Completed); 2]);
+}
+
+#[test]
+fn in_a_jam_an_old_backup_does_not_wait_for_an_appointment_at_each_step_of_its_walk() {
+    let mut exchange = Exchange::with_market(150);
+    for _ in 0..8 {
+        exchange.pay(ANN, BEN, 1);
+        exchange.wait_s(300);
+    }
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.is_jammed = true;
+    exchange.lose(|_, _, _| true);
+    let request = exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(HOUR / 2);
+    exchange.heal();
+    exchange.wait_s(2 * HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+/// Marked orders have appointments of their own wherever a market can be heard, and the two need never coincide.
+#[test]
+fn in_a_jam_a_marked_order_leaves_from_a_home_in_earshot_of_a_market() {
+    let mut exchange = Exchange::with_market(150);
+    (exchange.is_jammed, exchange.scarcity_at_home) = (true, 0.9);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
+    let request = exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(HOUR / 2);
+    exchange.heal();
+    for _ in 0..2 * HOUR / 120 {
+        announce(&mut exchange, VENDOR, 8);
+        exchange.wait_s(120);
+    }
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
 }

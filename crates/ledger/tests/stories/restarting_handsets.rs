@@ -15,7 +15,7 @@ const NEIGHBOURS: u32 = 150;
 const SUMMARIES_S: u64 = 2 * 3600;
 const SCRUB_S: u64 = 5 * 86_400;
 
-fn first_disk(member: MemberId) -> Disk {
+pub fn first_disk(member: MemberId) -> Disk {
     let (mut writes, mut disk) = (Writes::default(), Disk::new());
     open_account(member, &mut writes);
     writes.apply_to(&mut disk);
@@ -537,7 +537,6 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
     assert_eq!(checked_balance(&mut exchange), Some(700));
 }
 
-/// A run that ends in those minutes finds the handset unsettled.
 /// Ann's handset restarts, and is watched from when summaries have borne its disk out until it has scrubbed it.
 fn is_at_rest_throughout_a_scrub(is_statement_lost: bool) -> bool {
     let mut exchange = after_trade();
@@ -558,6 +557,7 @@ fn a_routine_scrub_puts_nothing_in_doubt_unless_it_goes_unanswered() {
     assert_eq!([false, true].map(is_at_rest_throughout_a_scrub), [true, false]);
 }
 
+/// A run that ends in those minutes finds the handset unsettled.
 #[test]
 fn a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes() {
     let mut exchange = Exchange::new();
