@@ -25,3 +25,8 @@ A guest or a nudged handset that does meet a lock spends one tour in vain before
 ## Review
 A second reader checked that every device which no longer reads first signs a marked order there, or is the one that settled the number before. So it splits no votes.
 A ballot that is sent again is the same signed order in the same round, and a release, a curb or an objection drops it. Nothing was found.
+
+## Review
+A second reader read these fixes for waits that never end, and found none: a ballot is dropped after three tries or at the first objection. A restored backup always reads first, since `has_taken_over` needs an order handed over since the start.
+The guest's story is as strict about what is promised: the lost handset's payment is finished, the guest's follows, and no vote goes to a second order in one round.
+`start_splitting` in the simulator is not dead: it still stops a cheat's blank or restored handset from reading first.

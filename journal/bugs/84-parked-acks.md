@@ -16,3 +16,6 @@ In a valley that is too small for travellers to be relied on, an errand is parke
 
 ## Cost
 Nothing changes with 60 handsets or more in the mean village. In a smaller valley some acks cross the relays that would have waited for their reader. That was not measured apart.
+
+## Review
+A second reader found nothing by reading: the wait is one that texts already have. The story of the parked twin keeps both of its demands, and needs the large valley because only there is an errand still parked after 75 minutes.

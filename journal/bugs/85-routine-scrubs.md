@@ -12,7 +12,7 @@ That takes a few minutes, or hours if the question is put off for busy relays. A
 A scrub is as prompt as before, but one that begins on a checked balance is counted as upkeep, like a witness's hourly comparison. The balance was called checked a moment earlier, on evidence that still stands.
 No member's request waits for it, and the same handset was called settled while the scrub was still to come.
 
-It stops being upkeep as soon as there is anything to it: a payment needs the statement, the answer is inexact, the fence meets another order, or the question or the fence has to be sent a second time.
+It stops being upkeep as soon as there is anything to it: a payment needs the statement, the answer is inexact, the fence meets another order, or the question has to be sent a second time. A fence that is sent again unsettles the handset, and leaves its balance checked.
 So a scrub that cannot finish still shows. A shared fence is counted in the same way. A scrub that begins before the summaries have agreed is what checks the balance, and counts as before.
 
 ## Tests
@@ -20,3 +20,9 @@ So a scrub that cannot finish still shows. A shared fence is counted in the same
 
 ## Cost
 Nothing on the air. If all the summaries were wrong, the old balance is called checked until the scrub's answer comes, where it used to be until the scrub began.
+
+## Review
+Every cause for doubt goes through `Drawer::doubt` or sets `fence_at`, but for one. A replacement's [lease](33-stale-balances.md) did not run out while any question was open, and a scrub's question waits out a market however long.
+Its balance was then called checked with no limit. The lease now ignores a routine question: `a_routine_scrub_that_is_put_off_does_not_keep_a_replacements_balance_checked` in `lost_handsets.rs`.
+
+`harrow sim` can end with a routine question or a fence's first try still out, and with nothing that a member waits for. Its early stop ignores hop acks, but not the frames that they answer, and still needs every node to be settled.

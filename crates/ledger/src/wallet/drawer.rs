@@ -103,6 +103,10 @@ impl Drawer {
         self.at_most().map(|at_most| at_most - self.sum(|_| true))
     }
 
+    pub fn is_certain(&self) -> bool {
+        self.question.as_ref().is_none_or(|it| it.is_routine)
+    }
+
     pub fn forget_ceiling(&mut self) {
         (self.ceiling, self.seems_current, self.question) = (None, false, None);
         (self.open_votes, self.detours) = Default::default();

@@ -152,8 +152,7 @@ impl Till {
     }
 
     pub fn is_certain(&self) -> bool {
-        self.is_guest
-            || self.drawers.iter().all(|drawer| drawer.question.as_ref().is_none_or(|it| it.is_routine))
+        self.is_guest || self.drawers.iter().all(Drawer::is_certain)
     }
 
     pub fn is_trading(&self, now: Time) -> bool {

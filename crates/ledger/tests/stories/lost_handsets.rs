@@ -391,6 +391,23 @@ fn a_replacement_that_cannot_ask_its_witnesses_stops_calling_its_balance_checked
     }
 }
 
+/// A scrub's question waits out a market, however long.
+#[test]
+fn a_routine_scrub_that_is_put_off_does_not_keep_a_replacements_balance_checked() {
+    let mut exchange = Exchange::with_neighbours(20);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(ANN));
+    exchange.said.clear();
+    while !exchange.said.iter().any(|(.., it)| matches!(it, Message::Submit { .. })) {
+        exchange.wait_s(30);
+    }
+    exchange.market = Some(1.0);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.wait_s(86_400);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+}
+
 #[test]
 fn a_replacement_that_has_met_the_lost_handsets_order_learns_of_its_takings_within_three_questions() {
     let mut exchange = Exchange::new();

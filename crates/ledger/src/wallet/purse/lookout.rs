@@ -59,7 +59,7 @@ impl Purse {
         let mut has_lapsed = false;
         for ward in (0..self.till.drawers.len()).map(WardId::at) {
             let drawer = &self.till.drawers[ward.index()];
-            if drawer.question.is_none() && age(drawer) >= gap * GAPS_PER_LEASE {
+            if drawer.is_certain() && age(drawer) >= gap * GAPS_PER_LEASE {
                 self.till.prove_again(turn, ward);
                 has_lapsed = true;
             }
