@@ -106,7 +106,8 @@ still has some 3,000 texts at hour 36, behind the one relay that is left in a vi
 
 In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest, and balances are checked only then. So `tests/ordeal` has little margin with seeds 2 and 3,
 and a heavy `hamlet-rush` can end with balances unchecked. Such a ward raises no word of a jam, since its batches wait with the witnesses and not in the mesh. After a power cut of a whole ward it can take most of an hour to vote again,
-since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825`, on one channel, still had a text waiting at its end when it was last played.
+since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825` has such a ward and two such power cuts, on one channel. When it was last played, no payment arrived for over three and a half hours after
+its storm, and a text was still waiting at its end. `a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm` in `crates/sim/tests/growth.rs` plays it and is expected to fail. No test shows either cause alone.
 
 ## Review
 A second reader found the stale balance above. The rest is from reading, and was not run.
