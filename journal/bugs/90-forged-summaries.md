@@ -16,3 +16,6 @@ Two tests there forged summaries with no key. They now make them with the lying 
 The two messages are as long as before, but do not work with older builds. Each takes one X25519 at either end.
 A handset that has missed the replacement of a witness gets no summary from that seat until it has the amendment.
 On `market-day`, stopped at 07:00, with seeds 1 and 2, the relays sent for 4,774 and 4,696 s, against 4,694 and 4,748 s without tags. Balances still unchecked were 386 and 234, against 272 and 303.
+## Review
+A second reader went through the code, and found no way to replay an answer, alter a question, or answer for another seat or ward.
+A liar on the way can still swallow questions, which leaves a balance unchecked and not wrong.

@@ -12,3 +12,7 @@ How this handset will sign a request is now kept apart from how another copy may
 `payments_that_pass_each_other_are_made_once…` mixes such payments with chained refusals and releases, restarts and old backups, by chance. It runs 6 seeds, and passed 120 once.
 ## Cost
 None measured.
+## Review
+A second reader broke it with three copies of a disk. One let a payment pass the oldest request. A second, which had not reordered its line, learnt of that payment and then made the oldest with no mark.
+A backup that held only the oldest could not know that order, and showed as released a payment that was completed.
+The order that follows one that went out of turn is now marked, whichever copy signed that: `a_payment_that_another_copy_has_passed_is_known_to_a_backup_from_before_that`.

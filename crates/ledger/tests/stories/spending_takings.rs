@@ -302,6 +302,35 @@ fn a_payment_that_has_been_passed_is_still_known_by_its_turn_when_another_copy_h
     assert_eq!((exchange.balance(CAT), exchange.balance(DAN)), (500, 100));
 }
 
+/// A copy lets Dan's payment pass Cat's. The first disk is paid more before it comes to Cat's, and then makes it. The
+/// oldest backup has never heard of Dan's, so it could not know an unmarked order that came after that.
+#[test]
+fn a_payment_that_another_copy_has_passed_is_known_to_a_backup_from_before_that() {
+    let mut exchange = stall(4, false);
+    abandon_a_later_round(&mut exchange);
+    exchange.wait_s(DAY_S);
+    exchange.pay(VENDOR, BEN, 1);
+    let stuck = exchange.pay(VENDOR, CAT, 500);
+    let oldest = exchange.disks[&handset(VENDOR)].clone();
+    exchange.pay(VENDOR, DAN, 100);
+    let first = exchange.pause(handset(VENDOR));
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(DAY_S / 2);
+    assert_eq!((exchange.balance(CAT), exchange.balance(DAN)), (0, 100));
+    exchange.resume(first);
+    exchange.lose(|from, _, _| from == handset(VENDOR));
+    exchange.pay(BEN, VENDOR, 900);
+    exchange.wait_s(60);
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 500);
+
+    exchange.restart_from(handset(VENDOR), oldest);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(DAY_S);
+    assert_eq!((exchange.outcome(stuck), exchange.balance(CAT)), (Some(Completed), 500));
+}
+
 /// Each request has a sum of its own. Some pass others, in chains with refusals and releases.
 #[test]
 fn payments_that_pass_each_other_are_made_once_whatever_befalls_the_handset() {

@@ -63,7 +63,9 @@ impl Purse {
         let is_fresh = known
             .map_or(order.mark.is_some_and(|mark| mark.random == self.fence_mark), |(_, is_fresh)| is_fresh);
         let last_was_foreign = known.is_none() && !is_own_fence;
-        self.is_sole_signer = is_fresh && (order.mark.is_some() || self.is_sole_signer);
+        // Another copy may have let it pass an older request. To a backup that holds only that one, it is foreign.
+        let is_in_turn = known.is_none_or(|(it, _)| self.payments.oldest_in_line().unzip().0 == Some(it));
+        self.is_sole_signer = is_fresh && is_in_turn && (order.mark.is_some() || self.is_sole_signer);
         if last_was_foreign {
             self.meet_foreign_order(turn, &order, &certificate.batch);
         }
