@@ -1,5 +1,5 @@
 # 88. Restoring an older backup and then a newer one misordered the inbox
-**State:** fixed, wherever the backup shows which text came first.
+**State:** partly fixed. It is fixed wherever the backup shows which text came first. No text is lost in the other cases.
 
 ## How it showed
 The older backup's texts were listed after the newer one's, if the newer lacked them: they had been deleted, or it was from a replacement. A reply that only the newer backup held could be shown before the text that it answered.
@@ -16,5 +16,10 @@ No sent text is placed before an earlier one to the same member, which a merge o
 In `crates/post/tests/hostile/forks.rs`: `two_backups_give_a_conversation_in_order…`, `backups_of_one_handset_and_its_replacement…` and `a_newer_backup_that_adds_only_a_reply…`. The random test there now checks the order of sent texts.
 
 ## Cost
-None on the disk or the air. Where the backup knows nothing of a text, its own still come first, since that is right for a backup that is given late to a replacement.
-That is so if sender and recipient both began again from blank handsets, and for texts stored before texts kept their origin. Restore the newest backup first to have those in order too.
+None on the disk or the air.
+
+## What is left
+Where the backup knows nothing of a text, the backup's own come first, since that is right for a backup that is given late to a replacement. So an older backup and then a newer one still list the newer texts first
+if sender and recipient both began again from blank handsets, and for texts stored before texts kept their origin.
+Two blank beginnings leave nothing that links the two sets of texts, so the rows are the same whichever came first, but for their times. Those are from the clocks of two handsets, and a blank one's may be wrong by any amount.
+Restore the newest backup first. `two_backups_give_the_inbox_in_order_though_both_members_began_again…` in `forks.rs` is expected to fail, and shows that that order works.

@@ -273,6 +273,18 @@ fn backups_of_one_handset_and_its_replacement_give_the_inbox_in_order() {
     assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
 }
 
+/// Nothing in either backup says which of the two came first.
+#[test]
+#[should_panic(expected = "the inbox is out of order")]
+fn two_backups_give_the_inbox_in_order_though_both_members_began_again_from_blank_handsets() {
+    let mut world = World::new(0, 2);
+    let older = world.chat(&[ANN, ANN]);
+    [ANN, BOB].into_iter().for_each(|member| world.reboot(member.index(), Saved::default()));
+    let newer = world.chat(&[ANN, ANN]);
+    assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+    assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3], "the inbox is out of order");
+}
+
 #[test]
 fn a_newer_backup_that_adds_only_a_reply_puts_it_in_its_place() {
     let mut world = World::new(0, 2);
