@@ -84,3 +84,7 @@ A later reading, of the terms and the taking back, mended two more.
 
 Two desks that both had an amendment waiting did not outbid each other for ever, since a reservation in any ward will do (`one_of_two_desks…`). A liar's huge term raises the desk's by 4,096 at most.
 The rewritten `two_desks_that_are_at_work…` is stricter than before: it says which desk must win. `a_second_desk_cannot_take…` and `a_desk_from_a_backup_with_a_withheld…` keep their demands, and try more cases.
+
+A third reading broke the wait. A payment or a text that was waiting for a newcomer's admission kept the newcomer's number. If the admission was taken back meanwhile and the number went to another, that member was paid.
+The name is now looked up again as the request is keyed in: `a_payment_and_a_text_that_wait_for_an_admission…` in `crates/daemon/tests/upgrade.rs`.
+`a_desk_neither_pays_nor_writes…` is as strict as the expected failure that it replaced. It demands that both requests are turned away, that nothing else is, and that every relay holds the rival and then the desk's next amendment.

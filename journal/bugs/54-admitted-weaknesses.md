@@ -64,3 +64,6 @@ let it take over every node, where today it misleads only one that lags.
 
 Today's charter did not put right a handset that had the rival in its own file, from an upload, a welcome code or a lodger's entry. The handset answered 200 and kept the rival. It now replaces it, unless that would undo a handover.
 An older charter rolls nothing back, and nor does an unsigned one: a file displaces an amendment only with another that the steward's key has signed under that number.
+
+That replacement could take away the admission of a lodger whose key the handset held. It answered 200, and would then not have started again.
+Such a file is now refused, and the answer names the key to take out of `keys.toml` first: `no_charter_is_taken_that_would_leave_a_handset_with_a_strangers_key` in `daemon/tests/upgrade.rs`.

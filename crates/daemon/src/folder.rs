@@ -194,24 +194,26 @@ impl Folder {
             agreed <= fork,
             "it goes against the charter.bin in this handset's folder: ask the steward which is right"
         );
-        self.keep_amended(named, &offered.amendments()[agreed..])
+        let charter = amended(named, &offered.amendments()[agreed..])?;
+        // The handset would not start again.
+        if !self.is_blank()?
+            && let Some(name) = self.keys()?.stranger(&charter)
+        {
+            bail!(
+                "it does not list the key of {name}, which this handset holds: if the steward says that the file is right, take that key out of keys.toml first"
+            );
+        }
+        self.keep_charter(charter)
     }
 
     /// Takes those that follow on from this folder's charter, if the steward has signed them all.
     pub(crate) fn take_amendments(&self, amendments: &[Amendment]) -> Result<Charter> {
         let charter = self.charter()?;
         let held = charter.edition();
-        self.keep_amended(charter, amendments.iter().filter(|amendment| amendment.number > held))
+        self.keep_charter(amended(charter, amendments.iter().filter(|amendment| amendment.number > held))?)
     }
 
-    fn keep_amended<'a>(
-        &self,
-        mut charter: Charter,
-        amendments: impl IntoIterator<Item = &'a Amendment>,
-    ) -> Result<Charter> {
-        for amendment in amendments {
-            charter = charter.amended(amendment, &Pairings)?;
-        }
+    fn keep_charter(&self, charter: Charter) -> Result<Charter> {
         write_charter(&self.0.join(LATER_CHARTER), &charter).map(|()| charter)
     }
 
@@ -338,6 +340,12 @@ pub fn entropy() -> [u8; 32] {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).expect("the operating system has a random source");
     bytes
+}
+
+fn amended<'a>(charter: Charter, amendments: impl IntoIterator<Item = &'a Amendment>) -> Result<Charter> {
+    Ok(amendments
+        .into_iter()
+        .try_fold(charter, |charter, amendment| charter.amended(amendment, &Pairings))?)
 }
 
 /// How many amendments two charters of one exchange share, if they differ after that. It is an error if a handover

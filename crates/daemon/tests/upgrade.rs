@@ -9,22 +9,24 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Table, Writes};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Steward, Successor};
-use harrow_charter::{Charter, HandsetId, MemberId, WardId};
+use harrow_charter::{Amount, Charter, HandsetId, MemberId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
-    Client, ClientError, Clock, Folder, Snapshot, Store, run_handset, run_relay, write_charter,
+    Client, ClientError, Clock, Folder, Snapshot, Store, run_handset, run_relay, words, write_charter,
 };
 use redb::TableDefinition;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 /// The witness's log of certificates.
 const LOG_TABLE: u8 = 0x10;
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
+/// The first amendment that a desk withholds.
+const WITHHELD: Table<(), u32> = Table::new(0x77);
 
 fn unpack(archive: &Path) -> TempDir {
     let scratch = tempfile::tempdir().unwrap();
@@ -239,7 +241,7 @@ fn steward() -> Secret {
 
 fn with_steward(valley: &TempDir) -> Charter {
     let mut charter = folder(valley, "payer").charter().unwrap();
-    charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(0) }, 0);
+    charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(0) }, 1);
     write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
     charter
 }
@@ -303,6 +305,61 @@ async fn todays_charter_takes_the_place_of_a_file_that_a_retired_key_signed_but_
         assert_eq!(answer.is_ok(), is_taken, "{answer:?}");
         assert_eq!(client.0.charter().unwrap().amendments(), held.amendments());
     }
+}
+
+/// The newcomer joins the payer's household, and has the words `[7; 32]` if it is Ann.
+fn join(charter: &Charter, name: &str) -> Amendment {
+    let (member, household) = (MemberId::at(charter.accounts().count()), HandsetId(0));
+    let application = Words([if name == "Ann" { 7 } else { 8 }; 32]).apply();
+    let change = Change::Join { member, household, name: name.into(), limit: Amount::ZERO, application };
+    Amendment::sign(change, &steward(), charter)
+}
+
+/// A handset does not start with a key that its charter does not list.
+#[tokio::test]
+async fn no_charter_is_taken_that_would_leave_a_handset_with_a_strangers_key() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let [today, false_one] =
+        [handover(&charter), join(&charter, "Ann")].map(|it| charter.amended(&it, &Pairings).unwrap());
+    let client = start(folder(&valley, "payer"), run_handset).await;
+    let offer =
+        async |it: &Charter| client.visit().upload::<Value>("/v1/household/charter", it.to_file()).await;
+    offer(&false_one).await.unwrap();
+    let claim = json!({ "words": words::of(&Words([7; 32])), "new_pin": "2580" });
+    client.post::<Value>("/v1/household/words", &claim).await.unwrap();
+    let answer = offer(&today).await;
+    assert!(answer.as_ref().is_err_and(|it| it.to_string().contains("the key of Ann")), "{answer:?}");
+    assert_eq!(client.0.charter().unwrap().amendments(), false_one.amendments());
+}
+
+/// While they wait for Ann's admission to leave the desk, it is taken back, and her number goes to Joe.
+#[tokio::test]
+async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_takes_its_place() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (charter, folder, mut writes) = (with_steward(&valley), folder(&valley, "payer"), Writes::default());
+    folder.set_steward_key(&[100; 32]).unwrap();
+    AMENDMENTS.put(&mut writes, &1, &join(&charter, "Ann"));
+    WITHHELD.put(&mut writes, &(), &1);
+    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    let client = start(folder, run_handset).await;
+    let (payment, text) = (
+        json!({ "id": 71, "payee": "Ann", "amount": 1 }),
+        json!({ "id": 72, "recipient": "Ann", "body": "Hi" }),
+    );
+    let displace = async {
+        // A request that is later than this is turned away too.
+        tokio::time::sleep(Duration::from_millis(550)).await;
+        let file = charter.amended(&join(&charter, "Joe"), &Pairings).unwrap().to_file();
+        client.visit().upload::<Value>("/v1/household/charter", file).await.unwrap();
+        client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
+    };
+    let (paid, written, ()) = tokio::join!(
+        client.post::<Value>("/v1/payments", &payment),
+        client.post::<Value>("/v1/texts", &text),
+        displace
+    );
+    assert!(paid.is_err() && written.is_err(), "{paid:?} {written:?}");
 }
 
 /// Both foundings were by an earlier version, and the owner has the same number in each.

@@ -97,6 +97,7 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
+        steward::check_still_named(turn.node, "payee", &form.payee, payee)?;
         key_in_payment(turn, id, purchase)
     };
     let payment = caller.handle.ask(ask).await??;

@@ -13,7 +13,7 @@ use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, RequestError, Text,
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
-use super::steward::await_admission;
+use super::steward::{await_admission, check_still_named};
 use super::{Caller, Household, Problem, Reply, forms};
 use crate::driver::Turn;
 
@@ -84,7 +84,11 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
     let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
     await_admission(&caller, text.recipient).await?;
-    let entry = caller.handle.ask(move |turn| key_in_text(turn, id, text)).await??;
+    let ask = move |turn: Turn<Handset>| {
+        check_still_named(turn.node, "recipient", &form.recipient, text.recipient)?;
+        key_in_text(turn, id, text)
+    };
+    let entry = caller.handle.ask(ask).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
 }
 

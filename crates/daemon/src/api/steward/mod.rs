@@ -89,6 +89,21 @@ pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result
     Ok(())
 }
 
+/// An admission can be taken back while a request waits, and the newcomer's number may be another's by then.
+pub(super) fn check_still_named(
+    node: &Handset,
+    field: &str,
+    name: &str,
+    member: MemberId,
+) -> Result<(), Problem> {
+    if node.charter().named(name) != Some(member) {
+        return Err(Problem::invalid(format!(
+            "{field}: the admission of {name} has been taken back: check the log"
+        )));
+    }
+    Ok(())
+}
+
 async fn refresh(caller: Caller) -> Reply<()> {
     Ok(Json(caller.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?))
 }
