@@ -17,3 +17,6 @@ The draft has a name that no file has, takes the file's place once it is synced,
 
 ## Cost
 A damaged charter must be removed before another is saved under its name. A backup still replaces any other backup, even a fuller one, since a sealed file does not say what it holds.
+
+## Review
+A second reader undid the fix, and saw its test fail.

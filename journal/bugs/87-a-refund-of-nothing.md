@@ -15,3 +15,6 @@ A new refund of nothing is refused with 422, unless the taking was of nothing to
 
 ## Cost
 None.
+
+## Review
+A second reader undid the fix, and saw its test fail.

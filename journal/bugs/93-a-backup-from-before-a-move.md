@@ -15,3 +15,6 @@ When words are entered, the handset keeps that member's earlier keys in memory u
 
 ## Cost
 None. Retired keys are never written to the disk.
+
+## Review
+A second reader undid the fix, and saw its test fail.
