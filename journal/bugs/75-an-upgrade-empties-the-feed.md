@@ -25,3 +25,5 @@ A second reader broke it three ways.
 - A forged file with sound checksums, whose links all lead to one page, aborted the repair. It now reads no more than the file's length for a commit, goes 32 levels deep at most, and takes no leaf whose parts overlap:
   `a_file_whose_links_lead_to_one_page…` in `crates/daemon/tests/store.rs`.
 - A notice that named a member whose admission was lost in the damage made the request for the feed panic. It is left out until the amendment comes again. The two tests of damaged handsets in `upgrade.rs` now have one.
+
+A later reading found that a node forgot the repair if its start failed straight afterwards, as it may on a full disk, and kept its `start` at the next try. It now takes a new one as soon as the repaired database is in place. `a_repair_under_a_running_node…` tries that too.

@@ -220,14 +220,20 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     fn start(&mut self) -> Result<(N, Store), StoreError> {
         let start = self.folder.take_start()?;
         let try_out = |rows: &Disk| (self.boot)(rows, Start::Restart, self.now).map(drop);
-        let store = Store::open_or_salvage::<N>(&self.folder, self.exchange, try_out)?;
-        let (start, now) = (if store.is_salvaged { Start::Restart } else { start }, self.tick());
+        let mut is_salvaged = false;
+        let opened = Store::open_or_salvage::<N>(&self.folder, self.exchange, try_out, &mut is_salvaged);
+        let now = self.tick();
+        // A repair can lose rows and keep the whole feed. The next try would not know of it, if this one fails.
+        if is_salvaged {
+            (self.start, self.started_at) = (Client::fresh_id(), now);
+        }
+        let (store, start) = (opened?, if is_salvaged { Start::Restart } else { start });
         Ok(((self.boot)(&store.disk()?, start, now).map_err(StoreError::Unusable)?, store))
     }
 
     fn turn_over(&mut self, mut node: N, mut store: Store) -> Result<Ending, StoreError> {
         // Each signing is in the feed, so a sound disk that comes back with its whole feed has forgotten none.
-        if self.last_notice.send_replace(store.last_notice()) > store.last_notice() || store.is_salvaged {
+        if self.last_notice.send_replace(store.last_notice()) > store.last_notice() {
             (self.start, self.started_at) = (Client::fresh_id(), self.now);
         }
         node.note_running_since(self.started_at);

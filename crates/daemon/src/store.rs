@@ -94,8 +94,6 @@ pub struct Store {
     last_notice: u64,
     /// Of a write that a client's question made.
     failure: Cell<Option<StoreError>>,
-    /// It has just been made from a damaged one, and may lack rows though its feed is whole.
-    pub(crate) is_salvaged: bool,
 }
 
 impl Store {
@@ -136,7 +134,7 @@ impl Store {
         upgrade(&transaction, steps)?;
         let last_notice = transaction.open_table(FEED)?.last()?.map_or(0, |(number, _)| number.value());
         transaction.commit()?;
-        Ok(Self { database, last_notice, failure: Cell::new(None), is_salvaged: false })
+        Ok(Self { database, last_notice, failure: Cell::new(None) })
     }
 
     /// Ties the database to the first exchange that it is used in. A node trusts its own rows, so after a second

@@ -19,6 +19,8 @@ use harrow_radio::{Event, Plan, Radio};
 
 const CLOCK: Clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
 const PROMISES: Table<u32, ()> = Table::new(0x50);
+/// A file that makes the next start on a sound database fail.
+const STUMBLE: &str = "stumble";
 
 struct Toy {
     start: Start,
@@ -99,7 +101,11 @@ impl Running {
     fn start_with(folder: &Folder, read_clocks: impl Fn() -> Reading + Send + 'static) -> Self {
         let (folder, (spy, sent), (give, take)) = (folder.clone(), channel(), channel());
         let thread = thread::spawn(move || {
-            let boot = |disk: &Disk, start, now| {
+            let (database, stumble) = (folder.database(), folder.path().join(STUMBLE));
+            let boot = move |disk: &Disk, start, now| {
+                if fs::read(&database).unwrap().starts_with(b"redb") && fs::remove_file(&stumble).is_ok() {
+                    return Err(PROMISES.damaged());
+                }
                 let duty = Duty::new(&Band::EU868, start, now);
                 Ok(Toy {
                     start,
@@ -302,18 +308,28 @@ async fn a_machine_that_is_built_afresh_is_told_for_how_long_its_disk_has_forgot
 #[tokio::test]
 async fn a_repair_under_a_running_node_counts_as_a_new_start() {
     let wound = Wound::start().await;
-    let look = async || wound.node.handle.ask(|turn| (turn.start, turn.node.promises.len())).await.unwrap();
+    let look = async || loop {
+        match wound.node.handle.ask(|turn| (turn.start, turn.node.promises.len())).await {
+            Ok(seen) => break seen,
+            Err(_) => wound.wind(10, 1010),
+        }
+    };
     let damage = |turn: Turn<Toy>| {
         let mut bytes = Snapshot::take(&turn.folder.database()).unwrap().0;
         bytes[0] ^= 1;
         fs::remove_file(turn.folder.database()).unwrap();
         fs::write(turn.folder.database(), bytes).unwrap();
     };
-    // The second leaves the same notice of loss as the first.
-    for _ in 0..2 {
+    // The second leaves the same notice of loss as the first. After the third, the node starts only at its second try.
+    for stumbles in [false, false, true] {
         wound.node.promise(1).await;
+        if stumbles {
+            let stumble = |turn: Turn<Toy>| fs::write(turn.folder.path().join(STUMBLE), []).unwrap();
+            wound.node.handle.ask(stumble).await.unwrap();
+        }
         let (before, _) = look().await;
-        wound.node.handle.restart_after(damage).await.unwrap();
+        let restarted = wound.node.handle.restart_after(damage).await;
+        assert!(stumbles || restarted.is_ok());
         let (after, promises) = look().await;
         assert!(promises == 0 && after != before, "it claims to have forgotten nothing");
     }

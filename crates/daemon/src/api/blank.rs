@@ -109,7 +109,8 @@ impl Blank {
 
     /// The folder's database, if it has one that this household has used. Any other is set aside.
     fn own_store(&self) -> Result<Store, StoreError> {
-        let open = || Store::open_or_salvage::<Handset>(&self.folder, self.charter.id, |_| Ok(()));
+        let open =
+            || Store::open_or_salvage::<Handset>(&self.folder, self.charter.id, |_| Ok(()), &mut false);
         match open().and_then(|store| Ok((store.disk()?, store))) {
             Ok((disk, store))
                 if disk.is_empty() || self.household().iter().any(|&own| rows::knows(&disk, own)) =>

@@ -22,10 +22,12 @@ const RELAY_EMPTIED: &str = "This relay found damage on its disk, so it has star
 impl Store {
     /// Opens a node's database. A damaged one is kept beside it, and a new one with what `N` can use takes its place.
     /// `try_out` says whether a machine can start from some rows, which may rest on amendments that were lost.
+    /// `is_salvaged` is set once the new one is in place, even if an error follows.
     pub(crate) fn open_or_salvage<N: Node>(
         folder: &Folder,
         exchange: [u8; 16],
         try_out: impl Fn(&Disk) -> Result<(), Damaged>,
+        is_salvaged: &mut bool,
     ) -> Result<Self, StoreError> {
         let path = folder.database();
         let open = |path| Self::open(path).and_then(|store| store.dedicate(exchange).map(|()| store));
@@ -61,9 +63,11 @@ impl Store {
         open(&draft)?.fill(&kept, &feed)?;
         folder.note_loss(&notice)?;
         Self::keep_copy(&path, "damaged")?;
-        fs::rename(&draft, &path).and_then(|()| sync_parent(&path))?;
+        fs::rename(&draft, &path)?;
+        *is_salvaged = true;
+        sync_parent(&path)?;
         say(&format!("{}: {error}; it is set aside, and {} rows are kept", path.display(), kept.len()));
-        open(&path).map(|store| Self { is_salvaged: true, ..store })
+        open(&path)
     }
 
     /// The notices keep their numbers, so that a client goes on from where it had read to.
