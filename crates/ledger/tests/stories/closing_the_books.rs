@@ -699,8 +699,8 @@ fn tries(exchange: &Exchange) -> usize {
     exchange.said.iter().filter(|(from, _, it)| *from == handset(ANN) && is_try(it)).count()
 }
 
-#[test]
-fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
+/// The new payment is keyed in so long after the start.
+fn pay_on_a_backup_that_is_thirty_payments_behind(after_s: u64) {
     for case in [0, 3, 5] {
         let [holds_a_request, is_announced, is_closed] = [1, 2, 4].map(|bit| case & bit > 0);
         let mut exchange = Exchange::new();
@@ -718,6 +718,7 @@ fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
         }
         exchange.said.clear();
         exchange.restart_from(handset(ANN), backup);
+        exchange.wait_s(after_s);
         let new = exchange.pay(ANN, CAT, 500);
         exchange.settle();
         assert!(old.into_iter().chain([new]).all(|it| exchange.outcome(it) == Some(Completed)), "{case}");
@@ -744,6 +745,18 @@ fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
     assert!(tries(&exchange) < 20, "it walked");
 }
 
+#[test]
+fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
+    pay_on_a_backup_that_is_thirty_payments_behind(3600);
+}
+
+/// A copy of its disk may have paid that request at any of the numbers.
+#[test]
+#[should_panic(expected = "tries in case")]
+fn nor_does_one_on_which_a_payment_is_keyed_in_at_once() {
+    pay_on_a_backup_that_is_thirty_payments_behind(0);
+}
+
 /// A copy of its disk has paid the request, far along the account, while it was out of reach.
 #[test]
 fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
@@ -766,6 +779,77 @@ fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
         }
         exchange.wait_s(3600);
         assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+    }
+}
+
+/// The same, but the first device is back in reach a few minutes after the request was keyed in.
+#[test]
+fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let mut backup = exchange.disks[&handset(ANN)].clone();
+    for _ in 0..7 {
+        exchange.pay(ANN, BEN, 1);
+        exchange.wait_s(60);
+    }
+    mark_as_restored(&mut backup).unwrap();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    let (first, copy) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.heal();
+    exchange.restart_from(handset(ANN), copy.clone());
+    exchange.wait_s(200);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    for _ in 0..20 {
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(10);
+    }
+
+    exchange.disks.insert(handset(ANN), copy);
+    exchange.resume(first);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+/// It has no number of its own to walk from, and skips whatever is in its line.
+#[test]
+#[should_panic(expected = "Cat was paid twice")]
+fn nor_does_a_blank_handset_whose_disk_was_copied_with_a_request_on_it() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, CAT, 500);
+    let (first, copy) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    restore_and_settle(&mut exchange, copy.clone());
+    exchange.pay(ANN, DAN, 1);
+    exchange.settle();
+
+    exchange.disks.insert(handset(ANN), copy);
+    exchange.resume(first);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+/// No order says that all before it are receipted until Cat has answered, so the skip ends short of Cat's payment.
+#[test]
+fn a_backup_does_not_skip_a_certificate_that_a_payee_is_still_owed() {
+    for holds_the_request in [false, true] {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        let before = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.lose(|from, to, _| [from, to].iter().any(|it| it.handset() == handset(CAT).handset()));
+        let request = exchange.pay(ANN, CAT, 500);
+        let pending = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.restart_from(handset(ANN), if holds_the_request { pending } else { before });
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(DAY_S);
+        exchange.settle();
+        assert_eq!((exchange.takings(CAT).len(), exchange.balance(ANN)), (1, -1401));
+        assert_eq!(exchange.outcome(request), holds_the_request.then_some(Completed));
     }
 }
 

@@ -4,7 +4,6 @@
 
 use harrow_base::Time;
 
-use super::rivals::TAKEOVER_MIN;
 use super::{Account, Purse};
 use crate::papers::Figures;
 use crate::rules::Seq;
@@ -42,9 +41,8 @@ impl Purse {
     /// Only while nothing is signed, so that whatever this run has sent has lost its number.
     pub(super) fn take_short_cut(&mut self, turn: &mut Turn) {
         let Some((figures, heard_at)) = self.short_cut.offered else { return };
-        // An older request may have been ended by a forgotten life, or by another device with a copy of this disk.
-        let is_new =
-            |keyed: &Keyed| self.payments.is_fresh(keyed) && heard_at.since(keyed.keyed_at) < TAKEOVER_MIN;
+        // One from before the statement may have been ended by a forgotten life, or by another device with a copy of this disk.
+        let is_new = |keyed: &Keyed| self.payments.is_fresh(keyed) && keyed.keyed_at >= heard_at;
         // One that is being traced is most likely among the first open numbers, if at any. Failing that its payee is asked.
         let has_searched = (self.short_cut.walked / WALK_MAX) as usize >= self.traces.len();
         if figures.resume_at.saturating_sub(self.account.next) >= WALK_MAX
