@@ -1,5 +1,5 @@
 # 05. A lost handset came back, and made a payment that its replacement had released
-**State:** partly fixed. It is fixed where a blank or restored handset took over, and where any device made the very same payment while the handset was away. What is left cannot be told from a second payment that is wanted.
+**State:** partly fixed. It is fixed where a blank or restored handset took over. Where a guest is one of the two devices, or the replacement was itself lost, a second try cannot be told from a second payment.
 ## How it showed
 A payment had two votes when its handset was lost. A blank handset voided the number, and showed a checked balance without the payment, so the member paid again.
 The old disk came back, found its number taken, and signed the request afresh at a later one.
@@ -17,29 +17,29 @@ A release is a void under the request's mark, so a request that was paid in a fo
 Tried and dropped: releasing every request from before the start. An old backup on which a new payment is keyed in, and which then loses power, lost it on 3 of the swarm's first 100 seeds.
 Also dropped: comparing the radio's date with the order's stamp, for which see the review.
 
-A second rule covers guests, and a replacement that was itself lost. Any device releases one request for each unknown order that pays the same sum to the same payee, if that order was stamped after the request was keyed in,
-and at least an hour before the device's start or six hours before it hears of it. This rule reads the date, but a wrong one can only leave the request to be paid, or release it.
+Built and undone: a second rule for guests, and for a replacement that was itself lost. It released one request for each unknown order that paid the same sum to the same payee.
+With no look at the order's stamp, that dropped a wanted payment in 24 of the swarm's first 600 seeds, in whose storms a guest and the member's own handset each pay.
+So the order had to be stamped after the request was keyed in, and some time before the device's start or before it heard of the order. With 15 minutes for both limits it dropped one in 5 seeds, and with 15 minutes and six hours in one, seed 279.
+With an hour and six hours it dropped none, but only because the swarm's outages are shorter than an hour. It did drop one under a heavier workload ([bug 62](62-blind-spots.md)).
 
-Three wider forms were built and undone, since in the swarm's storms a guest and the member's own handset each make a payment that is wanted. With no look at the stamp, the rule dropped such a payment in 24 of the first 600 seeds.
-With 15 minutes for both limits it did so in 5, and with 15 minutes and six hours in one, seed 279. There a payment is stuck for ten minutes, a guest pays the same, and the handset is off for a quarter of an hour.
-That is this bug's own story with the other meaning, so no limit is right for all members. The swarm's outages are shorter than an hour, and so it does not test the choice. Beyond the limits the rule takes the answer that moves no money.
+A second reader then had it drop a regular payment with no second device at all. The payment is keyed in on a backup under a slow clock, the clock is put right, and yesterday's equal payment seems to be the newer.
+The rule also read a date that a cheat can set. It never showed a paid request as released, but it guessed at the member's wish from clocks. Without it, each request that the member keyed in is paid once, and shown as paid.
 
-Holding the request until the member confirms it has the same trigger, and so meets the same seeds. It would leave the payment pending for ever wherever a client never confirms, so it was not built. Paying again is the confirmation.
+Holding the request until the member confirms it has the same trigger, and so meets the same seeds. It would leave the payment pending for ever wherever a client never confirms, so it was not built.
 ## Tests
 `stories/lost_handsets.rs`: `a_payment_that_a_blank_handset_released_is_not_paid_when_the_old_disk_comes_back` (the first case), `what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over`,
-`a_takeover_is_known_however_soon_it_came…` and `…though_the_date_has_been_set_back`. The controls are the five there in which a new payment `goes_ahead` or `outlives_a_restart`.
-For the second rule: `…once_a_guest_has_paid_it_again`, `what_was_pending_on_a_lost_guest…` and `what_was_pending_on_a_replacement_that_was_lost…`, and the control `a_payment_outlives_a_restart_though_a_guest_had_paid…`.
+`a_takeover_is_known_however_soon_it_came…` and `…though_the_date_has_been_set_back`. The controls are those there in which a new payment `goes_ahead` or `outlives_a_restart`,
+and `a_regular_payment_is_made_though_the_clock_is_put_right…`, which fails with the rule that was undone.
 ## Cost
 No message. One new row on the disk (table 0x2e). A mark has 31 random bits, and 15 beside a till's challenge.
-A payment can be released that nobody cancelled, and the page says why ([bug 76](76-released-unasked.md)). That includes one that the member wanted beside an equal one from another device.
-That was seen once, under the swarm's heavier first workload for tills ([bug 62](62-blind-spots.md)): the handset had been stuck for over an hour, and then restarted.
+A payment can be released that nobody cancelled, and the page says why ([bug 76](76-released-unasked.md)).
 ## What is left
 Each of these is a pair of histories that leave the handset with the same disk and the same certificates, and that need opposite answers. Only the member knows which it was.
 Asking them would take a new step in the API, and the payments of a client that lacks that step would stay pending for ever. That was not built.
 
-- A request is still paid if the member paid again only from a guest, and the handset is started within an hour of that, or stayed on and is back within six hours. The other history is a guest that races the member's own handset,
-  and then both payments are wanted. `and_though_the_handset_is_found_within_minutes` is expected to fail. The same goes for a payment that was pending on a guest, or on a replacement that had not caught up,
-  and for all three if the second payment was of another sum, or a wrong clock hides which came first.
+- A request is still paid if the member paid again only from a guest, or if it was pending on a guest. The other history is a guest that pays beside the member's own handset, and then both payments are wanted.
+  `what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again` and `what_was_pending_on_a_lost_guest…` are expected to fail.
+- So is one that was pending on a handset that had not yet caught up with the account when it was lost. The other history is a new payment on an old backup. `what_was_pending_on_a_replacement_that_was_lost…` is expected to fail.
 - A new payment on a handset that has been replaced and is used again is released unasked, if the handset restarts or is 15 minutes in reaching its ward. The other history is this bug's first case.
   No money moves, and the member is told to pay again. `a_new_payment_on_a_handset_that_was_replaced…` is expected to fail.
 - A request is still paid if its handset never sent it, and stayed on until the books were closed on the takeover. `what_was_pending_on_a_lost_handset_that_stayed_on…` is expected to fail.

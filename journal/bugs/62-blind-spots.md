@@ -50,7 +50,7 @@ It also let any two lost requests of one sum stand for each other, which could h
 and a sale's own request must have been signed at the number that pays it. The first 300 seeds pass.
 
 The workload that refunded refunds was played again for nine days, and was stopped before the last of 30 seeds. None had paid twice or failed to settle, and two had failed. In seed 17 a blank handset was restored before its ward had answered,
-which is open under [bug 23](23-lapsed-with-no-outcome.md#what-is-left). In seed 27 a wanted payment was released, which is a cost of [bug 5](05-old-disk-pays-again.md#cost).
+which is open under [bug 23](23-lapsed-with-no-outcome.md#what-is-left). In seed 27 a wanted payment was released, by a rule for [bug 5](05-old-disk-pays-again.md#fix) that has since been undone.
 
 ## Tests
 In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
@@ -64,7 +64,7 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
 - The swarm has no PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
-- `--tills --days 9` is not in CI. Two of its first 30 seeds failed, which is [bug 92](92-slow-walk-after-a-restore.md), and seeds 11 to 40 pass now. Seed 19 of an earlier build never signed a payment, and could not be played again.
+- `--tills --days 9` is not in CI. Two of its first 30 seeds failed, which is [bug 92](92-slow-walk-after-a-restore.md), and seeds 11 to 40 passed with its first fix. That fix has since been narrowed, and they have not been played again. Seed 19 of an earlier build never signed a payment, and could not be played again.
   Of the first 12 seeds of `--steward --days 12`, seed 5 does the same: a blank handset loses power just after a payment is keyed in, which [bug 23](23-lapsed-with-no-outcome.md#what-is-left) leaves open.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
   In 190, on one channel, it is not ready 36 minutes after the whole valley's start, since the relays have no airtime to pass its questions on. Bug 13 has an expected failure for each. The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.

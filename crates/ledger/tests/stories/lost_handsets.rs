@@ -630,23 +630,17 @@ fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool) -> i128 {
     exchange.balance(BEN)
 }
 
-#[test]
-fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
-    assert_eq!(
-        [paid_beside_a_guest(7200, false), paid_beside_a_guest(86_400, true)],
-        [800; 2],
-        "Ben was paid twice"
-    );
-}
-
-/// It looks just like a guest that races the member's own handset, and then both payments must be made.
+/// It looks just like a guest that pays beside the member's own handset, and then both payments must be made.
 #[test]
 #[should_panic(expected = "Ben was paid twice")]
-fn and_though_the_handset_is_found_within_minutes() {
-    assert_eq!(paid_beside_a_guest(300, false), 800, "Ben was paid twice");
+fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
+    let paid = [(300, false), (7200, false), (86_400, true)].map(|(s, is_on)| paid_beside_a_guest(s, is_on));
+    assert_eq!(paid, [800; 3], "Ben was paid twice");
 }
 
+/// The same, with the two devices the other way round.
 #[test]
+#[should_panic(expected = "Ben was paid twice")]
 fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_paid_again() {
     let mut exchange = Exchange::new();
     exchange.switch_on(GUEST);
@@ -659,7 +653,8 @@ fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_p
     exchange.settle();
     exchange.switch_on(GUEST);
     exchange.settle();
-    assert_eq!(requests.map(|it| exchange.outcome(it)), [Completed, Released, Completed].map(Some));
+    let outcomes = requests.map(|it| exchange.outcome(it));
+    assert_eq!(outcomes, [Completed, Released, Completed].map(Some), "Ben was paid twice");
 }
 
 #[test]
@@ -680,7 +675,28 @@ fn a_payment_outlives_a_restart_though_a_guest_had_paid_the_same_before_it_was_k
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
 }
 
+/// Ann pays Ben the same every day. One such payment was made after her backup, and the next is keyed in on that backup.
 #[test]
+fn a_regular_payment_is_made_though_the_clock_is_put_right_while_it_is_pending() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(86_400);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(86_400);
+    exchange.lose(|from, to, _| [from, to].contains(&handset(ANN)));
+    exchange.clock_lags.insert(handset(ANN), harrow_base::Duration::from_secs(90_000));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.clock_lags.clear();
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+}
+
+/// To the first replacement it looks like an old backup's forgotten life, after which a new payment must go ahead.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
 fn what_was_pending_on_a_replacement_that_was_lost_before_it_had_caught_up_is_released_too() {
     let mut exchange = Exchange::new();
     exchange.lose(|from, _, _| from == handset(ANN));

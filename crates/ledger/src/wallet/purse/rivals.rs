@@ -7,8 +7,6 @@
 //! - A device that was at the head of the account has no forgotten life ahead of it. Any marked order is a rival's.
 //! - Any other cannot be sure of that. But a device that knows that it is behind, as every replacement does, says so in
 //!   its marks. A lost handset meets such an order first of all, and an old backup meets its own forgotten ones first.
-//!
-//! That leaves guests, and a replacement that was itself lost. They know only of the very same payment, by its stamp.
 
 use alloc::vec::Vec;
 
@@ -19,7 +17,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Purse;
-use crate::papers::{Batch, Order, Stamp};
+use crate::papers::{Batch, Order};
 use crate::turn::Turn;
 use crate::wallet::payments::{Keyed, Payments};
 
@@ -28,11 +26,7 @@ const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 /// Set in the marks of a device that knows that it is behind.
 const TAKES_OVER: u32 = 1 << 31;
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
-pub(super) const TAKEOVER_MIN: Duration = Duration::from_secs(900);
-/// A device that starts so long after another has paid is taken to have been lost. It cannot tell how long it was off.
-const LOST_MIN: Duration = Duration::from_secs(3600);
-/// A device that stays on, and races another, hears of the other's order within this even on a bad day.
-const RACE_MAX: Duration = Duration::from_secs(6 * 3600);
+const TAKEOVER_MIN: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Rivals {
@@ -91,25 +85,8 @@ impl Purse {
         }
     }
 
-    /// Another device has paid the same sum to the same payee since a request was keyed in here, and this one has been
-    /// off or out of reach for longer than in a race. A wrong date can only leave the request to be paid, or release it.
-    fn release_if_made_again(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
-        let since_order = |reading| turn.carrier.date(reading).since(batch.stamp.time());
-        let was_away = since_order(self.till.started_at) >= LOST_MIN || since_order(turn.now) >= RACE_MAX;
-        let is_made_again = |keyed: &Keyed| {
-            order.payment() == Some((keyed.purchase.payee, keyed.purchase.amount))
-                && Stamp::at(turn.carrier.date(keyed.keyed_at)) <= batch.stamp
-                && !keyed.wants_release
-        };
-        let first = self.payable().find(|(_, keyed)| is_made_again(keyed)).map(|(request, _)| request);
-        if let Some(request) = first.filter(|_| was_away) {
-            self.payments.overtake(turn, request);
-        }
-    }
-
     /// The open number has been settled by an order that this device does not know.
     pub(super) fn meet_foreign_order(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
-        self.release_if_made_again(turn, order, batch);
         // A guest works beside the member's own handset, and replaces nothing.
         if self.is_guest || order.is_from_guest() {
             return;
