@@ -27,3 +27,5 @@ The steward should let such a member leave, which takes a balance of zero. A han
 A second reader followed the new state through the API, the command line, the CSV, the pages and the run records. The till's total of refunds left out an `unreceipted` one that its page showed as refunded,
 and the warning against paying one sale twice ignored the state. Both are mended, with tests in `crates/daemon/tests/forms.rs` and `tests/browser/paying.test.js`.
 A late receipt does not change the state. The feed has no notice of it, and an old backup can show it for a payment that had been completed: `docs/api.md` now says both.
+Two tests went with the rule that was undone. Another reader found the first replaced by one that is stricter about the certificate, and by an expected failure for the books.
+The second, of an old backup whose payee is away, had no successor. `a_backup_does_not_skip_a_certificate_that_a_payee_is_still_owed` now demands that such a request is completed, and paid once.

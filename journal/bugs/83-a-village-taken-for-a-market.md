@@ -17,3 +17,5 @@ The story of a payee at another market, in `crates/ledger/tests/stories/paying.r
 
 ## Cost
 None is known.
+## Review
+The story of a payee at another market, in `paying.rs`, now puts its payers in a square. A second reader found its demands unchanged. A throng outside a square, which it used to play, has its own story in `jams.rs`.

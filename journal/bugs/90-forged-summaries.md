@@ -19,3 +19,4 @@ On `market-day`, stopped at 07:00, with seeds 1 and 2, the relays sent for 4,774
 ## Review
 A second reader went through the code, and found no way to replay an answer, alter a question, or answer for another seat or ward.
 A liar on the way can still swallow questions, which leaves a balance unchecked and not wrong.
+A second reader found the two changed tests as strict as before. Their forgeries now pass the tag, so they still reach what they test.
