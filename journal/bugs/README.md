@@ -92,10 +92,12 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [85](85-routine-scrubs.md) | A routine scrub showed a checked balance as unchecked, and its handset as unsettled | fixed |
 | [86](86-overwritten-files.md) | A command that saves a named file overwrote a database, keys or a charter | fixed |
 | [87](87-a-refund-of-nothing.md) | A refund of nothing used up a taking's one refund | fixed |
-| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | fixed |
+| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | partly fixed |
 | [89](89-a-false-first-handset.md) | A payment was released unasked on a handset that had falsely been called the household's first | impossible |
 | [90](90-forged-summaries.md) | One liar that forged senders could pass an old backup as current | fixed |
 | [91](91-passed-payment-paid-twice.md) | A payment that a later one had passed could be paid twice | fixed |
 | [92](92-slow-walk-after-a-restore.md) | A restored handset took hours to pay again | partly fixed |
 | [93](93-a-backup-from-before-a-move.md) | A backup from before a move to a new key was called another household's by a handset in use | fixed |
 | [94](94-a-late-frame-and-the-duty-budget.md) | A frame that left late let a radio exceed its duty budget | fixed |
+| [95](95-a-copy-of-a-blank-handset.md) | A blank handset paid a request again that a copy of its disk had paid | open |
+| [96](96-restarted-market-day.md) | A market day on which every handset had restarted jammed | open |
