@@ -83,6 +83,7 @@ The ordeal's runs below are all that were made, on a machine with twice as much 
 | And 84, 85 and the shorter wait | at rest at 21,800 s | 24,472 s | 26,297 s |
 | And [five summaries](20-abandoned-payments.md) | 22,165 s | **11 texts and 2 balances left** | 26,608 s |
 | And a replacement that reads first only once | 20,719 s | 27,552 s | 23,795 s |
+| `a9f2ec3`, on a less busy machine | passed | **3 texts left** | passed |
 
 | in `harrow sim` | before | now |
 |---|---|---|

@@ -1,5 +1,5 @@
 # 96. A market day on which every handset had restarted jammed
-**State:** open. One of the fixes between `bfc4955` and `8fbe2e3` brought it.
+**State:** open. Most likely one of the fixes between `2c74402` and `8fbe2e3` brought it.
 
 ## How it showed
 In `market-day` with `harrow scale --restarts`, one run each. The second valley is `--seed 2 --valley 6`.
@@ -13,8 +13,17 @@ In `market-day` with `harrow scale --restarts`, one run each. The second valley 
 The rough days, on which half of the handsets are off until morning, became slower too.
 
 ## Cause
-It is not traced. That morning has [little margin](../two-phases.md#what-a-market-can-bear), since each marked order puts its batch through two laps. Two fixes are suspected.
-The [fifth summary](20-abandoned-payments.md) takes airtime from the shared fences, and [an unchecked till](30-till-with-a-wrong-clock.md) now asks for marked orders while the air seems quiet.
+It is not traced. That morning has [little margin](../two-phases.md#what-a-market-can-bear), since each marked order puts its batch through two laps.
+The second valley was played to 10:30, which takes a few minutes, once with each of these builds. Neither of the two fixes that were suspected accounts for it.
+
+| build | payments not yet paid, of about 13,450 |
+|---|--:|
+| `2c74402` | 209 |
+| `a9f2ec3` | 1,107 |
+| The same, but [an unchecked till](30-till-with-a-wrong-clock.md) never asks for a mark because the air is quiet | 1,107 |
+| The same, with [four summaries](20-abandoned-payments.md) for five | 1,272 |
+
+The next step is to bisect between those two commits, with several seeds, since luck is large.
 
 ## Fix
 None yet.
