@@ -100,7 +100,12 @@ impl Witness {
         } else {
             usize::from(2 * keys.len() >= orders.len())
         };
-        self.tell(turn, clerk, wanted.into_iter().take(most));
+        // A payer can use a certificate only for its open number, so those for the rest of a chain go last.
+        let firsts = orders.chunk_by(|one, next| one.payer == next.payer).map(|chain| &chain[0]);
+        let firsts =
+            BTreeSet::from_iter(firsts.filter_map(|it| self.books.settling(it.payer, it.seq).next()));
+        let answers = wanted.intersection(&firsts).chain(wanted.difference(&firsts));
+        self.tell(turn, clerk, answers.copied().take(most));
         orders.len() - keys.len() <= orders.len() / STRAGGLERS_ONE_IN
     }
 
