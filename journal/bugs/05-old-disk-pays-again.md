@@ -11,6 +11,8 @@ A device treated every order that it did not know as its own forgotten past, whi
 - any other, if the order is a *takeover* and is the first unknown order that it meets. A device that knows that it is behind, as a blank or restored one does, sets the top bit of its marks to say so.
   An old backup meets its own forgotten orders first, which lack the bit. Requests that were keyed in on a disk known to be behind are left alone.
 
+A handset that stays on until the books are closed on the takeover never meets it. Its requests are then over a day old, and are traced and never paid ([bug 95](95-a-copy-of-a-blank-handset.md)).
+
 A request from the last 15 minutes of the present run is never released: nobody replaces a handset and finds it again so soon. No date is read.
 A release is a void under the request's mark, so a request that was paid in a forgotten life is still found to be paid.
 
@@ -28,7 +30,7 @@ The rule also read a date that a cheat can set. It never showed a paid request a
 Holding the request until the member confirms it has the same trigger, and so meets the same seeds. It would leave the payment pending for ever wherever a client never confirms, so it was not built.
 ## Tests
 `stories/lost_handsets.rs`: `a_payment_that_a_blank_handset_released_is_not_paid_when_the_old_disk_comes_back` (the first case), `what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over`,
-`a_takeover_is_known_however_soon_it_came…` and `…though_the_date_has_been_set_back`. The controls are those there in which a new payment `goes_ahead` or `outlives_a_restart`,
+`a_takeover_is_known_however_soon_it_came…` and `…though_the_date_has_been_set_back`. `what_was_pending_on_a_lost_handset_that_stayed_on…` is in `stories/closing_the_books.rs`. The controls are those there in which a new payment `goes_ahead` or `outlives_a_restart`,
 and `a_regular_payment_is_made_though_the_clock_is_put_right…`, which fails with the rule that was undone.
 ## Cost
 No message. One new row on the disk (table 0x2e). A mark has 31 random bits, and 15 beside a till's challenge.
@@ -42,7 +44,6 @@ Asking them would take a new step in the API, and the payments of a client that 
 - So is one that was pending on a handset that had not yet caught up with the account when it was lost. The other history is a new payment on an old backup. `what_was_pending_on_a_replacement_that_was_lost…` is expected to fail.
 - A new payment on a handset that has been replaced and is used again is released unasked, if the handset restarts or is 15 minutes in reaching its ward. The other history is this bug's first case.
   No money moves, and the member is told to pay again. `a_new_payment_on_a_handset_that_was_replaced…` is expected to fail.
-- A request is still paid if its handset never sent it, and stayed on until the books were closed on the takeover. `what_was_pending_on_a_lost_handset_that_stayed_on…` is expected to fail.
 
 Moving the account to a new key, which is advised for any lost handset, prevents all of these.
 ## Review

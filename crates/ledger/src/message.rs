@@ -21,8 +21,8 @@ pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
 pub use self::tracing::{Sought, Unmarked};
 use crate::papers::{
-    Certificate, Closing, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder, Stamp,
-    Statement, Submission, Tally, Wire,
+    Certificate, Closing, Marks, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder,
+    Stamp, Statement, Submission, Tally, Wire,
 };
 use crate::rules::{Round, Seq};
 
@@ -136,8 +136,8 @@ messages! {
 
     // Statements.
 
-    /// A handset to a ward.
-    16 AskStatement Upkeep { ward: WardId, member: MemberId, challenge: Nonce, is_urgent: bool }
+    /// A handset to a ward. One that means to skip numbers names its pending requests to its own.
+    16 AskStatement Upkeep { ward: WardId, member: MemberId, challenge: Nonce, is_urgent: bool, sought: Marks }
     /// A witness to the next.
     17 Draft Upkeep { statement: Statement, asker: Address, trip: Trip, redrafts: u32, is_urgent: bool }
 

@@ -182,7 +182,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::AskPaid { ward, asker: ward, nonce: tag, is_urgent: true, members: vec![member] },
         Message::Paid { ward, payer: ward, tag, is_whole: true, paid: vec![(member, Checksum::of(-1))] },
         Message::Summary { member, tag, summary: Summary { used: seq, paid: vec![Some(Checksum::of(-1))] } },
-        Message::AskStatement { ward, member, challenge: tag, is_urgent: true },
+        Message::AskStatement { ward, member, challenge: tag, is_urgent: true, sought: Default::default() },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
         Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },
         Message::Compare {

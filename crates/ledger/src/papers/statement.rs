@@ -11,7 +11,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, QUORUM, SEATS, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Endorsement, Seat, Seats, Stamp, Wire, witness_heading};
+use super::{Endorsement, Marks, Seat, Seats, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Witnesses see a ward at different moments, so they agree on bounds.
@@ -86,12 +86,16 @@ pub struct Statement {
     /// Chosen by the asker, so that an old statement cannot pass for a new one.
     pub challenge: u32,
     pub figures: Figures,
+    /// No order from `figures.closed` up to `figures.resume_at` bears one of these. Only the member's own ward
+    /// is given any, and its statement is shown to nobody, so they are not saved.
+    #[serde(skip)]
+    pub sought: Marks,
     pub endorsement: Endorsement,
 }
 
 impl Statement {
     pub fn unsigned(ward: WardId, member: MemberId, challenge: u32, figures: Figures) -> Self {
-        Self { ward, member, challenge, figures, endorsement: Endorsement::NONE }
+        Self { ward, member, challenge, figures, sought: Marks::default(), endorsement: Endorsement::NONE }
     }
 
     fn message(&self, charter: &Charter) -> Vec<u8> {
@@ -112,7 +116,9 @@ impl Statement {
             &closed.0.to_be_bytes(),
             &closed.1.to_be_bytes(),
         ];
-        fields.concat()
+        let mut contents = fields.concat();
+        contents.extend((!self.sought.is_empty()).then(|| self.sought.0.to_be_bytes()).iter().flatten());
+        contents
     }
 
     pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
@@ -167,6 +173,9 @@ impl Wire for Statement {
         if closed.0 > 0 {
             emit_total(to, closed.1, 4);
         }
+        if charter.member(self.member).ward == self.ward {
+            self.sought.emit(to, charter);
+        }
         self.endorsement.emit(to, charter);
     }
 
@@ -178,6 +187,8 @@ impl Wire for Statement {
         let open_from = from.small(0)?;
         let closed = (open_from, if open_from > 0 { parse_total(from, 4)? } else { 0 });
         let figures = Figures { least, most, until, resume_at, spent, closed };
-        Ok(Self { ward, member, challenge, figures, endorsement: Wire::parse(from, charter)? })
+        let sought =
+            if charter.member(member).ward == ward { Wire::parse(from, charter)? } else { Marks::default() };
+        Ok(Self { ward, member, challenge, figures, sought, endorsement: Wire::parse(from, charter)? })
     }
 }

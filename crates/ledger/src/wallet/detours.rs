@@ -50,10 +50,21 @@ impl Drawer {
         turn.send(
             Address::Relay(turn.charter.ward(ward).seats[first]),
             Urgency::Payment,
-            &Message::AskStatement { ward, member, challenge: Nonce(challenge), is_urgent: true },
+            &Message::AskStatement {
+                ward,
+                member,
+                challenge: Nonce(challenge),
+                is_urgent: true,
+                sought: self.sought,
+            },
         );
         let due = turn.after_about(if sent.is_multiple_of(SWEEP) { REST } else { GAP });
-        let question = Question { challenge, held: Some(self.sum(|_| true)), ..Question::default() };
+        let question = Question {
+            challenge,
+            held: Some(self.sum(|_| true)),
+            sought: self.sought,
+            ..Question::default()
+        };
         self.detours = Detours { question: Some(question), sent, due };
     }
 }

@@ -13,7 +13,7 @@ use super::client::Taking;
 use super::detours::Detours;
 use super::open_votes::OpenVotes;
 use super::sales::Tick;
-use crate::papers::{Scope, Stamp, Statement};
+use crate::papers::{Marks, Scope, Stamp, Statement};
 use crate::rules::Seq;
 use crate::turn::Turn;
 
@@ -54,6 +54,8 @@ pub struct Drawer {
     pub asks: usize,
     pub open_votes: OpenVotes,
     pub detours: Detours,
+    /// What the next question names. Only the member's own ward is given any.
+    pub sought: Marks,
 }
 
 #[derive(Default)]
@@ -61,6 +63,8 @@ pub struct Question {
     pub challenge: u32,
     /// What was held when it was first asked.
     pub held: Option<i128>,
+    /// And the marks that it named then. An answer without them is no answer, or the first witness could leave them out.
+    pub sought: Marks,
     /// The earliest stamp of any certificate that has come since.
     pub disturbed: Option<Stamp>,
     pub due: Time,

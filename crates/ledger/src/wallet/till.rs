@@ -366,6 +366,7 @@ impl Till {
         let scope = statement.scope();
         let is_answer = |question: &mut Question| {
             scope.put_in(question.challenge) == statement.challenge
+                && statement.sought.covers(question.sought)
                 && statement.has_quorum()
                 && statement.is_genuine(turn.charter, turn.verifier)
         };
@@ -432,7 +433,10 @@ impl Till {
                 drawer.question = Some(Question { due, put_offs, ..question });
                 continue;
             }
-            question.held.get_or_insert_with(|| drawer.sum(|_| true));
+            if question.held.is_none() {
+                (question.held, question.sought) = (Some(drawer.sum(|_| true)), drawer.sought);
+            }
+            let sought = drawer.sought.with(question.sought);
             let Question { challenge, is_urgent, tries, .. } = question;
             let challenge = drawer.next_scope().put_in(challenge);
             // The nearest seat may be the trouble, so later tries go to each in turn.
@@ -446,7 +450,13 @@ impl Till {
             turn.send(
                 to,
                 urgency,
-                &Message::AskStatement { ward, member: self.member, challenge: Nonce(challenge), is_urgent },
+                &Message::AskStatement {
+                    ward,
+                    member: self.member,
+                    challenge: Nonce(challenge),
+                    is_urgent,
+                    sought,
+                },
             );
             let queued =
                 turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)).min(ASK_AGAIN_URGENTLY.longest);

@@ -206,8 +206,8 @@ impl Witness {
             Message::AskSummary { member, nonce, unchanged_min, is_urgent } => {
                 self.hear_ask_summary(turn, member, from, nonce, unchanged_min, is_urgent)
             }
-            Message::AskStatement { member, challenge, is_urgent, .. } => {
-                self.begin_statement(turn, member, challenge.0, from, is_urgent);
+            Message::AskStatement { member, challenge, is_urgent, sought, .. } => {
+                self.begin_statement(turn, member, challenge.0, sought, from, is_urgent);
             }
             Message::Show { record } if self.learn(turn, record.clone()) => {
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });

@@ -9,7 +9,7 @@ use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{Message, Trip};
-use crate::papers::{Figures, Order, Record, Reference, Scope, Seats, Stamp, Statement};
+use crate::papers::{Figures, Marks, Order, Record, Reference, Scope, Seats, Stamp, Statement};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
@@ -37,20 +37,23 @@ impl Witness {
         turn: &mut Turn,
         member: MemberId,
         challenge: u32,
+        sought: Marks,
         asker: Address,
         is_urgent: bool,
     ) {
         let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
-        let mut figures = self.figures(member, Scope::of(challenge));
+        let sought = if turn.charter.member(member).ward == self.ward { sought } else { Marks::default() };
+        let mut figures = self.figures(member, Scope::of(challenge), sought);
         if self.is_lying() {
             (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
         }
         let errand = Errand { asker, trip, redrafts: 0, is_urgent };
-        self.review_statement(turn, Statement::unsigned(self.ward, member, challenge, figures), errand);
+        let statement = Statement { sought, ..Statement::unsigned(self.ward, member, challenge, figures) };
+        self.review_statement(turn, statement, errand);
     }
 
-    fn figures(&self, member: MemberId, scope: Scope) -> Figures {
-        let (takings, resume_at) = (self.books.paid_to(member), self.books.account(member).resume_at);
+    fn figures(&self, member: MemberId, scope: Scope, sought: Marks) -> Figures {
+        let (takings, resume_at) = (self.books.paid_to(member), self.books.resume_at(member, sought));
         let carried = self.books.carried(member);
         let voted = if scope == Scope::Certificates { 0 } else { self.locks.voted_to(member) };
         Figures {
@@ -64,9 +67,10 @@ impl Witness {
     }
 
     /// The least change to `drafted` that this witness can put its name to.
-    fn widened(&self, member: MemberId, scope: Scope, drafted: Figures) -> Figures {
-        let own = self.figures(member, scope);
-        let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent);
+    fn widened(&self, member: MemberId, scope: Scope, sought: Marks, drafted: Figures) -> Figures {
+        let own = self.figures(member, scope, sought);
+        let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent)
+            && drafted.resume_at <= own.resume_at;
         let Figures { resume_at, spent, .. } = if agrees { drafted } else { own };
         Figures {
             least: drafted.least.min(own.least),
@@ -74,12 +78,13 @@ impl Witness {
             until: drafted.until.max(own.until),
             resume_at,
             spent,
-            closed: if drafted.closed == own.closed { own.closed } else { (0, 0) },
+            // A witness can have searched only the numbers that it has not closed, so then all must agree on those.
+            closed: if drafted.closed == own.closed || !sought.is_empty() { own.closed } else { (0, 0) },
         }
     }
 
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
-        let Statement { member, challenge, figures: drafted, .. } = statement;
+        let Statement { member, challenge, figures: drafted, sought, .. } = statement;
         let left_out = Scope::left_out(challenge);
         if left_out.iter().any(|seat| seat == self.seat || statement.endorsement.signers.contains(seat)) {
             return;
@@ -96,12 +101,12 @@ impl Witness {
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);
             // Nor does one signer's claim to certificates that this witness knows nothing of. If it is true, later
             // signers widen the figures again. If not, one liar would spoil every statement that it begins.
-            let is_lone_claim =
-                statement.endorsement.count() == 1 && drafted.least > self.figures(member, scope).most;
+            let is_lone_claim = statement.endorsement.count() == 1
+                && drafted.least > self.figures(member, scope, sought).most;
             let figures = match (self.is_lying(), is_signed && !is_lone_claim) {
                 (true, _) => drafted,
-                (false, true) => self.widened(member, scope, drafted),
-                (false, false) => self.figures(member, scope),
+                (false, true) => self.widened(member, scope, sought, drafted),
+                (false, false) => self.figures(member, scope, sought),
             };
             if figures != drafted || !is_signed {
                 if statement.endorsement.count() > 0 {
@@ -110,7 +115,8 @@ impl Witness {
                     errand.trip.visited =
                         statement.endorsement.signers.iter().fold(errand.trip.visited, Seats::without);
                 }
-                statement = Statement::unsigned(self.ward, member, challenge, figures);
+                statement =
+                    Statement { sought, ..Statement::unsigned(self.ward, member, challenge, figures) };
             }
             statement.sign(self.seat, &self.secret, turn.charter);
         }

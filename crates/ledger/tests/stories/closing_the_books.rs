@@ -12,10 +12,10 @@ use crate::exchange::*;
 use crate::stewards_word::{self, amend, freeze};
 
 const DAY_S: u64 = 86_400;
-const WEEK_S: u64 = 7 * DAY_S;
+pub const WEEK_S: u64 = 7 * DAY_S;
 
 /// Thirty payments of 10, each in a batch of its own.
-fn trade(exchange: &mut Exchange, payer: MemberId, payee: MemberId) {
+pub fn trade(exchange: &mut Exchange, payer: MemberId, payee: MemberId) {
     for _ in 0..30 {
         exchange.pay(payer, payee, 10);
         exchange.wait_s(100);
@@ -729,7 +729,6 @@ fn pay_on_a_backup_that_is_thirty_payments_behind(after_s: u64) {
 
 /// The request is then like one in a backup, which a forgotten life may have paid at any number.
 #[test]
-#[should_panic(expected = "it walked")]
 fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, DAN, 1);
@@ -752,7 +751,6 @@ fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
 
 /// A copy of its disk may have paid that request at any of the numbers.
 #[test]
-#[should_panic(expected = "tries in case")]
 fn nor_does_one_on_which_a_payment_is_keyed_in_at_once() {
     pay_on_a_backup_that_is_thirty_payments_behind(0);
 }
@@ -813,9 +811,8 @@ fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
     assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
 }
 
-/// It has no number of its own to walk from, and skips whatever is in its line.
+/// It has no number of its own to walk from.
 #[test]
-#[should_panic(expected = "Cat was paid twice")]
 fn nor_does_a_blank_handset_whose_disk_was_copied_with_a_request_on_it() {
     let mut exchange = Exchange::new();
     exchange.lose(|from, _, _| from == handset(ANN));
@@ -926,9 +923,8 @@ fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_wa
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
 }
 
-/// It never meets the takeover, and looks like an old backup with a new payment.
+/// It never meets the takeover, and looks like an old backup with a new payment, but for the request's age.
 #[test]
-#[should_panic(expected = "Cat was paid twice")]
 fn what_was_pending_on_a_lost_handset_that_stayed_on_until_the_closing_is_released() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, DAN, 1);

@@ -212,7 +212,13 @@ fn last_statement(exchange: &Exchange) -> Statement {
 fn a_statement_allows_for_a_certificate_that_none_of_its_signers_has_seen() {
     let mut exchange = with_hidden_certificate(order(ANN, 0, VENDOR, 500), &[]);
     let ward = exchange.charter.member(ANN).ward;
-    let question = Message::AskStatement { ward, member: VENDOR, challenge: Nonce(1), is_urgent: true };
+    let question = Message::AskStatement {
+        ward,
+        member: VENDOR,
+        challenge: Nonce(1),
+        is_urgent: true,
+        sought: Default::default(),
+    };
     exchange.say(handset(VENDOR), Address::Ward(ward), question);
     exchange.wait_s(30);
     let figures = last_statement(&exchange).figures;

@@ -50,7 +50,13 @@ fn a_flood_in_a_members_name_does_not_stop_them_paying_or_spending_their_takings
     exchange.pay(ANN, VENDOR, 500);
     exchange.wait_s(300);
     let ward = exchange.charter.member(VENDOR).ward;
-    let question = Message::AskStatement { ward, member: BEN, challenge: Nonce(1), is_urgent: false };
+    let question = Message::AskStatement {
+        ward,
+        member: BEN,
+        challenge: Nonce(1),
+        is_urgent: false,
+        sought: Default::default(),
+    };
     let flood = |exchange: &mut Exchange, times| {
         for witness in exchange.witnesses(VENDOR) {
             (0..times).for_each(|_| exchange.say(handset(VENDOR), witness, question.clone()));

@@ -1,10 +1,10 @@
 //! A device so far behind that the ward has closed the books on the numbers that it would have to walk.
 //!
 //! It goes on from a number that the ward's statement gives. The witnesses no longer know what was signed at the numbers
-//! that it skips, and no clock can tell whether a request is too young to be among them. So it keeps only those that it
+//! that it skips, and no clock can tell whether a request is too young to be among them. So it keeps only young ones that it
 //! knows it never sent, and *traces* the others: books are closed only on payments that were receipted, so it asks the payee.
 //!
-//! A request from before the start is never signed again, since a forgotten life may have shown it as refused or released.
+//! A request from before the start is never paid again, since a forgotten life may have shown it as refused or released.
 //! It is pending until the payee answers. A payee can lie, so it is released only if the account's sums also show that it
 //! was not paid, and nothing can have refused it. Otherwise it *lapses*. A young one from since the start goes ahead if it
 //! was not paid. It holds up the line only for a while, and then steps aside until the payee answers.
@@ -26,7 +26,6 @@ use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
-use crate::wallet::client::Outcome;
 use crate::wallet::payments::{Keyed, Stage};
 
 const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
@@ -73,8 +72,7 @@ impl Purse {
         // One may have gone out of turn here, but none that was left unmarked.
         line.sort_by_key(|(_, keyed)| keyed.place);
         for (place, (request, keyed)) in line.iter().enumerate() {
-            let is_fresh = self.payments.is_fresh(keyed);
-            if is_fresh && keyed.must_mark && !sent.contains(request) || self.traces.contains_key(request) {
+            if self.is_young(turn, keyed) && !sent.contains(request) || self.traces.contains_key(request) {
                 continue;
             }
             let deed = Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount };
@@ -226,19 +224,21 @@ impl Purse {
         let is_too_young = is_young && turn.now.since(keyed.keyed_at).as_secs() / 60 < sure_min.into();
         // All that the account has spent, less what this disk accounts for, would not cover it.
         let is_borne_out = i128::from(keyed.purchase.amount) > self.account.spent - self.payments.paid();
+        let may_rejoin = is_young || is_borne_out && self.was_never_refused(turn, request);
         match (is_unpaid || is_too_young, is_in_line) {
             (true, true) => self.end_trace(turn, request),
             // It rejoins only an empty line, since a backup knows an unmarked order by its turn.
-            (true, false) if is_young && self.payments.first_in_line().is_some() => {}
+            (true, false) if may_rejoin && self.payments.first_in_line().is_some() => {}
             (true, false) => {
-                let stage = if is_young {
-                    Stage::InLine
-                } else if is_borne_out && self.was_never_refused(turn, request) {
-                    Stage::Done(Outcome::Released)
-                } else {
-                    Stage::LapsedUnpaid
-                };
-                self.payments.move_to(turn, request, stage);
+                // A later copy of the disk may have it in line, and only a void under its mark stops that one paying it.
+                if may_rejoin && !is_young {
+                    self.payments.ask_release(turn, request);
+                }
+                self.payments.move_to(
+                    turn,
+                    request,
+                    if may_rejoin { Stage::InLine } else { Stage::LapsedUnpaid },
+                );
                 self.end_trace(turn, request);
             }
             (false, true) => self.lapse(turn, request),

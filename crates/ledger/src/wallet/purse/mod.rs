@@ -246,6 +246,7 @@ impl Purse {
         let funds = i128::from(turn.charter.member(self.member).credit_limit) + self.till.at_least();
         let means = Means { funds, edition: turn.charter.edition() };
         self.payments.key_in(turn, request, purchase, mark, must_mark, means);
+        self.short_cut.note_keyed_in(request);
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {
             self.payments.move_to(turn, request, Stage::Done(Outcome::Refused));
@@ -264,7 +265,7 @@ impl Purse {
         self.tend_traces(turn);
         self.review_hold(turn, bustle);
         if self.is_blank {
-            if self.payments.first_in_line().is_some() || self.nudged_at.is_some() {
+            if !self.marks_to_seek().is_empty() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
             }
         } else if self.account.signed.is_none() && self.hold.is_none() && !self.awaits_payee() {
@@ -283,6 +284,7 @@ impl Purse {
             self.payments.move_to(turn, request, Stage::PayeeLeft);
         }
         self.tend_suspicion(turn);
+        self.till.drawers[self.ward.index()].sought = self.marks_to_seek();
         self.till.handle_timeout(turn, &self.secret);
     }
 
@@ -379,21 +381,8 @@ impl Purse {
     }
 
     fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {
-        let is_answer = self.till.hear_statement(turn, statement) && statement.ward == self.ward;
-        if is_answer && (self.is_blank || self.account.next < statement.figures.closed.0) {
-            if !self.is_blank {
-                self.trace_line(turn);
-                self.attempt = None;
-                self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
-            }
-            let figures = statement.figures;
-            // A request that is being traced can be at one of the open numbers, and needs the walk.
-            let may_skip = self.traces.is_empty();
-            let (next, spent) = if may_skip { (figures.resume_at, figures.spent) } else { figures.closed };
-            self.skip_to(turn, next, spent);
-        }
-        if is_answer {
-            self.short_cut.offer(statement.figures, turn.now);
+        if self.till.hear_statement(turn, statement) && statement.ward == self.ward {
+            self.resume_by(turn, statement);
         }
     }
 

@@ -85,6 +85,16 @@ impl Purse {
         }
     }
 
+    /// Whether a takeover, if the device met one now, would release the request.
+    pub(super) fn fears_takeover(&self, turn: &Turn, keyed: &Keyed) -> bool {
+        let is_from_before = self.rivals.behind_from.is_none_or(|place| keyed.place < place);
+        !self.is_guest && is_from_before && !self.is_recent(turn, keyed)
+    }
+
+    fn is_recent(&self, turn: &Turn, keyed: &Keyed) -> bool {
+        self.payments.is_fresh(keyed) && turn.now.since(keyed.keyed_at) < TAKEOVER_MIN
+    }
+
     /// The open number has been settled by an order that this device does not know.
     pub(super) fn meet_foreign_order(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
         // A guest works beside the member's own handset, and replaces nothing.
@@ -106,9 +116,9 @@ impl Purse {
         }
 
         let is_overtaken = |keyed: &Keyed| {
-            let is_recent = self.payments.is_fresh(keyed) && turn.now.since(keyed.keyed_at) < TAKEOVER_MIN;
             let was_at_head = !keyed.must_mark;
-            !is_recent && (was_at_head && order.mark.is_some() || takes_over && keyed.place < behind_from)
+            !self.is_recent(turn, keyed)
+                && (was_at_head && order.mark.is_some() || takes_over && keyed.place < behind_from)
         };
         let overtaken = self.payable().filter(|(_, keyed)| is_overtaken(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {

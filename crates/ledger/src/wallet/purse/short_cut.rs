@@ -1,68 +1,130 @@
-//! A device that is far behind skips to where a blank one would resume, unless a request in its line may lie in between.
+//! A device that is blank or far behind skips numbers, since at 1% duty a walk over a hundred of them takes hours.
 //!
-//! Each number of a walk costs an order and a delivery, so at 1% duty a hundred of them take hours.
+//! A forgotten life, or another device with a copy of this disk, may have ended a pending request at any of them. So
+//! **a request is carried past a number only if a statement shows that it was not ended there.** Either the statement
+//! came before the request was keyed in, or its signers were given the request's mark, and stopped short of any order
+//! that bears it. For the numbers that the books are closed on, see `closed.rs`.
 
-use harrow_base::Time;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::RequestId;
 
 use super::{Account, Purse};
-use crate::papers::Figures;
+use crate::papers::{Marks, Statement};
 use crate::rules::Seq;
 use crate::turn::Turn;
+use crate::wallet::client::PaidFor;
 use crate::wallet::payments::Keyed;
 
 /// A device asks for a statement after so many unknown orders in a row, and skips no fewer. A short walk is better,
 /// since it shows whom the forgotten payments went to, and so which takings can still be refunded.
 const WALK_MAX: Seq = 6;
 
+/// A number to go on from, and all that was paid before it.
+type Resumption = (Seq, i128);
+
 #[derive(Default)]
 pub(super) struct ShortCut {
     walked: Seq,
-    /// From the ward's statement that goes furthest, and when that came.
-    offered: Option<(Figures, Time)>,
+    /// The furthest that any statement has given since the start.
+    furthest: Option<Resumption>,
+    /// The furthest before which each request is known not to have been ended.
+    cleared: BTreeMap<RequestId, Resumption>,
 }
 
 impl ShortCut {
-    pub fn offer(&mut self, figures: Figures, now: Time) {
-        if self.offered.is_none_or(|(known, _)| known.resume_at < figures.resume_at) {
-            self.offered = Some((figures, now));
-        }
+    pub fn note_keyed_in(&mut self, request: RequestId) {
+        self.cleared.extend(self.furthest.map(|furthest| (request, furthest)));
     }
 }
 
 impl Purse {
+    /// Those in line, and those that are being traced.
+    fn unended(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        let traced = self.traces.keys().filter_map(|&request| Some((request, self.payments.get(request)?)));
+        self.payments.line().chain(traced)
+    }
+
+    /// What the ward is to look for, in case a statement is asked for now.
+    pub(super) fn marks_to_seek(&self) -> Marks {
+        let may_skip = self.is_blank || self.short_cut.walked >= WALK_MAX;
+        if may_skip { self.unended().map(|(_, keyed)| keyed.mark).collect() } else { Marks::default() }
+    }
+
+    /// `None` until there is a statement for every request.
+    fn resumption(&self) -> Option<Resumption> {
+        let cleared = self.unended().map(|(request, _)| self.short_cut.cleared.get(&request).copied());
+        cleared.chain([self.short_cut.furthest]).min().flatten()
+    }
+
+    /// The member's own ward has answered.
+    pub(super) fn resume_by(&mut self, turn: &mut Turn, statement: &Statement) {
+        let (offered, closed) =
+            ((statement.figures.resume_at, statement.figures.spent), statement.figures.closed);
+        let cleared = self.unended().filter_map(|(request, keyed)| {
+            let by_search = statement.sought.covers(Marks::of(keyed.mark)).then_some(offered);
+            Some((request, self.short_cut.cleared.get(&request).copied().max(by_search)?))
+        });
+        self.short_cut.cleared = Vec::from_iter(cleared).into_iter().collect();
+        self.short_cut.furthest = self.short_cut.furthest.max(Some(offered));
+
+        let is_closed_out = self.account.next < closed.0;
+        if is_closed_out {
+            self.trace_line(turn);
+        }
+        if is_closed_out && !self.is_blank {
+            self.attempt = None;
+            self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
+        }
+        // One that is being traced may have had no mark, and then only a walk finds it. A blank device marks them all.
+        let may_skip = self.is_blank || is_closed_out && self.traces.is_empty();
+        if let Some(resumption) = self.resumption().filter(|_| may_skip) {
+            self.skip_to(turn, resumption.max(closed).max((self.account.next, self.account.spent)));
+            self.is_blank = false;
+        } else if is_closed_out {
+            self.skip_to(turn, closed);
+        }
+    }
+
     /// The open number has been settled.
     pub(super) fn count_step(&mut self, turn: &mut Turn) {
-        self.short_cut.walked = if self.is_walking() { self.short_cut.walked.saturating_add(1) } else { 0 };
-        if self.short_cut.walked == WALK_MAX {
+        let walked = if self.is_walking() { self.short_cut.walked.saturating_add(1) } else { 0 };
+        self.short_cut.walked = walked;
+        // It asks again if a request was keyed in while the question was on its way.
+        if walked == WALK_MAX || walked > 0 && walked.is_multiple_of(WALK_MAX) && self.resumption().is_none()
+        {
             self.till.hurry(turn, self.ward);
         }
     }
 
     /// Only while nothing is signed, so that whatever this run has sent has lost its number.
     pub(super) fn take_short_cut(&mut self, turn: &mut Turn) {
-        let Some((figures, heard_at)) = self.short_cut.offered else { return };
-        // One from before the statement may have been ended by a forgotten life, or by another device with a copy of this disk.
-        let is_new = |keyed: &Keyed| self.payments.is_fresh(keyed) && keyed.keyed_at >= heard_at;
+        let is_worth_it = |(next, _): &Resumption| next.saturating_sub(self.account.next) >= WALK_MAX;
+        let Some(resumption) = self.is_walking().then(|| self.resumption()).flatten().filter(is_worth_it)
+        else {
+            return;
+        };
+        // The ward cannot find an order with no mark. And only a walk shows a rival's takeover, or an earlier refund.
+        let needs_walk = |keyed: &Keyed| {
+            let is_refund = matches!(keyed.purchase.paid_for, PaidFor::Refund(_));
+            !keyed.must_mark || !keyed.wants_release && (is_refund || self.fears_takeover(turn, keyed))
+        };
         // One that is being traced is most likely among the first open numbers, if at any. Failing that its payee is asked.
         let has_searched = (self.short_cut.walked / WALK_MAX) as usize >= self.traces.len();
-        if figures.resume_at.saturating_sub(self.account.next) >= WALK_MAX
-            && self.is_walking()
-            && has_searched
-            && self.payments.line().all(|(_, keyed)| is_new(keyed))
-        {
+        if has_searched && !self.payments.line().any(|(_, keyed)| needs_walk(keyed)) {
             self.note_unseen_orders(turn);
-            self.skip_to(turn, figures.resume_at, figures.spent);
+            self.skip_to(turn, resumption);
         }
     }
 
-    /// `spent` is all that was paid at the numbers before `next`.
-    pub(super) fn skip_to(&mut self, turn: &mut Turn, next: Seq, spent: i128) {
+    fn skip_to(&mut self, turn: &mut Turn, (next, spent): Resumption) {
         if spent > self.account.spent {
             self.note_forgotten_payment(turn, None);
         }
         self.account =
             Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
-        (self.is_blank, self.is_sole_signer) = (false, false);
+        self.is_sole_signer = false;
         self.save(turn);
     }
 }

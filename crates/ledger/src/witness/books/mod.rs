@@ -11,7 +11,7 @@ use harrow_charter::{Amount, Charter, MemberId, WardId};
 
 pub use self::totals::CLOSED;
 use crate::message::Position;
-use crate::papers::{ClosedBooks, Order, Record, RecordKey, Stamp};
+use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp};
 use crate::rules::{Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
@@ -150,6 +150,21 @@ impl Books {
     /// What this ward's members have paid `member`.
     pub fn paid_to(&self, member: MemberId) -> Takings {
         self.takings.get(&(member, self.ward)).copied().unwrap_or_default()
+    }
+
+    /// The last number that a device may skip to, with these requests pending.
+    pub fn resume_at(&self, member: MemberId, sought: Marks) -> Seq {
+        let (mut resume_at, latest) = (self.open_from(member), self.account(member).resume_at);
+        if sought.is_empty() {
+            return latest;
+        }
+        for (order, _) in self.settled.range((member, 0)..=(member, latest)).map(|(_, settled)| settled) {
+            resume_at = if order.all_receipted { order.seq } else { resume_at };
+            if sought.may_be_ended_by(order) {
+                break;
+            }
+        }
+        resume_at
     }
 
     /// What `member` had paid before a number, if a blank handset may start from there.
