@@ -47,16 +47,26 @@ impl Purse {
         }
     }
 
-    /// A payment that was signed before a curb was heard of is refused, if the witnesses still allow that.
+    /// A desk can take back an amendment that never left it, and no witness would vote to heed that one. The deed moves
+    /// nothing, is never chained and is marked, so another order may take its place. Only at a start.
+    pub(super) fn drop_baseless_heed(&mut self, turn: &Turn) {
+        let limits = turn.charter.limits(self.member);
+        self.account.signed.take_if(|order| order.heeded().is_some_and(|it| !limits.contains(&it)));
+    }
+
+    /// A payment that was signed before a curb was heard of, or under a higher limit that has been taken back, is refused
+    /// if the witnesses still allow that.
     pub(super) fn refuse_if_curbed(&mut self, turn: &mut Turn) {
-        let is_curbed =
-            |payee| turn.charter.bars(self.member, payee) || !turn.charter.limits(self.member).is_empty();
-        let payment = self.account.signed.and_then(|order| order.payment()).filter(|it| is_curbed(it.0));
-        let Some((payee, amount)) = payment.filter(|_| self.wish() == self.account.signed) else { return };
+        let Some((payee, amount)) = self.account.signed.and_then(|order| order.payment()) else { return };
+        let from_takings = i128::from(amount) - self.credit_left(turn);
+        let is_covered = from_takings <= 0 || from_takings <= self.till.at_least();
+        if is_covered && !turn.charter.bars(self.member, payee) || self.wish() != self.account.signed {
+            return;
+        }
         if self.is_surely_refused(turn, payee, amount.into()) {
             self.curbed_at = Some(self.account.next);
             self.attempt = Some(Attempt::unlocking(turn.now));
-        } else if i128::from(amount) - self.credit_left(turn) > self.till.at_least() {
+        } else {
             self.till.hurry_uncertain(turn);
         }
     }

@@ -376,3 +376,36 @@ fn a_newcomers_payment_waits_for_the_admission_and_the_balance_is_not_checked_me
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
+
+/// Ann's handset is the desk. It signs the limit and withholds it, and then gives way to another desk's amendment.
+fn take_back(exchange: &mut Exchange, hundredths: u64, meanwhile: impl FnOnce(&mut Exchange)) {
+    let (before, others) = (exchange.charter.clone(), Vec::from_iter(exchange.disks.keys().copied()));
+    amend(exchange, limit(hundredths), &Vec::from_iter(others.into_iter().filter(|&it| it != handset(ANN))));
+    meanwhile(exchange);
+    exchange.wait_s(600);
+    exchange.switch_off(handset(ANN));
+    exchange.adopt(before, &[]);
+    amend(exchange, Change::Freeze { member: CAT, is_frozen: true }, &[]);
+    exchange.switch_on(handset(ANN));
+}
+
+#[test]
+fn an_account_pays_again_after_it_has_heeded_a_limit_that_was_taken_back() {
+    let mut exchange = exchange();
+    take_back(&mut exchange, 1000, |_| ());
+    let request = exchange.pay(ANN, BEN, 2000);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), has_heeded(&exchange)), (Some(Completed), false));
+}
+
+#[test]
+fn a_payment_that_needed_a_limit_that_was_taken_back_is_refused_and_the_next_goes_ahead() {
+    let (mut exchange, mut requests) = (exchange(), Vec::new());
+    take_back(&mut exchange, 3 * LIMIT, |exchange| requests.push(exchange.pay(ANN, BEN, 2 * LIMIT)));
+    requests.push(exchange.pay(ANN, BEN, 100));
+    exchange.settle();
+    assert_eq!(
+        Vec::from_iter(requests.iter().map(|&it| exchange.outcome(it))),
+        [Some(Refused), Some(Completed)]
+    );
+}

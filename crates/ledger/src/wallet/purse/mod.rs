@@ -208,6 +208,7 @@ impl Purse {
             hold: None,
         };
         purse.review_key(turn);
+        purse.drop_baseless_heed(turn);
         purse.lapse_traced(turn);
         Ok(purse)
     }
