@@ -1,6 +1,6 @@
 # 59. Tests failed now and then on a busy machine
 
-**State:** partly fixed. Three races are mended. One failure, seen once in 49 runs, has not been traced.
+**State:** partly fixed. Four races are mended. One failure, seen once in 49 runs, has not been traced.
 
 ## How it showed
 `phones.test.js` failed in 2 runs of 7, `founding.test.js` in 1 of 7, and `lost.test.js` in 1 of 49. Later, `a_machine_that_dies…` failed once on a machine at twice its capacity.
@@ -14,6 +14,9 @@ The first waits for the reload, and the second asks again, which the handset now
 
 ## Tests
 Those tests themselves. No limit or seed was changed.
+
+A later reading saw `a_new_relay_is_not_taken_for_a_wiped_one…` fail once, with "is running already". It starts a node twice in one process, and the first had given up its lock on the folder only by closing the file.
+By reading, another test was starting `tar` just then, and that child held a copy. The lock is now released outright: `a_claim_ends_though_a_copy_of_its_file_is_still_open` in `daemon/src/folder.rs`.
 
 ## Cost
 None.

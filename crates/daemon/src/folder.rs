@@ -82,6 +82,15 @@ fn listed(charter: &Charter, name: &str, seed: &[u8; 32]) -> Option<MemberId> {
 #[derive(Clone, Debug)]
 pub struct Folder(PathBuf);
 
+pub(crate) struct Claim(File);
+
+impl Drop for Claim {
+    /// To close the file is not enough: a child process that another thread is starting has a copy of it for a moment.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl Folder {
     pub fn at(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
@@ -104,14 +113,14 @@ impl Folder {
 
     /// Keeps a second process from running this node, for as long as the answer is held. Without that, the second
     /// would write its own address over the first's before it found the database in use.
-    pub(crate) fn claim(&self) -> Result<File> {
+    pub(crate) fn claim(&self) -> Result<Claim> {
         let folder = File::open(&self.0).reading(&self.0, "name the folder of a relay or a handset")?;
         match folder.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!("{} is running already: use it, or stop it first", self.0.display())
             }
             // On a file system that has no locks, the database is the only guard.
-            Ok(()) | Err(TryLockError::Error(_)) => Ok(folder),
+            Ok(()) | Err(TryLockError::Error(_)) => Ok(Claim(folder)),
         }
     }
 
@@ -386,4 +395,15 @@ fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_parent(path)
+}
+
+#[test]
+fn a_claim_ends_though_a_copy_of_its_file_is_still_open() {
+    let place = tempfile::tempdir().unwrap();
+    let folder = Folder::at(place.path());
+    let claim = folder.claim().unwrap();
+    let _copy = claim.0.try_clone().unwrap();
+    assert!(folder.claim().is_err());
+    drop(claim);
+    assert!(folder.claim().is_ok());
 }
