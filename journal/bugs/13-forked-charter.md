@@ -88,3 +88,7 @@ The rewritten `two_desks_that_are_at_work…` is stricter than before: it says w
 A third reading broke the wait. A payment or a text that was waiting for a newcomer's admission kept the newcomer's number. If the admission was taken back meanwhile and the number went to another, that member was paid.
 The name is now looked up again as the request is keyed in: `a_payment_and_a_text_that_wait_for_an_admission…` in `crates/daemon/tests/upgrade.rs`.
 `a_desk_neither_pays_nor_writes…` is as strict as the expected failure that it replaced. It demands that both requests are turned away, that nothing else is, and that every relay holds the rival and then the desk's next amendment.
+
+A fourth reading broke the other waits. They took "no longer withheld" for "released", which is also true of an amendment that has been taken back. A charter's file or a welcome code that was waiting then carried that amendment off,
+and a lodger's entry put it back in the rival's place on the desk itself. `harrow steward charter` is nearly always in such a wait while an amendment is withheld.
+The wait now fails unless the desk still holds the very amendments that were waited for: `no_file_or_lodger_that_waits_for_an_amendment…` in `upgrade.rs`. The same reading found [bug 97](97-a-limit-taken-back.md).

@@ -67,3 +67,6 @@ An older charter rolls nothing back, and nor does an unsigned one: a file displa
 
 That replacement could take away the admission of a lodger whose key the handset held. It answered 200, and would then not have started again.
 Such a file is now refused, and the answer names the key to take out of `keys.toml` first: `no_charter_is_taken_that_would_leave_a_handset_with_a_strangers_key` in `daemon/tests/upgrade.rs`.
+
+So could the admission of someone whom the handset had paid or written to. It then did not start again, or took whoever had that number for them. That file is refused too, and the answer says to set the handset up again:
+`no_charter_is_taken_that_would_undo_the_admission…`.

@@ -69,10 +69,7 @@ pub fn restore(
 
 /// A machine starts from rows that name a vacancy, but nothing could be shown of them.
 fn knows_everyone(handset: &Handset) -> bool {
-    let senders = handset.inbox().into_iter().map(|entry| entry.text.sender);
-    let recipients = handset.outbox().into_iter().map(|entry| entry.text.recipient);
-    let payers = handset.takings().into_iter().map(|taking| taking.payer);
-    senders.chain(recipients).chain(payers).all(|member| handset.charter().is_member(member))
+    handset.counterparts().into_iter().all(|member| handset.charter().is_member(member))
 }
 
 impl Restored {

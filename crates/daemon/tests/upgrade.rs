@@ -333,31 +333,70 @@ async fn no_charter_is_taken_that_would_leave_a_handset_with_a_strangers_key() {
     assert_eq!(client.0.charter().unwrap().amendments(), false_one.amendments());
 }
 
-/// While they wait for Ann's admission to leave the desk, it is taken back, and her number goes to Joe.
+/// The handset would not start with a payment to a vacancy, and would make one to whoever has the number.
 #[tokio::test]
-async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_takes_its_place() {
+async fn no_charter_is_taken_that_would_undo_the_admission_of_someone_whom_the_handset_has_paid() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-    let (charter, folder, mut writes) = (with_steward(&valley), folder(&valley, "payer"), Writes::default());
+    let charter = with_steward(&valley);
+    let [false_one, others @ ..] = [join(&charter, "Ann"), handover(&charter), join(&charter, "Joe")]
+        .map(|it| charter.amended(&it, &Pairings).unwrap());
+    let client = start(folder(&valley, "payer"), run_handset).await;
+    let offer =
+        async |it: &Charter| client.visit().upload::<Value>("/v1/household/charter", it.to_file()).await;
+    offer(&false_one).await.unwrap();
+    client.post::<Value>("/v1/payments", &json!({ "id": 71, "payee": "Ann", "amount": 1 })).await.unwrap();
+    for other in &others {
+        let answer = offer(other).await;
+        assert!(answer.as_ref().is_err_and(|it| it.to_string().contains("admission of Ann")), "{answer:?}");
+        assert_eq!(client.payments().await.unwrap().last().unwrap().payee, "Ann");
+    }
+}
+
+/// A desk that withholds Ann's admission, and the charter as it was before that.
+async fn desk_that_withholds(valley: &TempDir) -> (Client, Charter) {
+    let (charter, folder, mut writes) = (with_steward(valley), folder(valley, "payer"), Writes::default());
     folder.set_steward_key(&[100; 32]).unwrap();
     AMENDMENTS.put(&mut writes, &1, &join(&charter, "Ann"));
     WITHHELD.put(&mut writes, &(), &1);
     Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
-    let client = start(folder, run_handset).await;
+    (start(folder, run_handset).await, charter)
+}
+
+/// Ann's admission is taken back, and her number goes to Joe. A request that is later than this is turned away too.
+async fn displace(client: &Client, charter: &Charter) {
+    tokio::time::sleep(Duration::from_millis(550)).await;
+    let file = charter.amended(&join(charter, "Joe"), &Pairings).unwrap().to_file();
+    client.visit().upload::<Value>("/v1/household/charter", file).await.unwrap();
+    client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_file_or_lodger_that_waits_for_an_amendment_carries_it_off_once_it_is_taken_back() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (client, charter) = desk_that_withholds(&valley).await;
+    let (visit, claim) = (client.visit(), json!({ "words": words::of(&Words([7; 32])), "new_pin": "2580" }));
+    let (file, lodged, ()) = tokio::join!(
+        visit.download("/v1/charter"),
+        client.post::<Value>("/v1/household/words", &claim),
+        displace(&client, &charter)
+    );
+    let has_ann = |charter: Charter| charter.named("Ann").is_some();
+    assert!(!file.is_ok_and(|file| has_ann(Charter::from_file(&file).unwrap())));
+    assert!(lodged.is_err() && !has_ann(client.0.charter().unwrap()), "{lodged:?}");
+}
+
+#[tokio::test]
+async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_takes_its_place() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (client, charter) = desk_that_withholds(&valley).await;
     let (payment, text) = (
         json!({ "id": 71, "payee": "Ann", "amount": 1 }),
         json!({ "id": 72, "recipient": "Ann", "body": "Hi" }),
     );
-    let displace = async {
-        // A request that is later than this is turned away too.
-        tokio::time::sleep(Duration::from_millis(550)).await;
-        let file = charter.amended(&join(&charter, "Joe"), &Pairings).unwrap().to_file();
-        client.visit().upload::<Value>("/v1/household/charter", file).await.unwrap();
-        client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
-    };
     let (paid, written, ()) = tokio::join!(
         client.post::<Value>("/v1/payments", &payment),
         client.post::<Value>("/v1/texts", &text),
-        displace
+        displace(&client, &charter)
     );
     assert!(paid.is_err() && written.is_err(), "{paid:?} {written:?}");
 }

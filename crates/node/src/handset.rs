@@ -187,6 +187,15 @@ impl Handset {
         self.post.as_ref().map(Post::outbox).unwrap_or_default()
     }
 
+    /// The members whom its texts, payments and takings name.
+    pub fn counterparts(&self) -> BTreeSet<MemberId> {
+        let senders = self.inbox().into_iter().map(|entry| entry.text.sender);
+        let recipients = self.outbox().into_iter().map(|entry| entry.text.recipient);
+        let payers = self.takings().into_iter().map(|taking| taking.payer);
+        let payees = self.payments().into_iter().map(|payment| payment.purchase.payee);
+        senders.chain(recipients).chain(payers).chain(payees).collect()
+    }
+
     /// See [`Post::written`].
     pub fn written(&self, request: RequestId, text: &Text) -> Option<OutboxEntry> {
         self.post.as_ref()?.written(request, text)

@@ -82,7 +82,7 @@ async fn enter(
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     if !home.folder.keys()?.seeds().any(|own| own == seed) {
         // What is in the file cannot be taken back.
-        await_release(&home.handle, charter.edition()).await?;
+        await_release(&home.handle, charter.amendments()).await?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
         home.folder.amend_charter(&charter.to_file())?;
         home.folder.add_key(&name, seed)?;
@@ -102,8 +102,18 @@ async fn enter(
 async fn take_charter(State(home): State<Arc<Household>>, file: Result<Bytes, BytesRejection>) -> Reply<()> {
     let invalid = |error| Problem::invalid(format!("charter: {error}"));
     let (file, held) = (file?, home.handle.ask(|turn| turn.node.charter().clone()).await?);
-    if let Some(offered) = Charter::from_file(&file).ok().filter(|offered| offered.id == held.id) {
-        fork(&offered, &held).map_err(invalid)?;
+    if let Some(offered) = Charter::from_file(&file).ok().filter(|offered| offered.id == held.id)
+        && fork(&offered, &held).map_err(invalid)?.is_some()
+    {
+        // The rows know a member only by number. The handset would not start, or would take another for them.
+        let counterparts = home.handle.ask(|turn| turn.node.counterparts()).await?;
+        let mut known = held.accounts().filter(|(number, _)| counterparts.contains(number));
+        if let Some((_, lost)) = known.find(|(number, it)| offered.named(&it.name) != Some(*number)) {
+            return Err(Problem::invalid(format!(
+                "charter: it undoes the admission of {}, whom this handset's payments or texts name: if the steward says that the file is right, set the handset up again with it, from your recovery words",
+                lost.name
+            )));
+        }
     }
     let amended = home.folder.amend_charter(&file).map_err(invalid)?;
     if !held.amendments().starts_with(amended.amendments()) {

@@ -16,7 +16,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::keys::{Application, Card};
-use harrow_charter::stewardship::{AmendmentError, Change, Move, Slip};
+use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
 use harrow_charter::{Amount, Charter, MemberId, SiteId};
 use harrow_node::Handset;
 use harrow_steward::Desk;
@@ -62,29 +62,40 @@ async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
 
 async fn charter(caller: Caller) -> Result<Vec<u8>, Problem> {
     let charter = caller.charter();
-    await_release(&caller.handle, charter.edition()).await?;
+    await_release(&caller.handle, charter.amendments()).await?;
     Ok(charter.to_file())
 }
 
-/// An amendment that left by hand before its number was reserved could be signed over, if the desk were then lost.
-pub(super) async fn await_release(handle: &Handle<Handset>, amendment: u32) -> Result<(), Problem> {
-    let began = Instant::now();
-    while handle.ask(move |turn| turn.node.withholds(amendment)).await? {
-        if began.elapsed() > RELEASE_WAIT {
-            let sentence = format!(
-                "amendment {amendment} cannot leave the desk until four relays of a ward have noted it: try again in a few minutes. If so many can never be reached, see `harrow steward proceed --help`"
-            );
-            return Err(Problem(StatusCode::CONFLICT, sentence));
-        }
-        tokio::time::sleep(RELEASE_LOOK_GAP).await;
+/// Waits until the desk has released all of `log`, which begins at the first amendment. One that left by hand before its
+/// number was reserved could be signed over, if the desk were then lost. One that is taken back meanwhile must never leave.
+pub(super) async fn await_release(handle: &Handle<Handset>, log: &[Amendment]) -> Result<(), Problem> {
+    let (began, last) = (Instant::now(), log.len() as u32);
+    loop {
+        let (is_withheld, charter) =
+            handle.ask(move |turn| (turn.node.withholds(last), turn.node.charter().clone())).await?;
+        let sentence = if !charter.amendments().starts_with(log) {
+            "an amendment that had yet to leave this desk has been taken back: check the log, and try again"
+                .into()
+        } else if !is_withheld {
+            return Ok(());
+        } else if began.elapsed() > RELEASE_WAIT {
+            format!(
+                "amendment {last} cannot leave the desk until four relays of a ward have noted it: try again in a few minutes. If so many can never be reached, see `harrow steward proceed --help`"
+            )
+        } else {
+            tokio::time::sleep(RELEASE_LOOK_GAP).await;
+            continue;
+        };
+        return Err(Problem(StatusCode::CONFLICT, sentence));
     }
-    Ok(())
 }
 
 /// Gives a newcomer's admission time to leave the desk, since until then it turns away a payment or a text to them.
 pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result<(), Problem> {
-    if let Some(number) = caller.handle.ask(move |turn| turn.node.withheld_admission(member)).await? {
-        let _ = await_release(&caller.handle, number).await;
+    let look =
+        move |turn: Turn<Handset>| Some((turn.node.withheld_admission(member)?, turn.node.charter().clone()));
+    if let Some((number, charter)) = caller.handle.ask(look).await? {
+        let _ = await_release(&caller.handle, &charter.amendments()[..number as usize]).await;
     }
     Ok(())
 }

@@ -43,7 +43,7 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     };
     let admits = |change: &Change| matches!(change, Change::Admit { member, .. } if *member == id);
     let number = charter.amendments().iter().find(|it| admits(&it.change)).map_or(0, |it| it.number);
-    await_release(&steward.0.handle, number).await?;
+    await_release(&steward.0.handle, &charter.amendments()[..number as usize]).await?;
 
     // The admission is always in it, so that there is a code to scan.
     let first = edition.min(number.saturating_sub(1));
