@@ -14,6 +14,7 @@ The draft has a name that no file has, takes the file's place once it is synced,
 
 ## Tests
 `a_command_that_saves_a_file_replaces_only_one_of_its_own_kind` in `crates/cli/tests/real_processes/commands.rs` is the first case. `phones.test.js` and `steward.test.js` in `tests/browser` try the card and the charter.
+`an audit over the radio sums to zero…` there tries the journal: over a key file, in a folder that does not exist, and over an earlier journal.
 
 ## Cost
 A damaged charter must be removed before another is saved under its name. A backup still replaces any other backup, even a fuller one, since a sealed file does not say what it holds.

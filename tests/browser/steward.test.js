@@ -102,6 +102,15 @@ test("an audit over the radio sums to zero, and hledger accepts its journal", as
   const audited = () => valley.cli("Sam", ["steward", "audit", "--json"]).then(JSON.parse, () => null);
   await expect.poll(audited).toMatchObject({ in_order: true, sum: 0, payments: 2, balances: { Ada: -950, [MALLORY]: 1250 } });
 
+  const { folder } = await valley.handset("Sam");
+  const journal = (...names) => valley.cli("Sam", ["steward", "audit", "--journal", join(folder, ...names)]);
+  const keys = readFileSync(join(folder, "keys.toml"));
+  await expect(journal("keys.toml")).rejects.toThrow("is left as it is");
+  expect(readFileSync(join(folder, "keys.toml"))).toEqual(keys);
+  await expect(journal("no such folder", "books.journal")).rejects.toThrow("cannot write");
+  for (let times = 0; times < 2; times++) await journal("books.journal");
+  expect(readFileSync(join(folder, "books.journal"), "utf8")).toContain("12.50");
+
   await tab(desk, "Audit");
   await expect(desk.getByText("The books are in order.")).toBeVisible();
   await inspect(desk, "steward-audit");
