@@ -261,6 +261,11 @@ impl Mesh {
         self.core().clock.date(reading)
     }
 
+    /// The same, if a relay whose clock has not lost the date has borne it out.
+    pub fn known_date(&self, reading: Time) -> Option<Time> {
+        self.core().clock.known_date(reading).filter(|_| self.has_time())
+    }
+
     /// Whether a relay, other than this node, has borne that out.
     pub fn has_time(&self) -> bool {
         self.core().clock.is_confirmed()

@@ -216,6 +216,7 @@ impl Handset {
         let post = self.post.as_mut()?;
         let mesh = &self.chassis.mesh;
         post.handle_load(Load { scarcity: mesh.scarcity(now), is_jammed: mesh.is_jammed(now, Port::Post) });
+        post.handle_date(mesh.known_date(now));
         let result = act(post);
         let effects = post.take_effects();
         effects.needless.iter().for_each(|bytes| self.chassis.mesh.withdraw(Port::Post, bytes));

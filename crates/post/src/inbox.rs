@@ -1,20 +1,23 @@
 //! The texts that have arrived. Only the disk limits how many. Delivery never looks here: it goes by
 //! `Reached`, so a text that is deleted does not come again.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
 
-use crate::lineage::Origin;
-use crate::store::{ARRIVED, INBOX, Pair, Stored};
+use crate::lineage::{Life, Origin};
+use crate::store::{ARRIVED, DATES, INBOX, Pair, Stored};
 use crate::{Effects, Folder, InboxEntry, Notice, Text};
 
 pub struct Inbox {
     texts: BTreeMap<u64, Stored>,
     /// The number of the next.
     pub arrived: u64,
+    /// Today's, by radio.
+    pub date: Option<Time>,
+    dated: BTreeSet<(Pair, Life)>,
 }
 
 impl Inbox {
@@ -22,7 +25,8 @@ impl Inbox {
         let texts: BTreeMap<_, _> = INBOX.load(disk)?;
         let noted = ARRIVED.load::<BTreeMap<_, _>>(disk)?.remove(&()).unwrap_or(0);
         let arrived = texts.last_key_value().map_or(0, |(number, _)| number.saturating_add(1)).max(noted);
-        Ok(Self { texts, arrived })
+        let dated = DATES.load::<BTreeMap<_, _>>(disk)?.into_keys().collect();
+        Ok(Self { texts, arrived, date: None, dated })
     }
 
     pub fn store(&mut self, now: Time, pair: Pair, origin: Origin, body: String, effects: &mut Effects) {
@@ -31,6 +35,9 @@ impl Inbox {
         effects.notices.push(Notice::Stored(stored.text()));
         self.texts.insert(self.arrived, stored);
         self.arrived += 1;
+        if self.dated.insert((pair, origin.author)) {
+            DATES.put(&mut effects.writes, &(pair, origin.author), &self.date);
+        }
     }
 
     pub fn move_to(&mut self, folder: Folder, number: u64, writes: &mut Writes) {

@@ -5,7 +5,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Dice;
+use harrow_base::{Dice, Time};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -126,21 +126,34 @@ impl Reached {
         Some((self.0.iter().position(|run| run.life == author && position < run.end)?, position))
     }
 
-    /// Notes all that `other` has stored, too. What only `other` knows is taken to be the later.
-    pub fn add(&mut self, other: &Self) {
-        other.0.iter().for_each(|&run| self.add_run(run));
+    /// Notes all that `other` has stored, too. Each of its lives that is news stays after those before it, and is taken to
+    /// be the latest unless the `dates`, which are [these](crate::store::DATES), put it before one of this record's.
+    pub fn add(&mut self, other: &Self, dates: impl Fn(Life) -> Option<Option<Time>>) {
+        let mut first = 0;
+        for (index, &run) in other.0.iter().enumerate() {
+            if let Some(place) = self.0.iter().position(|known| known.life == run.life) {
+                first = first.max(place + 1);
+                if run.end <= self.0[place].end {
+                    continue;
+                }
+                self.0.remove(place);
+                first -= 1;
+            }
+            // A life that is known only from a lineage goes with the next.
+            let date = other.0[index..].iter().find_map(|it| dates(it.life));
+            let is_later = |known: &Run| match (date, dates(known.life)) {
+                (Some(Some(date)), Some(Some(known))) => date < known,
+                (date, known) => date.is_none() && known.is_some(),
+            };
+            first += self.0[first..].iter().take_while(|known| !is_later(known)).count();
+            self.0.insert(first, run);
+            first += 1;
+        }
     }
 
     /// Notes a text that is in the inbox. If that is news, it is taken to be the latest.
     pub fn add_text(&mut self, Origin { author, position }: Origin) {
-        self.add_run(Run { life: author, end: position + 1 });
-    }
-
-    fn add_run(&mut self, run: Run) {
-        if !self.0.iter().any(|known| known.life == run.life && run.end <= known.end) {
-            self.0.retain(|known| known.life != run.life);
-            self.0.push(run);
-        }
+        self.add(&Self([Run { life: author, end: position + 1 }].into()), |_| None);
     }
 
     /// The first position of `lineage`, from `next` on, whose text is not known to have been stored.

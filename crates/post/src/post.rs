@@ -216,6 +216,11 @@ impl Post {
         self.conversations.values_mut().for_each(|conversation| conversation.handle_load(load));
     }
 
+    /// The date by radio, if a relay has borne it out. It only orders two backups that have nothing in common.
+    pub fn handle_date(&mut self, date: Option<Time>) {
+        self.inbox.date = date;
+    }
+
     pub fn handle_timeout(&mut self, now: Time) {
         for conversation in self.conversations.values_mut() {
             conversation.send_what_is_due(now, &mut self.dice, &mut self.effects);

@@ -14,7 +14,9 @@ use serde::de::DeserializeOwned;
 use crate::Folder;
 use crate::inbox::Inbox;
 use crate::lineage::{Origin, Reached};
-use crate::store::{ACKED, ARRIVED, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written};
+use crate::store::{
+    ACKED, ARRIVED, DATES, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written,
+};
 
 /// The rows that hold this member's texts.
 pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
@@ -26,6 +28,7 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     copy(&ACKED, disk, &mut writes, |pair, _| pair.own == member)?;
     copy(&RESTORED, disk, &mut writes, |pair, _| pair.own == member)?;
     copy(&REACHED, disk, &mut writes, |pair, _| pair.own == member)?;
+    copy(&DATES, disk, &mut writes, |(pair, _), _| pair.own == member)?;
     copy(&INBOX, disk, &mut writes, |_, stored| stored.pair.own == member)?;
     writes.apply_to(&mut rows);
     Ok(rows)
@@ -86,23 +89,39 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     copy(&OUTBOX, backup, &mut writes, |key, written| fits(&key.0) && is_news(key, written))?;
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
     copy(&RESTORED, backup, &mut writes, |pair, _| continues(pair))?;
-    let own_reached = REACHED.load::<BTreeMap<_, _>>(disk)?;
-    for (pair, mut reached) in REACHED.load::<Vec<_>>(backup)? {
-        own_reached.get(&pair).inspect(|own| reached.add(own));
-        REACHED.put(&mut writes, &pair, &reached);
-    }
-    add_inbox(disk, backup, &mut writes)?;
+    let reached = add_reached(disk, backup, &mut writes)?;
+    add_inbox(disk, backup, &reached, &mut writes)?;
     writes.apply_to(disk);
     Ok(backed_up.keys().all(fits))
 }
 
+/// Merges the records of what has been stored, and returns those of the backup's conversations.
+fn add_reached(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<BTreeMap<Pair, Reached>, Damaged> {
+    let mut dates = DATES.load::<BTreeMap<_, _>>(disk)?;
+    for (key, date) in DATES.load::<Vec<_>>(backup)? {
+        let first = dates.entry(key).or_default();
+        *first = first.iter().copied().chain(date).min();
+        DATES.put(writes, &key, first);
+    }
+    let (own, mut merged) = (REACHED.load::<BTreeMap<_, _>>(disk)?, REACHED.load::<BTreeMap<_, _>>(backup)?);
+    for (pair, reached) in &mut merged {
+        own.get(pair).inspect(|own| reached.add(own, |life| dates.get(&(*pair, life)).copied()));
+        REACHED.put(writes, pair, reached);
+    }
+    Ok(merged)
+}
+
 /// Merges the inboxes. If that adds a text then all get new numbers, so that one which a client holds names no other text.
-fn add_inbox(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<(), Damaged> {
+fn add_inbox(
+    disk: &Disk,
+    backup: &Disk,
+    reached: &BTreeMap<Pair, Reached>,
+    writes: &mut Writes,
+) -> Result<(), Damaged> {
     let (own, backed_up) = (INBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(backup)?);
-    let own_numbers = BTreeMap::from_iter(own.iter().map(|(number, stored)| (gist(stored), *number)));
-    let shared = backed_up.iter().map(|(number, stored)| Some((*number, *own_numbers.get(&gist(stored))?)));
+    let own_copies = BTreeMap::from_iter(own.iter().map(|(number, it)| (gist(it), (*number, it.folder))));
+    let shared = backed_up.iter().map(|(number, stored)| Some((*number, own_copies.get(&gist(stored))?.0)));
     let mut places = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
-    let (own_count, backup_count) = (arrived(disk)?, arrived(backup)?);
 
     // Each map gives the new numbers of one side's texts, and last that of whatever follows them.
     let (mut of_own, mut of_backup) = (BTreeMap::new(), BTreeMap::new());
@@ -112,21 +131,28 @@ fn add_inbox(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<(), Dama
         of_backup.extend(shared);
     } else {
         own.iter().for_each(|(number, _)| INBOX.remove(writes, number));
-        let mut lacked = lacked_by(&backed_up, &REACHED.load(backup)?, own);
-        lacked.sort_by_key(|(before, ..)| *before);
-        let new_number = |number: u64, put_before: usize| own_count + number + put_before as u64;
-        for (place, (before, number, stored)) in lacked.iter().enumerate() {
-            of_own.insert(*number, new_number(backup_count.min(*before), place));
-            INBOX.put(writes, &of_own[number], stored);
+        let mut lacked = lacked_by(&backed_up, &REACHED.load(backup)?, reached, own).into_iter().peekable();
+        let mut next = arrived(disk)?;
+        let mut put = |stored: &Stored| {
+            INBOX.put(writes, &next, stored);
+            next += 1;
+            next - 1
+        };
+        for (number, mut stored) in backed_up {
+            while let Some((_, own_number, earlier)) = lacked.next_if(|(before, ..)| *before <= number) {
+                of_own.insert(own_number, put(&earlier));
+            }
+            own_copies.get(&gist(&stored)).inspect(|(_, folder)| stored.folder = *folder);
+            of_backup.insert(number, put(&stored));
         }
-        let moved = |number| new_number(number, lacked.partition_point(|(before, ..)| *before <= number));
-        for (number, stored) in &backed_up {
-            of_backup.insert(*number, moved(*number));
-            INBOX.put(writes, &of_backup[number], stored);
+        for (before, own_number, stored) in lacked {
+            of_own.insert(own_number, put(&stored));
+            if before == u64::MAX {
+                of_backup.entry(u64::MAX).or_insert(of_own[&own_number]);
+            }
         }
-        of_backup.insert(u64::MAX, moved(backup_count));
-        of_own.insert(u64::MAX, new_number(backup_count, lacked.len()));
-        ARRIVED.put(writes, &(), &of_own[&u64::MAX]);
+        of_backup.entry(u64::MAX).or_insert(next);
+        of_own.insert(u64::MAX, next);
     }
     // A text that was written here stays before each that came after it, on either side.
     let next = |new: &BTreeMap<u64, u64>, count| new.range(count..).next().map_or(0, |(_, &number)| number);
@@ -139,23 +165,30 @@ fn add_inbox(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<(), Dama
     Ok(())
 }
 
-/// The `own` texts that a backup lacks, each with the number in the backup that it goes before, and its own number.
-/// One that the backup's disk had heard of is old, and goes where its sender put it. Any other came later than them all.
+/// The `own` texts that a backup lacks, in their new order, each with the number in the backup that it goes before and its
+/// own number. One is old if the backup's disk had `heard` of it, or holds a later text from its sender by the `merged`
+/// record, and then goes where its sender put it. Any other came later than them all.
 fn lacked_by(
     backed_up: &[(u64, Stored)],
-    reached: &BTreeMap<Pair, Reached>,
+    heard: &BTreeMap<Pair, Reached>,
+    merged: &BTreeMap<Pair, Reached>,
     own: Vec<(u64, Stored)>,
 ) -> Vec<(u64, u64, Stored)> {
     let numbers = BTreeMap::from_iter(backed_up.iter().map(|(number, stored)| (gist(stored), *number)));
-    let rank = |stored: &Stored| reached.get(&stored.pair)?.rank(stored.origin?);
+    let rank_in = |record: &BTreeMap<Pair, Reached>, it: &Stored| record.get(&it.pair)?.rank(it.origin?);
+    // The texts of older versions have no origin. They come first, and only the clock can order them.
+    let rank = |stored: &Stored| (rank_in(merged, stored), stored.at);
     let ranks = Vec::from_iter(backed_up.iter().map(|(number, it)| (it.pair, rank(it), *number)));
     let (mut lacked, mut previous) = (Vec::new(), 0);
     for (number, stored) in own {
         if let Some(shared) = numbers.get(&gist(&stored)) {
             previous = shared + 1;
-        } else if let own_rank @ Some(_) = rank(&stored) {
-            let mut peers = ranks.iter().filter(|(pair, ..)| *pair == stored.pair);
-            let later = peers.clone().find(|(_, rank, _)| *rank > own_rank).map_or(u64::MAX, |it| it.2);
+            continue;
+        }
+        let (own_rank, mut peers) = (rank(&stored), ranks.iter().filter(|(pair, ..)| *pair == stored.pair));
+        let later = peers.clone().find(|(_, rank, _)| *rank > own_rank).map(|it| it.2);
+        if later.is_some() || rank_in(heard, &stored).is_some() {
+            let later = later.unwrap_or(u64::MAX);
             let earlier = peers.rfind(|(.., number)| *number < later).map_or(0, |it| it.2 + 1);
             previous = previous.clamp(earlier, later);
             lacked.push((previous, number, stored));
@@ -163,6 +196,7 @@ fn lacked_by(
             lacked.push((u64::MAX, number, stored));
         }
     }
+    lacked.sort_by_key(|(before, ..)| *before);
     lacked
 }
 

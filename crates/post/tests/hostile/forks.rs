@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harrow_base::disk::Disk;
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Parcel};
 use harrow_post::{Folder, Load, Notice, Post, Text, mark_as_restored, rows};
@@ -44,6 +44,8 @@ struct World {
     by_body: BTreeMap<String, usize>,
     air: Vec<(usize, Parcel)>,
     cuts_next_write: bool,
+    /// What a relay in earshot gives as the date, at each true time.
+    date: fn(Time) -> Option<Time>,
 }
 
 impl World {
@@ -57,6 +59,7 @@ impl World {
             by_body: BTreeMap::new(),
             air: Vec::new(),
             cuts_next_write: false,
+            date: Some,
         };
         for household in 0..households {
             let device = world.boot(household, Saved::default());
@@ -127,6 +130,7 @@ impl World {
 
     fn act(&mut self, index: usize, action: impl FnOnce(&mut Post, Time)) -> bool {
         let device = &mut self.devices[index];
+        device.post.handle_date((self.date)(self.now));
         action(&mut device.post, self.now + device.ahead);
         let effects = device.post.take_effects();
         if !effects.writes.is_empty() && std::mem::take(&mut self.cuts_next_write) {
@@ -273,16 +277,107 @@ fn backups_of_one_handset_and_its_replacement_give_the_inbox_in_order() {
     assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
 }
 
+/// Bob's backups from before and after he and Ann both begin again from blank handsets.
+fn backups_with_no_link(world: &mut World) -> [Saved; 2] {
+    let older = world.chat(&[ANN, ANN]);
+    [ANN, BOB].into_iter().for_each(|member| world.reboot(member.index(), Saved::default()));
+    [older, world.chat(&[ANN, ANN])]
+}
+
+#[test]
+fn two_backups_give_the_inbox_in_order_though_both_members_began_again_from_blank_handsets() {
+    let mut world = World::new(0, 2);
+    let [older, newer] = backups_with_no_link(&mut world);
+    assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+    assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
+}
+
 /// Nothing in either backup says which of the two came first.
 #[test]
 #[should_panic(expected = "the inbox is out of order")]
-fn two_backups_give_the_inbox_in_order_though_both_members_began_again_from_blank_handsets() {
-    let mut world = World::new(0, 2);
-    let older = world.chat(&[ANN, ANN]);
-    [ANN, BOB].into_iter().for_each(|member| world.reboot(member.index(), Saved::default()));
-    let newer = world.chat(&[ANN, ANN]);
+fn two_backups_give_the_inbox_in_order_though_both_members_began_again_and_no_relay_gave_the_date() {
+    let mut world = World { date: |_| None, ..World::new(0, 2) };
+    let [older, newer] = backups_with_no_link(&mut world);
     assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
     assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3], "the inbox is out of order");
+}
+
+/// Its texts have no origin, and it has no dates.
+fn as_an_older_version_kept_it(mut backup: Saved) -> Saved {
+    type Row = ((MemberId, MemberId), Time, Folder, String, Option<(u32, u64)>);
+    let (inbox, mut writes) = (Table::<u64, Row>::new(0x32), Writes::default());
+    for (number, (pair, at, folder, body, _)) in inbox.load::<Vec<_>>(&backup.disk).unwrap() {
+        inbox.put(&mut writes, &number, &(pair, at, folder, body, None));
+    }
+    writes.apply_to(&mut backup.disk);
+    backup.disk.retain(|key, _| key[0] != 0x37);
+    backup
+}
+
+#[test]
+fn the_backups_of_an_older_version_give_the_inbox_in_order() {
+    let mut world = World::new(0, 2);
+    let [older, newer] = backups_with_no_link(&mut world);
+    world.chat(&[ANN]);
+    world.act(BOB.index(), |post, _| post.move_texts(Folder::Deleted, &[0].into(), &BTreeSet::new()));
+    let [older, old_newer, newest] = [older, newer.clone(), world.chat(&[])].map(as_an_older_version_kept_it);
+    assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
+    assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+    assert_eq!(world.bobs_page([&old_newer, &newest]), [2, 3, 4]);
+    assert_eq!(world.bobs_page([&newest, &old_newer]), [2, 3, 4]);
+}
+
+#[test]
+fn a_date_that_has_gone_back_misorders_no_backups_that_have_a_link() {
+    let date = |now: Time| Some(Time::from_micros(u64::MAX / 2 - now.as_micros()));
+    let mut world = World { date, ..World::new(0, 2) };
+    let older = world.chat(&[ANN, ANN]);
+    world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
+    world.reboot(BOB.index(), Saved::default());
+    let newer = world.chat(&[ANN, ANN]);
+    assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
+    assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+}
+
+/// A proof names only her last 16 lives, so his replacement never hears of the first. She loses nothing.
+#[test]
+fn a_text_is_not_called_overtaken_by_those_in_its_recipients_older_backup() {
+    let mut world = World::new(0, 2);
+    let restart_ann = |world: &mut World| world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
+    let older = world.chat(&[ANN]);
+    for life in 1..=20 {
+        if life == 20 {
+            world.reboot(BOB.index(), Saved::default());
+        }
+        restart_ann(&mut world);
+        world.chat(&[ANN]);
+    }
+    let newer = world.chat(&[]);
+    world.bobs_page([&older, &newer]);
+    world.write(ANN.index(), BOB);
+    world.air.clear();
+    restart_ann(&mut world);
+    world.run(86_400, true);
+    assert_eq!(world.page(BOB.index()), [0, 20, 21]);
+}
+
+#[test]
+fn a_backup_that_brings_back_a_deleted_text_leaves_the_archive_alone_however_often_it_is_done() {
+    let mut world = World::new(0, 2);
+    world.chat(&[ANN, ANN]);
+    let move_text = |world: &mut World, place: usize, folder| {
+        let number = world.devices[BOB.index()].post.inbox()[place].number;
+        world.act(BOB.index(), |post, _| post.move_texts(folder, &[number].into(), &BTreeSet::new()));
+    };
+    for folder in [Folder::Archived, Folder::Current].repeat(30) {
+        let backup = world.chat(&[]);
+        move_text(&mut world, 1, folder);
+        move_text(&mut world, 0, Folder::Deleted);
+        world.add_backup(BOB.index(), Saved { disk: backup.disk, ..Saved::default() });
+        let text = &world.devices[BOB.index()].post.inbox()[1];
+        assert!(text.number < 1 << 53, "a page cannot hold the number {}", text.number);
+        assert_eq!(text.folder, folder);
+    }
 }
 
 #[test]
@@ -300,6 +395,10 @@ fn play(seed: u64, edits_rows: bool) {
     let mut dice = Dice::seed_from_u64(!seed);
     let households = *[2, 2, 3].choose(&mut dice).unwrap();
     let mut world = World::new(seed, households);
+    if seed % 3 == 2 {
+        // The promise must hold though the date is now missing and now wrong.
+        world.date = |now| (now.as_micros() % 7 > 0).then(|| Time::from_micros(now.as_micros() % 999_983));
+    }
     let most = [30, 2, 20, 10, 200, 30, 5, 40, 30, 3, 10, 8, 4, 2, 2, 3, 3, 2];
     let weigh = |(step, most): (usize, u32)| {
         (
