@@ -27,3 +27,6 @@ A second reader broke it three ways.
 - A notice that named a member whose admission was lost in the damage made the request for the feed panic. It is left out until the amendment comes again. The two tests of damaged handsets in `upgrade.rs` now have one.
 
 A later reading found that a node forgot the repair if its start failed straight afterwards, as it may on a full disk, and kept its `start` at the next try. It now takes a new one as soon as the repaired database is in place. `a_repair_under_a_running_node…` tries that too.
+
+A third reading found no hole in that, and one in the notices that are left out. They were dropped after a page of 500 had been read, so the page was short, and a client that follows `docs/api.md` skipped all the rest.
+A page now counts only what is shown: `a_page_of_the_feed_is_full_though_a_notice_is_left_out` in `upgrade.rs`.

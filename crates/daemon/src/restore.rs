@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use harrow_base::disk::Disk;
+use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
@@ -33,13 +33,7 @@ pub fn restore(
     charter: &Arc<Charter>,
     seeds: &BTreeMap<MemberId, [u8; 32]>,
 ) -> Result<Restored, BackupError> {
-    // A trial machine, whose outputs are never carried out.
-    let atlas = Arc::new(Atlas::new(charter.clone()));
-    let try_out = |rows: &Disk| {
-        let members = seeds.iter().map(|(&member, seed)| (member, Secret::from_seed(seed))).collect();
-        let boot = run::boot(&atlas, rows, Start::Restart, Time::ZERO);
-        Handset::new(boot, Owner::Household { members, forwards: false }).ok().filter(knows_everyone)
-    };
+    let try_out = |rows: &Disk| trial(rows, charter, seeds).ok().filter(knows_everyone);
     if !backup.names_exchange {
         let is_anothers = |&own| rows::are_foreign(&backup.rows, own, charter, &Pairings).unwrap_or(true);
         if charter.is_newly_founded() || seeds.keys().next().is_some_and(is_anothers) {
@@ -65,6 +59,17 @@ pub fn restore(
     ];
     let reasons = Vec::from_iter(reasons.into_iter().filter_map(|(is_so, words)| is_so.then_some(words)));
     Ok(Restored { rows, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })
+}
+
+/// A machine whose outputs are never carried out.
+pub fn trial(
+    rows: &Disk,
+    charter: &Arc<Charter>,
+    seeds: &BTreeMap<MemberId, [u8; 32]>,
+) -> Result<Handset, Damaged> {
+    let members = seeds.iter().map(|(&member, seed)| (member, Secret::from_seed(seed))).collect();
+    let boot = run::boot(&Arc::new(Atlas::new(charter.clone())), rows, Start::Restart, Time::ZERO);
+    Handset::new(boot, Owner::Household { members, forwards: false })
 }
 
 /// A machine starts from rows that name a vacancy, but nothing could be shown of them.

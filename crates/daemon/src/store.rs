@@ -246,15 +246,24 @@ impl Store {
     }
 
     pub fn notices_after(&self, number: u64, count_max: usize) -> Result<Vec<Dated>, StoreError> {
+        self.notices_where(number, count_max, |_| true)
+    }
+
+    /// The same, counting only those that are wanted.
+    pub fn notices_where(
+        &self,
+        number: u64,
+        count_max: usize,
+        is_wanted: impl Fn(&Notice) -> bool,
+    ) -> Result<Vec<Dated>, StoreError> {
         let table = self.database.begin_read()?.open_table(FEED)?;
-        let rows = table.range(number.saturating_add(1)..)?.take(count_max);
-        rows.map(|row| {
+        let notices = table.range(number.saturating_add(1)..)?.map(|row| {
             let (number, bytes) = row?;
             let (at, notice) = postcard::from_bytes(bytes.value())
                 .map_err(|_| StoreError::Damaged("a notice cannot be read".into()))?;
             Ok(Dated { number: number.value(), at, notice })
-        })
-        .collect()
+        });
+        notices.filter(|it| it.as_ref().map_or(true, |it| is_wanted(&it.notice))).take(count_max).collect()
     }
 }
 

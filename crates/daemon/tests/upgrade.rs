@@ -11,7 +11,7 @@ use std::{fs, thread};
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::{Amendment, Change, Steward, Successor};
+use harrow_charter::stewardship::{Amendment, Change, Move, Steward, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
@@ -309,7 +309,12 @@ async fn todays_charter_takes_the_place_of_a_file_that_a_retired_key_signed_but_
 
 /// The newcomer joins the payer's household, and has the words `[7; 32]` if it is Ann.
 fn join(charter: &Charter, name: &str) -> Amendment {
-    let (member, household) = (MemberId::at(charter.accounts().count()), HandsetId(0));
+    join_household(charter, name, HandsetId(0))
+}
+
+fn join_household(charter: &Charter, name: &str, household: HandsetId) -> Amendment {
+    let home = charter.handset(household).home;
+    let (member, _) = charter.vacancies().find(|&(_, spot)| spot == home).unwrap();
     let application = Words([if name == "Ann" { 7 } else { 8 }; 32]).apply();
     let change = Change::Join { member, household, name: name.into(), limit: Amount::ZERO, application };
     Amendment::sign(change, &steward(), charter)
@@ -326,8 +331,7 @@ async fn no_charter_is_taken_that_would_leave_a_handset_with_a_strangers_key() {
     let offer =
         async |it: &Charter| client.visit().upload::<Value>("/v1/household/charter", it.to_file()).await;
     offer(&false_one).await.unwrap();
-    let claim = json!({ "words": words::of(&Words([7; 32])), "new_pin": "2580" });
-    client.post::<Value>("/v1/household/words", &claim).await.unwrap();
+    client.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
     let answer = offer(&today).await;
     assert!(answer.as_ref().is_err_and(|it| it.to_string().contains("the key of Ann")), "{answer:?}");
     assert_eq!(client.0.charter().unwrap().amendments(), false_one.amendments());
@@ -447,4 +451,101 @@ async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment
 async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
     let payment = (vec![0x20, 0], Some(Vec::new()));
     assert_it_is_salvaged(Writes([payment].into())).await;
+}
+
+/// A client that gets fewer than 500 asks next for those after `last`.
+#[tokio::test]
+async fn a_page_of_the_feed_is_full_though_a_notice_is_left_out() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let folder = folder(&valley, "payee");
+    let own = folder.charter().unwrap().named("Bruno").unwrap();
+    let from = |sender| {
+        harrow_node::Notice::Stored(harrow_node::Text { sender, recipient: own, body: String::new() })
+    };
+    let notices = [vec![from(MemberId(900))], vec![from(own); 600]].concat();
+    Store::open(&folder.database())
+        .unwrap()
+        .save(&Writes::default(), harrow_base::Time::ZERO, &notices)
+        .unwrap();
+    assert_eq!(start(folder, run_handset).await.feed(0, 0).await.unwrap().notices.len(), 500);
+}
+
+/// The payee's handset, with its keys moved away and this charter.
+async fn blank_payee(valley: &TempDir, charter: &Charter) -> Client {
+    let client = Client(folder(valley, "payee"));
+    fs::remove_file(client.0.path().join("keys.toml")).unwrap();
+    thread::spawn({
+        let folder = client.0.clone();
+        move || run_handset(&folder)
+    });
+    while let Err(error) = client.visit().upload::<Value>("/v1/recovery/charter", charter.to_file()).await {
+        assert!(matches!(error, ClientError::Unreachable(_)), "{error}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    client
+}
+
+fn claim(words: u8) -> Value {
+    json!({ "words": words::of(&Words([words; 32])), "new_pin": "2580" })
+}
+
+/// Ann is of another household than the payee, and then of the same.
+#[tokio::test]
+async fn whoever_is_recovered_on_a_used_handset_is_shown_nothing_of_its_last_owner() {
+    for host in ["Ada", "Bruno"] {
+        let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+        let charter = with_steward(&valley);
+        let household = charter.member(charter.named(host).unwrap()).handset;
+        let joined = charter.amended(&join_household(&charter, "Ann", household), &Pairings).unwrap();
+        let client = blank_payee(&valley, &joined).await;
+        client.post::<Value>("/v1/recovery/words", &claim(7)).await.unwrap();
+        let mut visit = client.visit();
+        visit.upload::<Value>("/v1/recovery/finish", Vec::new()).await.unwrap();
+        while client.status().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let unlocked: Value = client.post("/v1/unlock", &json!({ "pin": "2580" })).await.unwrap();
+        visit.session = unlocked["session"].as_str().map(String::from);
+        let rows = Snapshot::take(&client.0.database()).unwrap().open().unwrap().disk().unwrap();
+        let has_sales = rows.keys().any(|key| key[0] == harrow_node::pairing::TABLE);
+        assert_eq!(has_sales, host == "Bruno", "only a housemate's rows stay in use");
+        assert_eq!(visit.get::<Value>("/v1/feed").await.unwrap()["notices"], json!([]), "{host}");
+    }
+}
+
+/// `harrow recover --charter FILE` says "now the same for Joe".
+#[tokio::test]
+async fn a_blank_handset_keeps_the_words_that_it_has_when_it_is_given_the_charter_again() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let admit = |charter: Charter, name| charter.amended(&join(&charter, name), &Pairings).unwrap();
+    let charter = admit(with_steward(&valley), "Ann");
+    let client = blank_payee(&valley, &charter).await;
+    let before: Value = client.post("/v1/recovery/words", &claim(7)).await.unwrap();
+    let give =
+        async |it: &Charter| client.visit().upload::<Value>("/v1/recovery/charter", it.to_file()).await;
+    assert_eq!(give(&charter).await.unwrap(), before);
+
+    let moved = Move::sign(charter.named("Ann").unwrap(), 1, &Words([7; 32]), &charter);
+    let moved = charter.amended(&Amendment::sign(Change::Move(moved), &steward(), &charter), &Pairings);
+    assert_eq!(give(&moved.unwrap()).await.unwrap()["members"], json!([]), "a retired key is kept");
+}
+
+/// As a refusal of a charter advises, a key is taken out of the file, and the machine is then built afresh.
+#[tokio::test]
+async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_handset() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let [today, false_one] =
+        [handover(&charter), join(&charter, "Ann")].map(|it| charter.amended(&it, &Pairings).unwrap());
+    let client = start(folder(&valley, "payer"), run_handset).await;
+    let (keys, mut visit) = (client.0.keys().unwrap(), client.visit());
+    visit.upload::<Value>("/v1/household/charter", false_one.to_file()).await.unwrap();
+    client.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
+    let unlocked: Value =
+        client.post("/v1/unlock", &json!({ "member": "Ann", "pin": "2580" })).await.unwrap();
+    client.0.recover(&keys).unwrap();
+    visit.upload::<Value>("/v1/household/charter", today.to_file()).await.unwrap();
+    visit.session = unlocked["session"].as_str().map(String::from);
+    assert!(visit.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 1 })).await.is_err());
+    client.status().await.unwrap();
 }

@@ -66,12 +66,16 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     Ok(rows)
 }
 
-/// Whether this member has used the disk.
-pub fn knows(disk: &Disk, member: MemberId) -> bool {
-    let mut account = Writes::default();
-    open_account(member, &mut account);
-    account.0.keys().any(|key| disk.contains_key(key))
-        || post::of_member(disk, member).is_ok_and(|rows| !rows.is_empty())
+/// Whether some member has used the disk, and none of this household is known to have.
+pub fn are_anothers(disk: &Disk, household: &[MemberId], charter: &Charter) -> bool {
+    let has_account = |&member: &MemberId| {
+        let mut account = Writes::default();
+        open_account(member, &mut account);
+        account.0.keys().any(|key| disk.contains_key(key))
+    };
+    let mut users = post::owners(disk).unwrap_or_default();
+    users.extend((0..charter.members.len()).map(MemberId::at).filter(has_account));
+    !users.is_empty() && !household.iter().any(|own| users.contains(own))
 }
 
 /// Whether the rows cannot be those of this member's household in this exchange, by their texts or their amendments.

@@ -13,8 +13,8 @@ use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use harrow_base::disk::Writes;
-use harrow_charter::keys::Words;
+use harrow_base::disk::{Disk, Writes};
+use harrow_charter::keys::{Secret, Words};
 use harrow_charter::stewardship::{Move, Slip};
 use harrow_charter::{Charter, MemberId};
 use harrow_node::{Handset, open_account, rows};
@@ -26,7 +26,7 @@ use super::backups::BACKUP_BYTES_MAX;
 use super::locks::{Door, Resident, pin_problem, read_words};
 use super::{Problem, Reply};
 use crate::pins::Pins;
-use crate::restore::restore;
+use crate::restore::{restore, trial};
 use crate::{Clock, Folder, Keys, Store, StoreError, backup, entropy, hold, words};
 
 pub(super) const CHARTER_BYTES_MAX: usize = 64 << 20;
@@ -107,14 +107,12 @@ impl Blank {
         self.seeds.iter().map(|(&member, &seed)| (self.name(member), seed)).collect()
     }
 
-    /// The folder's database, if it has one that this household has used. Any other is set aside.
+    /// The folder's database. One that another household or exchange has left is set aside first.
     fn own_store(&self) -> Result<Store, StoreError> {
-        let open =
-            || Store::open_or_salvage::<Handset>(&self.folder, self.charter.id, |_| Ok(()), &mut false);
+        let try_out = |rows: &Disk| trial(rows, &self.charter, &self.seeds).map(drop);
+        let open = || Store::open_or_salvage::<Handset>(&self.folder, self.charter.id, try_out, &mut false);
         match open().and_then(|store| Ok((store.disk()?, store))) {
-            Ok((disk, store))
-                if disk.is_empty() || self.household().iter().any(|&own| rows::knows(&disk, own)) =>
-            {
+            Ok((disk, store)) if !rows::are_anothers(&disk, &self.household(), &self.charter) => {
                 return Ok(store);
             }
             Ok(_) | Err(StoreError::Foreign) => {}
@@ -138,9 +136,12 @@ impl Blank {
     }
 
     fn adopt(&mut self, amended: Charter) {
+        // A key may have been moved, or its member may have left.
+        self.seeds.retain(|&member, seed| {
+            let key = Secret::from_seed(seed).enrol().key;
+            amended.directory().any(|(id, listed)| id == member && listed.key == key)
+        });
         self.charter = Arc::new(amended);
-        // Any of them may be a key that has now been moved.
-        self.seeds.clear();
     }
 
     fn door(&self) -> Door {
@@ -203,18 +204,16 @@ async fn finish(
     if blank.seeds.is_empty() {
         return Err(Problem::invalid("enter your recovery words first"));
     }
-    if !file.is_empty() {
-        let opened =
-            backup::open(&file, blank.charter.id, &Vec::from_iter(blank.past_seeds.values().cloned()))?;
-        let store = blank.own_store()?;
-        let disk = store.disk()?;
+    let sealers = Vec::from_iter(blank.past_seeds.values().cloned());
+    let opened = (!file.is_empty()).then(|| backup::open(&file, blank.charter.id, &sealers)).transpose()?;
+    let store = blank.own_store()?;
+    let disk = store.disk()?;
+    if let Some(opened) = opened {
         restore(&disk, opened, &blank.charter, &blank.seeds)?.save(&disk, &store, &blank.folder)?;
-    } else if first {
-        let (store, mut accounts) = (blank.own_store()?, Writes::default());
-        if store.disk()?.is_empty() {
-            blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));
-            store.keep(&accounts)?;
-        }
+    } else if first && disk.is_empty() {
+        let mut accounts = Writes::default();
+        blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));
+        store.keep(&accounts)?;
     }
     blank.folder.recover(&blank.keys())?;
     joining::forget_applicant(&blank.folder);

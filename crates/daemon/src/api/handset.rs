@@ -18,7 +18,6 @@ use serde::Deserialize;
 
 use super::phones::{self, Pairing};
 use super::{Caller, Household, Problem, Reply, account, forms, locks, steward, texts, till};
-use crate::Dated;
 use crate::driver::Turn;
 
 const FEED_WAIT_MAX: Duration = Duration::from_secs(300);
@@ -160,34 +159,30 @@ async fn feed(
     let sees = caller.sees();
     let sees_all = caller.members().iter().all(|&own| sees(own));
     let ask = move |turn: Turn<Handset>| {
-        let mut notices =
-            turn.store.notices_after(after, if sees_all { FEED_PAGE_NOTICES } else { usize::MAX })?;
-        if !sees_all {
-            keep_seen(&mut notices, turn.node, sees);
-        }
-        Ok::<_, Problem>((turn.store.last_notice(), notices))
+        let notices =
+            turn.store.notices_where(after, FEED_PAGE_NOTICES, is_shown(turn.node, sees, sees_all))?;
+        Ok::<_, Problem>((turn.store.last_notice(), notices, turn.node.charter().clone()))
     };
-    let ((last, notices), charter) = (caller.handle.ask(ask).await??, caller.charter());
-    // A repair can keep a notice, and lose the amendment that admitted the member whom it names.
-    let is_listed = |member: MemberId| member.index() < charter.members.len();
-    let can_be_shown = |dated: &Dated| match &dated.notice {
-        Notice::Stored(text) => is_listed(text.sender) && is_listed(text.recipient),
-        Notice::Received(taking) => is_listed(taking.payer) && is_listed(taking.payee),
-        _ => true,
-    };
-    let page = notices.into_iter().filter(can_be_shown).take(FEED_PAGE_NOTICES);
-    Ok(Json(forms::Feed { last, notices: page.map(|dated| forms::Entry::new(&charter, dated)).collect() }))
+    let (last, notices, charter) = caller.handle.ask(ask).await??;
+    let notices = notices.into_iter().map(|dated| forms::Entry::new(&charter, dated)).collect();
+    Ok(Json(forms::Feed { last, notices }))
 }
 
-fn keep_seen(notices: &mut Vec<Dated>, handset: &Handset, sees: impl Fn(MemberId) -> bool) {
-    let payments = handset.payments().into_iter().filter(|payment| sees(payment.purchase.payer));
-    let payments: BTreeSet<_> = payments.map(|payment| payment.request).collect();
-    let texts = handset.outbox().into_iter().filter(|entry| sees(entry.text.sender));
-    let texts: BTreeSet<_> = texts.map(|entry| entry.request).collect();
-    notices.retain(|dated| match &dated.notice {
-        Notice::Stored(text) => sees(text.recipient),
-        Notice::Acked(request) => texts.contains(request),
-        Notice::Received(taking) => sees(taking.payee),
-        Notice::Signed { request, .. } | Notice::Shown { request, .. } => payments.contains(request),
+/// Whoever `sees_all` the household is told even of the requests that it no longer has, such as a deleted text's.
+fn is_shown(handset: &Handset, sees: impl Fn(MemberId) -> bool, sees_all: bool) -> impl Fn(&Notice) -> bool {
+    let requests = (!sees_all).then(|| {
+        let payments = handset.payments().into_iter().filter(|payment| sees(payment.purchase.payer));
+        let texts = handset.outbox().into_iter().filter(|entry| sees(entry.text.sender));
+        (BTreeSet::from_iter(payments.map(|it| it.request)), BTreeSet::from_iter(texts.map(|it| it.request)))
     });
+    // A repair can keep a notice, and lose the amendment that admitted the member whom it names.
+    let is_listed = |member: MemberId| member.index() < handset.charter().members.len();
+    move |notice| match notice {
+        Notice::Stored(text) => sees(text.recipient) && is_listed(text.sender),
+        Notice::Received(taking) => sees(taking.payee) && is_listed(taking.payer),
+        Notice::Acked(request) => requests.as_ref().is_none_or(|(_, texts)| texts.contains(request)),
+        Notice::Signed { request, .. } | Notice::Shown { request, .. } => {
+            requests.as_ref().is_none_or(|(payments, _)| payments.contains(request))
+        }
+    }
 }

@@ -127,7 +127,9 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             }
             Some(_) => return Err(taken(id)),
             None => {
-                let opening = turn.node.open_sale(seller, turn.now).expect("the seller is of this household");
+                let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| {
+                    Problem::invalid("seller: this handset no longer holds that member's key: restart it")
+                })?;
                 let number = free_number(sales.values(), || opening.number(Client::fresh_id() as u16));
                 let (opened_at, cancelled_at) = (turn.now, None);
                 Sale { id, number, seller, amount, customer, note, opening, opened_at, cancelled_at }
